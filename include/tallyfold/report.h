@@ -70,6 +70,7 @@ struct ScrubProgress {
 // The sealed files, which are copies of old versions that are quick to read.
 struct SealedStatistics {
   CommitPoint point;  // They hold every version above the engine's own floor, up to this one.
+  Version horizon{};  // The logs no longer hold the versions below this one.
   std::uint64_t files = 0;
   std::uint64_t disk_bytes = 0;
   std::uint64_t stray_files = 0;  // No catalog names them, so they are neither read nor deleted.

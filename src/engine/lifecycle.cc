@@ -452,6 +452,7 @@ EngineStatistics Lifecycle::statistics() const {
   statistics.sealed =
       session_->stores->sealed().Statistics(statistics.own_floor.value_or(Version{0}));
   statistics.disk_bytes += statistics.sealed.disk_bytes;
+  statistics.sealed.horizon = gate_->marker()->horizon();
   if (seen.committed) statistics.key_count = session_->stores->state().key_count();
   if (const Committer* committer = session_->committer.get()) {
     statistics.prepared = committer->prepared();

@@ -76,6 +76,28 @@ class LogTest : public testing::TestWithParam<std::size_t> {
 
 INSTANTIATE_TEST_SUITE_P(Sectors, LogTest, testing::Values(512, 4096));
 
+TEST_P(LogTest, AHorizonFreesWhatLiesBelowItAndTheRestIsWhole) {
+  Fill(30);
+  for (const FrameInfo& kept : std::span(frames_).subspan(1)) {
+    options_.horizon = {kept.version(), kept.position, kept.previous_checksum};
+    for (const bool has_dropped : {false, true}) {
+      Reopen();
+      ASSERT_EQ(Examine().standing, Standing::kAtMarker) << has_dropped;
+      EXPECT_TRUE(HasCode(log_->Find(Previous(kept.version())), Code::kPruned));
+      EXPECT_TRUE(HasCode(log_->Read(kept.position - 1, 1), Code::kPruned));
+      EXPECT_EQ(log_->ReadVersion(kept.version())->payload, PayloadOf(Number(kept.version())));
+      EXPECT_EQ(log_->Scrub(0, end().end_position)->damaged_position, std::nullopt);
+      EXPECT_OK(log_->CheckLabels(0));
+      ASSERT_OK(log_->DropBelowHorizon());
+    }
+    std::uint64_t owned_bytes = 0;
+    for (const std::string& path : Files()) {
+      owned_bytes += *(*disk_->Open(path, OpenMode::kRead))->OwnedBytes();
+    }
+    EXPECT_LE(owned_bytes, log_->disk_bytes() + 3 * kPageBytes);
+  }
+}
+
 TEST_P(LogTest, StagedFramesAreReadableAtTheirFinalPositions) {
   Reopen();
   ASSERT_OK(log_->Cut(std::nullopt));

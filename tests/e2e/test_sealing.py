@@ -38,3 +38,29 @@ def test_old_values_and_receipts_come_from_sealed_files(make_cluster):
         assert node.call("GetStatus").counters["sealed_reads"] > before
     assert "through version" in cluster.run("status", "--node", "v0").stdout
     assert "\ntallyfold_sealed_version 1" in fetch(cluster.nodes()["v0"], "/metrics")[1]
+
+
+def test_a_quiet_node_gets_the_space_of_its_logs_back(make_cluster):
+    cluster = make_cluster("--accounts", 100, "--memory", "256MiB", validators=1)
+    node = Connection(cluster)
+    for _ in range(4 * VERSIONS):
+        node.call("Submit", transactions=[transfer(PAYER, PAYEE, 1)])
+
+    def proved():
+        keys = [{"account": PAYER}]
+        return Connection(cluster).call("GetBatch", keys=keys, version=5, with_proofs=True).entries
+
+    def log_blocks():
+        return sum(path.stat().st_blocks for path in data.glob("*/*.log"))
+
+    data = cluster.data("v0")
+    answer, blocks = proved(), log_blocks()
+    cluster.stop("v0")
+    add_below(cluster.config("v0"), "data_dir =", 'seal_interval = "1s"')
+    cluster.start("v0")
+    wait_for(lambda: log_blocks() < blocks / 3, "the logs to shrink")
+    cluster.stop("v0")
+    tallyfold("verify", "--data", data)
+    cluster.start("v0")
+    cluster.converge()
+    assert proved() == answer

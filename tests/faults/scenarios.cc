@@ -13,6 +13,13 @@ std::string PathOf(std::string_view store) { return JoinPath(CrashRig::kDirector
 
 std::string ShardName(std::size_t shard) { return fmt::format("state_{:02}", shard); }
 
+std::vector<std::string> PathsWith(CrashRig& rig, std::string_view part, const std::string& under) {
+  std::vector<std::string> paths = *ListFiles(rig.files(), under);
+  std::erase_if(paths,
+                [&](const std::string& path) { return path.find(part) == std::string::npos; });
+  return paths;
+}
+
 void Inject(CrashRig& rig, const std::string& command) {
   EXPECT_OK(RunFaultCommand(rig.disk(), command));
 }

@@ -21,6 +21,9 @@ using Step = std::function<Status(CrashRig&)>;
 
 std::string PathOf(std::string_view store);
 std::string ShardName(std::size_t shard);
+// The files under a directory whose paths contain `part`.
+std::vector<std::string> PathsWith(CrashRig& rig, std::string_view part,
+                                   const std::string& under = "/");
 // Runs a fault command, such as "fail store=events".
 void Inject(CrashRig& rig, const std::string& command);
 

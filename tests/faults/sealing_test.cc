@@ -20,13 +20,6 @@ constexpr std::uint32_t kNever = UINT32_MAX;
 
 SealedStatistics SealedOf(CrashRig& rig) { return rig.engine().statistics().sealed; }
 
-Paths PathsWith(CrashRig& rig, std::string_view part, const std::string& under = "/") {
-  Paths paths = *ListFiles(rig.files(), under);
-  std::erase_if(paths,
-                [&](const std::string& path) { return path.find(part) == std::string::npos; });
-  return paths;
-}
-
 Step SealedAfter(std::size_t versions) {
   return [versions](CrashRig& rig) {
     rig.engine_options().tuning.seal_interval_ms = kSoon;

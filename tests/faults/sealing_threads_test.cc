@@ -45,6 +45,7 @@ TEST_P(SealingOnThreads, ReadsRaceMergesDeletionsAndRollbacks) {
   options.memory_bytes = 32 << 20;
   options.threads = 3;
   options.tuning = Tuning::Tiny();
+  options.tuning.logged_versions = 3;
   options.tuning.seal_interval_ms = 2;
   if (GetParam()) options.retained_versions = 90;
   const auto runtime = NewRealRuntime();

@@ -172,14 +172,18 @@ void Run(Runtime& runtime, const SimulationOptions& options, SimulationResult& r
   result.verdict = Converge(cluster, nemesis, clients);
   clients.Stop();
   std::uint64_t sealed_reads = 0;
+  std::uint64_t short_logs = 0;
   for (const NodeId id : cluster.replicas()) {
     const std::shared_ptr<Replica> replica = cluster.replica(id);
     if (replica == nullptr || replica->engine() == nullptr) continue;
-    sealed_reads += replica->engine()->statistics().sealed.reads;
+    const EngineStatistics statistics = replica->engine()->statistics();
+    sealed_reads += statistics.sealed.reads;
+    if (statistics.own_floor && statistics.sealed.horizon > statistics.own_floor) ++short_logs;
   }
   if (result.verdict.ok()) result.verdict = CheckFinalLedgers(cluster, nemesis);
   Count(cluster, nemesis, clients, result);
   result.tallies["reads from sealed files"] = sealed_reads;
+  result.tallies["nodes whose logs sealed files replaced"] = short_logs;
 }
 
 }  // namespace

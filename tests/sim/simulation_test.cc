@@ -29,6 +29,7 @@ TEST(Simulation, ReachesTheRarePaths) {
   std::set<std::string> unreached = {"blocks replaced",
                                      "halts: root_mismatch",
                                      "reads from sealed files",
+                                     "nodes whose logs sealed files replaced",
                                      "repairs",
                                      "restores that finished",
                                      "retries given their first receipt",

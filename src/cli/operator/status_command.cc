@@ -165,7 +165,8 @@ Lines Detail(const v1::NodeStatus& status, const Activity& activity) {
                   growth > 0 ? ", full in " + TimeSpan(storage.free_bytes() / growth) : ""));
   if (storage.has_floor()) add("history", fmt::format("from version {}", storage.floor()));
   if (storage.has_sealed_version()) {
-    add("sealed", fmt::format("through version {}", storage.sealed_version()));
+    add("sealed", fmt::format("through version {}, in place of the logs below {}",
+                              storage.sealed_version(), storage.log_horizon()));
   }
   const v1::HistoryStatus& history = status.history();
   for (const auto& [holder, version] : std::map(history.leases().begin(), history.leases().end())) {

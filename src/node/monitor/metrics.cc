@@ -130,6 +130,8 @@ void AddStorage(const v1::Storage& storage, Metrics& metrics) {
     metrics.Gauge("floor_version", "The oldest readable version.", storage.floor());
   metrics.Gauge("sealed_version", "The newest version in sealed files, or 0.",
                 storage.sealed_version());
+  metrics.Gauge("log_horizon", "Sealed files have replaced the logs below this version.",
+                storage.log_horizon());
   metrics.Gauge("sealed_bytes", "The size of the sealed files.", storage.sealed_bytes());
   metrics.Gauge("disk_free_bytes", "Free space under the data directory.", storage.free_bytes());
   metrics.Gauge("state_keys", "An estimate of the keys in the state.", storage.key_count());

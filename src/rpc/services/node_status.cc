@@ -97,6 +97,7 @@ void DescribeEngine(const Engine& engine, v1::NodeStatus& out) {
   if (statistics.floor) storage.set_floor(Number(*statistics.floor));
   storage.set_disk_bytes(statistics.disk_bytes);
   if (statistics.sealed.point) storage.set_sealed_version(Number(*statistics.sealed.point));
+  storage.set_log_horizon(Number(statistics.sealed.horizon));
   storage.set_sealed_bytes(statistics.sealed.disk_bytes);
   storage.set_stray_files(statistics.sealed.stray_files);
   storage.set_key_count(statistics.key_count);

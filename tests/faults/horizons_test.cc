@@ -1,0 +1,303 @@
+// Sealed files replace old logs, and every version stays what it was.
+
+#include <gmock/gmock.h>
+
+#include "disk/files.h"
+#include "engine/marker.h"
+#include "faults/scenarios.h"
+
+namespace tallyfold {
+namespace {
+
+using namespace std::chrono_literals;
+using Kind = Fault::Kind;
+
+constexpr HistoryOptions kSmallHistory{
+    .key_count = 12, .genesis_keys = 6, .max_transactions = 4, .large_value_bytes = 600};
+
+Version HorizonOf(CrashRig& rig) { return rig.engine().statistics().sealed.horizon; }
+
+std::uint64_t BytesTaken(CrashRig& rig, std::string_view part = {}) {
+  std::uint64_t bytes = 0;
+  for (const std::string& path : PathsWith(rig, part)) {
+    bytes += *(*rig.files().Open(path, OpenMode::kRead))->OwnedBytes();
+  }
+  return bytes;
+}
+
+void RemoveEach(CrashRig& rig, const std::vector<std::string>& paths) {
+  ASSERT_FALSE(paths.empty());
+  for (const std::string& path : paths) ASSERT_OK(RemoveFile(rig.files(), path));
+}
+
+Result<Verification> Verify(CrashRig& rig) {
+  return VerifyDirectory(rig.engine_options(), rig.files(), rig.runtime());
+}
+
+// Of every leaf, at the newest version. One that is refused as pruned is empty.
+std::vector<std::vector<Hash>> InclusionProofs(CrashRig& rig) {
+  const auto snapshot = *rig.engine().ReadAt(rig.model().tip());
+  std::vector<std::vector<Hash>> proofs;
+  for (std::uint64_t leaf = 0; leaf < snapshot->header().accumulator_size; ++leaf) {
+    const Result<std::vector<Hash>> proof = snapshot->ProveInclusion(leaf);
+    EXPECT_TRUE(proof.ok() || HasCode(proof, Code::kPruned)) << proof.status().ToString();
+    proofs.push_back(proof.ok() ? *proof : std::vector<Hash>());
+  }
+  return proofs;
+}
+
+Status Restore(CrashRig& rig, bool with_records) {
+  CrashRig peer(rig.runtime(), rig.options());
+  TF_TRY(peer.Boot(3));
+  const auto source = *peer.engine().ReadAt(peer.model().tip());
+  TF_TRY(rig.Open());
+  TF_TRY(rig.engine().BeginRestore({*peer.engine().committed(), *source->Frontier()}));
+  for (std::size_t shard = 0; shard < kShardCount; ++shard) {
+    const Prefix prefix = Prefix::Nth(shard, kShardBits);
+    TF_TRY(rig.engine().WriteChunk(prefix, (*source->Export(prefix, 1 << 20))->entries));
+  }
+  rig.Expect(peer.model(), peer.model().tip(), true);
+  return rig.engine().FinishRestore(with_records ? std::optional(*source->ExportRecords())
+                                                 : std::nullopt);
+}
+
+TEST(Horizons, EveryVersionOutlastsItsLogsAndNewFramesAreThoseOfANodeThatNeverSealed) {
+  for (const std::size_t sector_bytes : {512, 4096}) {
+    CrashRig::Run({.sector_bytes = sector_bytes, .cuts_logs = true}, [](CrashRig& rig) {
+      ASSERT_OK(rig.Boot());
+      for (std::size_t round = 1; round <= 4; ++round) {
+        ASSERT_OK(rig.CommitBlocks(round));
+        const auto proofs = InclusionProofs(rig);
+        ASSERT_OK(rig.engine().Compact());
+        EXPECT_EQ(HorizonOf(rig), rig.model().tip());
+        ASSERT_OK(rig.Recover());
+        EXPECT_EQ(InclusionProofs(rig), proofs);
+        rig.CutPower();
+        rig.RecoverAndCheck();
+      }
+    });
+  }
+}
+
+TEST(Horizons, AQuietVersionLastsAsUnderAThousandBytesWithTheDefaultSizes) {
+  constexpr std::uint64_t kVersions = 500;
+  CrashRig::Run({.sector_bytes = 4096, .history = kSmallHistory}, [](CrashRig& rig) {
+    rig.engine_options().tuning = {};
+    ASSERT_OK(rig.Boot());
+    const auto bytes_after_more = [&] {
+      for (std::uint64_t number = 0; number < kVersions; ++number) {
+        BlockBuilder builder;
+        builder.Put("payer", std::to_string(number));
+        builder.AddTransaction("payment");
+        EXPECT_OK(rig.engine().Commit(*rig.engine().Prepare(builder.Build({})), ""));
+      }
+      rig.runtime().Sleep(3min);
+      return BytesTaken(rig);
+    };
+    const std::uint64_t before = bytes_after_more();
+    EXPECT_LT(bytes_after_more(), before + 1000 * kVersions);
+    EXPECT_EQ(HorizonOf(rig), Version{2 * kVersions - Tuning().logged_versions});
+  });
+}
+
+TEST(Horizons, ABacklogShrinksAndAStartThenReadsNoMoreThanItDidForAShortHistory) {
+  CrashRig::Run({.history = kSmallHistory, .cuts_logs = true}, [](CrashRig& rig) {
+    rig.engine_options().tuning.seal_interval_ms = UINT32_MAX;
+    const auto bytes_to_start = [&](std::size_t more_versions) {
+      EXPECT_OK(Commits(more_versions)(rig));
+      const std::uint64_t transactions = Verify(rig)->transactions;
+      EXPECT_OK(rig.engine().Compact());
+      rig.Stop();
+      EXPECT_EQ(Verify(rig)->transactions, transactions);
+      const std::uint64_t before = rig.files().counters().read_bytes;
+      EXPECT_OK(rig.Open());
+      return rig.files().counters().read_bytes - before;
+    };
+    ASSERT_OK(rig.Boot());
+    const std::uint64_t short_start = bytes_to_start(10);
+    EXPECT_LT(bytes_to_start(200), short_start * 5 / 4);
+    EXPECT_LE(BytesTaken(rig, ".log"), kStoreCount * 4 * kPageBytes);
+  });
+}
+
+TEST(Horizons, ARestoredFloorOutlastsItsLogs) {
+  for (const bool with_records : {true, false}) {
+    CrashRig::Run({.cuts_logs = true}, [&](CrashRig& rig) {
+      ASSERT_OK(Restore(rig, with_records));
+      const auto records = [&] { return (*rig.engine().ReadAt(Version{3}))->ExportRecords(); };
+      ASSERT_OK(rig.CommitBlocks(3));
+      const auto proofs = InclusionProofs(rig);
+      const Result<VersionRecords> before = records();
+      rig.Stop();
+      ASSERT_OK(rig.Recover());
+      ASSERT_EQ(HorizonOf(rig), Version{6});
+      EXPECT_EQ(InclusionProofs(rig), proofs);
+      EXPECT_TRUE(with_records ? *records() == *before
+                               : records().status().code() == Code::kPruned);
+      rig.RecoverAndCheck();
+    });
+  }
+}
+
+TEST(Horizons, NoLogGoesUntilBothCopiesOfTheMarkerAndEveryCheckpointAreDurable) {
+  for (const char* const path : {"marker.1", "tree_15_"}) {
+    CrashRig::Run({.cuts_logs = true}, [&](CrashRig& rig) {
+      rig.engine_options().tuning.replay_bytes = 1 << 30;
+      rig.engine_options().tuning.logged_versions = UINT64_MAX;
+      ASSERT_OK(Booted(20)(rig));
+      rig.Stop();
+      rig.engine_options().tuning.logged_versions = 0;
+      ASSERT_OK(rig.Recover());
+      const std::uint64_t log_bytes = BytesTaken(rig, ".log");
+      rig.disk().Inject({.kind = Kind::kHold, .operations = Operations::kSync, .path = path});
+      rig.Settle();
+      ASSERT_EQ(rig.disk().tally().held, 1) << path;
+      EXPECT_EQ(BytesTaken(rig, ".log"), log_bytes);
+      rig.disk().Release();
+      rig.Settle();
+      EXPECT_LT(BytesTaken(rig, ".log"), log_bytes / 2);
+    });
+  }
+}
+
+TEST(Horizons, TheLogsStayWhileAFileFromAnEarlierRunDoesNotReadBack) {
+  CrashRig::Run({.damages_files = true, .cuts_logs = true}, [](CrashRig& rig) {
+    rig.engine_options().tuning.logged_versions = UINT64_MAX;
+    ASSERT_OK(rig.Boot());
+    std::string noise(40'000, 0);
+    std::ranges::generate(noise, std::mt19937(1));
+    ASSERT_OK(rig.Commit(WideBlock(noise, 1)));
+    ASSERT_OK(rig.CommitBlocks(3));
+    rig.Stop();
+    // The file still opens, since its end is whole.
+    const std::string path = PathsWith(rig, ".sealed", PathOf("transactions")).at(0);
+    std::string bytes = *ReadRawFile(rig.files(), path);
+    std::fill_n(bytes.begin(), 4 * kPageBytes, 0);
+    ASSERT_OK(WriteRawFile(rig.files(), path, bytes));
+
+    rig.engine_options().tuning.logged_versions = 0;
+    ASSERT_OK(rig.Recover());
+    Inject(rig, "fail op=write path=.sealed times=forever");
+    rig.runtime().Sleep(20s);
+    EXPECT_EQ(HorizonOf(rig), Version{0});
+    rig.CutPower();
+    rig.RecoverAndCheck();
+    EXPECT_EQ(HorizonOf(rig), rig.model().tip());
+  });
+}
+
+TEST(Horizons, ALostCatalogIsMadeAgainFromTheFilesOfThisHistory) {
+  CrashRig::Run({.cuts_logs = true}, [](CrashRig& rig) {
+    rig.engine_options().tuning.stack_bytes = 13'000;
+    CrashRig fork(rig.runtime(), rig.options());
+    ASSERT_OK(fork.Boot());
+    ASSERT_OK(fork.Commit(WideBlock("another history")));
+    ASSERT_OK(Commits(8)(fork));
+    ASSERT_OK(Booted(3)(rig));
+    DiskImage strays = rig.Image();
+    for (int round = 0; round < 2; ++round) ASSERT_OK(Commits(3)(rig));
+    const std::uint64_t files = rig.engine().statistics().sealed.files;
+    rig.Stop();
+    strays.merge(fork.Image());
+    for (const auto& [path, bytes] : strays) {
+      if (!path.ends_with(".sealed")) continue;
+      ASSERT_OK(WriteRawFile(rig.files(), path, bytes));
+    }
+    RemoveEach(rig, PathsWith(rig, "catalog-"));
+    EXPECT_EQ(Verify(rig)->damaged_sealed_files, 1);
+
+    ASSERT_OK(rig.Recover());
+    EXPECT_EQ(rig.engine().statistics().sealed.files, files);
+    rig.RecoverAndCheck();
+    EXPECT_EQ(Verify(rig)->damaged_sealed_files, 0);
+  });
+}
+
+TEST(Horizons, ACatalogIsNotMadeAgainWithoutTheFilesThatItNeeds) {
+  CrashRig::Run({.damages_files = true, .cuts_logs = true}, [](CrashRig& rig) {
+    ASSERT_OK(Booted(3)(rig));
+    rig.Stop();
+    const std::string path = PathsWith(rig, ".sealed", PathOf("transactions")).at(0);
+    const std::string bytes = *ReadRawFile(rig.files(), path);
+    RemoveEach(rig, {path});
+    EXPECT_THAT(Verify(rig).status().message(), testing::HasSubstr("holds versions 1 to 3"));
+    RemoveEach(rig, PathsWith(rig, "catalog-"));
+    EXPECT_THAT(rig.Open().message(), testing::HasSubstr("lack version 1"));
+    ASSERT_OK(WriteRawFile(rig.files(), path, bytes));
+    rig.RecoverAndCheck();
+  });
+}
+
+TEST(Horizons, SealedFilesWithNoMarkerAreLeftUntouched) {
+  CrashRig::Run({.cuts_logs = true}, [](CrashRig& rig) {
+    ASSERT_OK(Booted(3)(rig));
+    DiskImage image = rig.Image();
+    std::erase_if(image, [](const auto& file) { return !file.first.ends_with(".sealed"); });
+    RestoreImage(rig, image);
+    ExpectHalt(rig, Code::kCorrupt, "holds data");
+  });
+}
+
+TEST(Horizons, AnImageFromBeforeTheLogsWentDeletesNoSealedFileOnItsVolumeAndHeals) {
+  CrashRig::Run({.damages_files = true, .cuts_logs = true}, [](CrashRig& rig) {
+    rig.engine_options().store_directories = {{"transactions", "/a"}, {"state_07", "/a"}};
+    rig.engine_options().tuning.seal_interval_ms = UINT32_MAX;
+    rig.engine_options().await_repair = true;
+    ASSERT_OK(rig.files().CreateDirectory("/a"));
+    ASSERT_OK(Booted(20)(rig));
+    const DiskImage old = rig.Image();
+    ASSERT_OK(rig.engine().Compact());
+    const std::vector<std::string> newer = PathsWith(rig, ".sealed", "/a");
+    RestoreImage(rig, old);
+
+    CrashRig other(rig.runtime(), rig.options());
+    ASSERT_OK(Follow(other, rig.model(), rig.model().tip()));
+    HealthyPeer peer(other);
+    ASSERT_OK(rig.Open());
+    EXPECT_EQ(rig.engine().phase(), Phase::kDamaged);
+    ASSERT_OK(rig.engine().Repair(&peer));
+    rig.RecoverAndCheck();
+    EXPECT_THAT(PathsWith(rig, ".sealed", "/a"), testing::IsSupersetOf(newer));
+  });
+}
+
+struct HorizonSweep : SweepTest {
+  // The horizons have risen once. Two more versions are then sealed, and their logs deleted.
+  static Status AfterACut(CrashRig& rig) {
+    TF_TRY(Booted(2)(rig));
+    return rig.CommitBlocks(2);
+  }
+
+  static void Run(Fault fault, Step before = AfterACut) {
+    RunSweep({.rig = {.sector_bytes = 4096, .history = kSmallHistory, .cuts_logs = true},
+              .fault = std::move(fault),
+              // SealingSweep has the steps before this one.
+              .before = [&](CrashRig& rig) -> Status {
+                TF_TRY(before(rig));
+                while (rig.engine().statistics().sealed.point != rig.model().tip()) {
+                  rig.runtime().Sleep(1s);
+                }
+                return {};
+              },
+              .during = Commits(0),
+              .after =
+                  [](CrashRig& rig) {
+                    rig.RecoverAndCheck();
+                    EXPECT_EQ(HorizonOf(rig), rig.model().tip());
+                    EXPECT_EQ(BytesTaken(rig, ".log"), kStoreCount * 2 * kPageBytes);
+                  }});
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Sweep, HorizonSweep, AllSlices());
+TEST_P(HorizonSweep, PowerCut) { Run({.kind = Kind::kPowerCut}); }
+TEST_P(HorizonSweep, Kill) { Run({.kind = Kind::kKill}); }
+TEST_P(HorizonSweep, Failure) { Run({.kind = Kind::kFail}); }
+TEST_P(HorizonSweep, PowerCutWhileARestoredFloorIsSealed) {
+  Run({.kind = Kind::kPowerCut, .path = "transactions"}, [](CrashRig& rig) -> Status {
+    TF_TRY(Restore(rig, /*with_records=*/true));
+    return rig.CommitBlocks(2);
+  });
+}
+
+}  // namespace
+}  // namespace tallyfold
