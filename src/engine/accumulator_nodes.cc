@@ -22,13 +22,13 @@ Status AccumulatorNodes::StartAt(std::uint64_t leaf_index) {
 Status AccumulatorNodes::OpenLogged(std::uint64_t leaf_index) {
   TF_ASSIGN(const Version version, VersionOf(leaf_index));
   if (frames_.contains(version)) return {};
-  Ledger& ledger = view_.StoresAt(version).ledger();
-  TF_ASSIGN(AccumulatorFrame frame, ledger.Accumulator(version));
+  TF_ASSIGN(Ledger* const ledger, sealed_.Logs(version));
+  TF_ASSIGN(AccumulatorFrame frame, ledger->Accumulator(version));
   // The search trusted the metadata alone.
   const AccumulatorLead& lead = frame.lead();
   if (leaf_index >= lead.header.accumulator_size ||
       (leaf_index < lead.start.size() && version != view_.floor())) {
-    return ledger.Disagreement(version, "the metadata and the accumulator differ in size");
+    return ledger->Disagreement(version, "the metadata and the accumulator differ in size");
   }
   frames_.emplace(version, std::move(frame));
   return {};
@@ -36,10 +36,10 @@ Status AccumulatorNodes::OpenLogged(std::uint64_t leaf_index) {
 
 Result<const AccumulatorLead*> AccumulatorNodes::Open(Version version) {
   if (!frames_.contains(version)) {
-    Ledger& ledger = view_.StoresAt(version).ledger();
-    TF_ASSIGN(AccumulatorFrame frame, ledger.Accumulator(version));
+    TF_ASSIGN(Ledger* const ledger, sealed_.Logs(version));
+    TF_ASSIGN(AccumulatorFrame frame, ledger->Accumulator(version));
     if (frame.lead().header.version != version) {
-      return ledger.Disagreement(version, "the accumulator holds another version's header");
+      return ledger->Disagreement(version, "the accumulator holds another version's header");
     }
     frame.ExpectManyNodes();
     TF_TRY(Learn(version, frame.lead().header.accumulator_size));
@@ -87,8 +87,11 @@ Result<Version> AccumulatorNodes::VersionOf(std::uint64_t leaf_index) {
     const auto [high_size, high] = *above;
     if (above == versions_by_size_.begin()) {
       if (high == view_.floor()) return high;
-      // Most proofs are of the newest version, and never need the floor.
-      TF_TRY(Probe(versions_by_size_.size() == 1 ? Previous(high) : view_.floor()));
+      // Most proofs are of the newest version. Older leaves than the logs' come here only if their
+      // file cannot be read, or if they are an archive's.
+      const Version logged = view_.marker->log_floor();
+      const Version low = high > logged ? logged : view_.floor();
+      TF_TRY(Probe(versions_by_size_.size() == 1 ? Previous(high) : low));
       continue;
     }
     const auto [low_size, low] = *std::prev(above);
@@ -104,7 +107,8 @@ Result<Version> AccumulatorNodes::VersionOf(std::uint64_t leaf_index) {
 
 Status AccumulatorNodes::Probe(Version version) {
   Ledger& ledger = view_.StoresAt(version).ledger();
-  TF_ASSIGN(const VersionSummary summary, ledger.UncheckedSummary(version));
+  TF_ASSIGN(const VersionSummary summary,
+            view_.IsLogged(version) ? ledger.UncheckedSummary(version) : SummaryAt(view_, version));
   return Learn(version, summary.header.accumulator_size);
 }
 
@@ -116,8 +120,7 @@ Status AccumulatorNodes::Learn(Version version, std::uint64_t size) {
       (entry == versions_by_size_.begin() || std::prev(entry)->second < version)) {
     return {};
   }
-  Ledger& ledger = view_.StoresAt(version).ledger();
-  return ledger.Disagreement(version, "the accumulator's size is out of order");
+  return Disagreement(view_, version, "the accumulator's size is out of order");
 }
 
 }  // namespace tallyfold

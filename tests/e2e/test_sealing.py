@@ -2,9 +2,10 @@
 
 import random
 
-from harness import transfer, wait_for
+from harness import tallyfold, transfer, wait_for
 from test_monitoring import fetch
 from test_readers import Connection
+from test_volumes import add_below
 
 PAYER, PAYEE = "n0000000000", "n0000000001"
 VERSIONS = 100
@@ -48,15 +49,15 @@ def test_a_quiet_node_gets_the_space_of_its_logs_back(make_cluster):
 
     def proved():
         keys = [{"account": PAYER}]
-        return Connection(cluster).call("GetBatch", keys=keys, version=5, with_proofs=True).entries
+        return Connection(cluster).call("GetBatch", keys=keys, version=5, prove=True).entries
 
     def log_blocks():
         return sum(path.stat().st_blocks for path in data.glob("*/*.log"))
 
-    data = cluster.data("v0")
+    data = cluster.directory / "v0/data"
     answer, blocks = proved(), log_blocks()
     cluster.stop("v0")
-    add_below(cluster.config("v0"), "data_dir =", 'seal_interval = "1s"')
+    add_below(cluster.directory / "v0/node.toml", "data_dir =", 'seal_interval = "1s"')
     cluster.start("v0")
     wait_for(lambda: log_blocks() < blocks / 3, "the logs to shrink")
     cluster.stop("v0")

@@ -330,14 +330,14 @@ TEST(Sealing, TheScrubMendsASectorAndACopyOfTheCatalog) {
   });
 }
 
-TEST(Sealing, ALostCatalogLeavesStraysUntilADiscard) {
+TEST(Sealing, ALostCatalogComesBackAndADiscardRemovesIt) {
   CrashRig::Run({}, [](CrashRig& rig) {
     ASSERT_OK(SealedAfter(4)(rig));
     for (const std::size_t copies : {1, 2}) {
       rig.Stop();
       for (std::size_t i = 0; i < copies; ++i) Spoil(rig, PathsWith(rig, "catalog-")[i], 1);
       Restart(rig);
-      ExpectWhollySealed(rig, copies == 2 ? 1 + kShardCount : 0);
+      ExpectWhollySealed(rig);
       rig.CheckContents();
     }
     ASSERT_OK(rig.engine().Discard());

@@ -365,7 +365,7 @@ class PagedState final : public State {
 
   Result<Hash> Verify(Version version) override {
     TF_ASSIGN(const std::shared_ptr<const Crown> crown, CrownAt(version));
-    const Version floor = floor_;
+    const Version floor = std::max(floor_.load(), merkle_.log().horizon().version);
     TF_TRY(VerifyLogs(floor, version));
     TF_TRY(EachShard([&](std::size_t index) {
       return VerifyShard(*shards_[index], floor, version, crown->shard(index));
