@@ -227,6 +227,14 @@ class RepairSource {
   virtual Result<VersionRecords> FetchRecords(Version version) = 0;
   // Every entry under the prefix, which the source has proved against the header's state root.
   virtual Result<EntryList> FetchEntries(const Header& header, const Prefix& prefix) = 0;
+  // As FetchRecords, for `first` and perhaps some later versions up to `last`.
+  virtual Result<std::vector<VersionRecords>> FetchRun(Version first, Version last);
+  // Engine::ShardRoots for these consecutive versions. Only lost sealed records need it.
+  virtual Result<ByteList> FetchShardRoots(std::span<const Header> /*headers*/) {
+    return Status(Code::kUnavailable, "this source has no shard roots");
+  }
+  // Once this is true, Engine::FetchLostHistory ends soon.
+  virtual bool stopped() const { return false; }
   // A version that the ledger is certified to have reached. If the source has pruned the engine's
   // floor, a repair raises that as far as `retained_versions` would at this version.
   virtual Version newest() const { return Version{0}; }
@@ -255,6 +263,8 @@ class Engine {
   // It works after version 0 has gone, unless the engine was restored and never given the proof, or
   // was pruned by release 0.3.0 or an earlier one. Then it is kPruned.
   virtual Result<OpeningProof> ProveOpening(Version anchor) const = 0;
+  // The roots of the shards at `count` versions, for another engine's FetchLostHistory.
+  virtual Result<ByteList> ShardRoots(Version first, std::size_t count) const = 0;
   // Of the latest recovery, which is also logged.
   virtual RecoveryReport recovery_report() const = 0;
   // Does no I/O.
@@ -312,6 +322,10 @@ class Engine {
   // other errors, and may then be tried again. If it is then not live, kCorrupt means that only a
   // fresh restore will do.
   virtual Status Repair(RepairSource* peers) = 0;
+  // Fetches the records that statistics() lists as lost history, which the engine then puts in
+  // place by itself. One thread at a time may call it, beside any call but Discard and
+  // BeginRestore.
+  virtual Status FetchLostHistory(RepairSource& peers) = 0;
   // As Abort, but drops every version, and leaves the engine empty. Its archive stays, unattached.
   virtual Status Discard() = 0;
 

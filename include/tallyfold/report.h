@@ -77,6 +77,19 @@ struct SealedStatistics {
   std::uint64_t reads = 0;        // The answers that they have given since the last recovery.
 };
 
+// Consecutive sealed files that are missing, or damaged beyond their parity. Only reads that need
+// the lost bytes fail, and commits go on while the files are made again.
+struct LostHistory {
+  static constexpr std::string_view kRecords = "records";  // Only peers can replace these.
+
+  std::string what;  // That, or such as "writes of state_03".
+  Version first{};
+  Version last{};
+  std::string cause;
+
+  std::string ToString() const;
+};
+
 // How far one request of Engine::ReadBack has got.
 struct ReadBackProgress {
   enum class Stage : std::uint8_t {
@@ -108,6 +121,9 @@ struct EngineStatistics {
   ScrubProgress scrub;
   SealedStatistics sealed;
   std::vector<Damage> damage;  // Found by recovery, reads or the scrub, and not yet repaired.
+  std::vector<LostHistory> lost_history;
+
+  bool is_whole() const { return damage.empty() && lost_history.empty(); }
 };
 
 }  // namespace tallyfold

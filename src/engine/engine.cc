@@ -5,7 +5,9 @@
 #include "base/check.h"
 #include "engine/directory/restore_record.h"
 #include "engine/history/opening_proof.h"
+#include "engine/history/space_margin.h"
 #include "engine/lifecycle.h"
+#include "engine/repair/remake.h"
 #include "engine/sealing/sealed_ledger.h"
 #include "engine/snapshot.h"
 
@@ -45,6 +47,11 @@ class LocalEngine final : public Engine {
     TF_ASSIGN(const Gate::Pass pass, gate().EnterAt(anchor));
     TF_ASSIGN(const VersionSummary summary, SummaryAt(*pass, anchor));
     return tallyfold::ProveOpening(lifecycle_.site(), *pass, summary.header);
+  }
+
+  Result<ByteList> ShardRoots(Version first, std::size_t count) const override {
+    TF_ASSIGN(const Gate::Pass pass, gate().EnterAt(first));
+    return ReadShardRoots(*pass, first, count);
   }
 
   Result<ReadBackProgress> ReadBack(std::uint64_t ticket) override {
@@ -118,6 +125,13 @@ class LocalEngine final : public Engine {
   Status AttachArchive() override { return lifecycle_.AttachArchive(); }
   Status DropArchive() override { return lifecycle_.DropArchive(); }
 
+  Status FetchLostHistory(RepairSource& peers) override {
+    TF_TRY(lifecycle_.CheckWritable());
+    return FetchLostRecords(
+        lifecycle_.site(), [this] { return gate().marker()->floor; },
+        MarginBytes(0, statistics().stores), peers);
+  }
+
   Status BeginRestore(const RestoreTarget& target) override {
     TF_TRY(CheckRestoreTarget(lifecycle_.site(), target));
     const auto under_way = [&] {
@@ -172,6 +186,12 @@ class LocalEngine final : public Engine {
 };
 
 }  // namespace
+
+Result<std::vector<VersionRecords>> RepairSource::FetchRun(Version first, Version /*last*/) {
+  std::vector<VersionRecords> run;
+  TF_ASSIGN(run.emplace_back(), FetchRecords(first));
+  return run;
+}
 
 Result<std::unique_ptr<Engine>> Engine::Open(EngineOptions options, Disk& disk, Runtime& runtime) {
   TF_TRY(CheckOptions(options));

@@ -249,7 +249,11 @@ class Recovery {
       marker().repairs[store] = note;
       return WriteMarker();
     };
-    const RepairJob job{plan_, known, request_, write_note};
+    const auto write_catalog = [this](const Hash& catalog) {
+      marker().catalog = catalog;
+      return WriteMarker();
+    };
+    const RepairJob job{plan_, known, request_, write_note, write_catalog};
     TF_ASSIGN(Repaired repaired, RepairStores(site_, *result_.stores, job, result_.report));
     marker().progress = repaired.progress;
     marker().repairs.clear();

@@ -10,6 +10,7 @@
 #include "disk/salvaging_disk.h"
 #include "disk/watched_disk.h"
 #include "engine/repair/damage_log.h"
+#include "engine/repair/lost_files.h"
 #include "tallyfold/directory.h"
 
 namespace tallyfold {
@@ -33,6 +34,7 @@ struct Site {
   const std::shared_ptr<WorkerPool> workers;  // For computing.
   const std::shared_ptr<WorkerPool> writers;  // For waiting on the 22 stores' writes and syncs.
   mutable DamageLog damage;
+  mutable LostFiles lost_files{runtime};
   mutable BlockingMutex opening_proof_mutex{runtime};  // For writing that file.
   // For changing the marker of an archive that is open, which has no committer.
   mutable BlockingMutex archive_marker_mutex{runtime};

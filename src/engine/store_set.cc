@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "base/text.h"
 #include "disk/files.h"
+#include "engine/repair/stack_repair.h"
 #include "engine/sealing/catalog_files.h"
 #include "engine/sealing/lost_catalog.h"
 #include "stores/built_in_state.h"
@@ -63,6 +64,7 @@ Result<std::unique_ptr<StoreSet>> StoreSet::Open(const Site& site, const Overall
                         .memory_bytes = StateBytes(options, marker),
                         .read_only = access == Access::kReadOnly,
                         .tuning = options.tuning,
+                        .scan_sealed = std::bind_front(&ScanStack, std::ref(set->sealed_)),
                         .committed_roots = std::bind_front(&Ledger::StateRoots, &set->ledger_),
                         .find_sealed = std::bind_front(&SealedFiles::FindLogged, &set->sealed_)}));
   for (const LedgerPart part : kLedgerParts) set->stores_.push_back(&set->ledger_.store(part));

@@ -24,6 +24,8 @@ constexpr std::uint64_t kBytesBeforeFirstPass = 16 << 20;
 constexpr std::uint64_t kLeastBytesPerPass = 256 << 20;
 constexpr std::uint64_t kLongestStepBytes = 4 << 20;
 constexpr Duration kLongPass = std::chrono::minutes(1);
+// The stages of a pass over one set of stores.
+enum ScrubStage : std::uint8_t { kLedgerStage, kStateStage, kSealedStage, kScrubStages };
 
 Duration TimeToRead(std::uint64_t bytes, const EngineOptions& options) {
   const std::chrono::duration<double> seconds(static_cast<double>(bytes) /
@@ -323,12 +325,13 @@ void Upkeep::ChooseScrubStart() {
   const Archives archives = gate_.archives();
   std::vector<StoreSet*> sets = {&stores_};
   for (const std::shared_ptr<StoreSet>& archive : archives.open) sets.push_back(archive.get());
-  std::vector<std::uint64_t> bytes;  // Of each set's ledger stores in turn, and then its state.
+  std::vector<std::uint64_t> bytes;  // Of each set's ledger stores in turn, state and sealed files.
   for (StoreSet* const set : sets) {
     const std::span<Store* const> stores = set->stores();
     for (const LedgerPart part : kLedgerParts) bytes.push_back(stores[IndexOf(part)]->disk_bytes());
     bytes.push_back(0);
     for (const Store* store : stores.subspan(kFirstStateStore)) bytes.back() += store->disk_bytes();
+    bytes.push_back(sealed::BytesOf(set->sealed().catalog().Pin()->listed()));
   }
   const std::uint64_t total = std::reduce(bytes.begin(), bytes.end());
   if (TimeToRead(total, site_.options) < kLongPass) return;
@@ -337,12 +340,13 @@ void Upkeep::ChooseScrubStart() {
   std::uint64_t offset = site_.runtime.Random() % total;
   std::size_t chosen = 0;
   while (offset >= bytes[chosen]) offset -= bytes[chosen++];
-  const std::size_t depth = chosen / (kLedgerParts.size() + 1);
-  const std::size_t part = chosen % (kLedgerParts.size() + 1);
-  scrub_stage_ = 2 * depth;
+  const std::size_t depth = chosen / (kLedgerParts.size() + 2);
+  const std::size_t part = chosen % (kLedgerParts.size() + 2);
+  scrub_stage_ = kScrubStages * depth;
   if (part < kLedgerParts.size())
     return sets[depth]->ledger().StartScrubAt(kLedgerParts[part], offset);
-  ++scrub_stage_;
+  scrub_stage_ += part == kLedgerParts.size() ? kStateStage : kSealedStage;
+  if (part > kLedgerParts.size()) return sets[depth]->sealed().StartScrubAt(offset);
   sets[depth]->state().StartScrubAt(static_cast<double>(offset) /
                                     static_cast<double>(bytes[chosen]));
 }
@@ -351,6 +355,7 @@ void Upkeep::RewindScrub() {
   const auto rewind = [](StoreSet& stores) {
     stores.ledger().StartScrubAt(kLedgerParts.front(), 0);
     stores.state().StartScrubAt(0);
+    stores.sealed().StartScrubAt(0);
   };
   rewind(stores_);
   for (const std::shared_ptr<StoreSet>& archive : gate_.archives().open) rewind(*archive);
@@ -360,25 +365,31 @@ void Upkeep::RewindScrub() {
 }
 
 bool Upkeep::KnowsOfDamage() const {
-  return stores_.damaged() || gate_.Summarize().archive_unopened ||
-         std::ranges::any_of(gate_.archives().open, &StoreSet::damaged);
+  const auto is_damaged = [](const StoreSet& set) {
+    return set.damaged() || !set.site().lost_files.List().empty();
+  };
+  return is_damaged(stores_) || gate_.Summarize().archive_unopened ||
+         std::ranges::any_of(gate_.archives().open,
+                             [&](const auto& set) { return is_damaged(*set); });
 }
 
-// A pass has two stages, the ledger stores and the state, and then the same two of each archive.
+// A pass has the stages of the main stores, and then those of each archive.
 Time Upkeep::Scrub() {
   const std::uint64_t rate = site_.options.scrub_bytes_per_second;
   const Archives archives = gate_.archives();
-  const std::size_t stages = 2 + 2 * std::max<std::size_t>(archives.open.size(), 1);
+  const std::size_t stages = kScrubStages * (1 + std::max<std::size_t>(archives.open.size(), 1));
   const std::uint64_t budget_bytes =
       reading_back_ ? kLongestStepBytes
                     : std::clamp<std::uint64_t>(rate / 4, 64 << 10, kLongestStepBytes);
-  const std::size_t depth = scrub_stage_ / 2;
+  const std::size_t depth = scrub_stage_ / kScrubStages;
   StoreSet* stores = &stores_;
   if (depth > 0) stores = depth <= archives.open.size() ? archives.open[depth - 1].get() : nullptr;
   Result<State::ScrubStep> step = State::ScrubStep{};
   if (stores != nullptr) {
-    step = scrub_stage_ % 2 == 0 ? stores->ledger().Scrub(budget_bytes)
-                                 : stores->Watch(stores->state().Scrub(budget_bytes));
+    const std::size_t stage = scrub_stage_ % kScrubStages;
+    if (stage == kLedgerStage) step = stores->ledger().Scrub(budget_bytes);
+    if (stage == kStateStage) step = stores->Watch(stores->state().Scrub(budget_bytes));
+    if (stage == kSealedStage) step = stores->sealed().Scrub(budget_bytes);
   }
   Report("scrubbing", step.status());
   if (depth > 0 && stores != nullptr) NoteFailedVolume(*stores, step.status());

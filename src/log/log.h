@@ -120,6 +120,9 @@ class Log {
   // Durably drops everything after `keep`, or everything, staged frames included. It creates the
   // directory if need be, and otherwise needs no free space (C6).
   Status Cut(const std::optional<Progress>& keep);
+  // Follows a cut of everything. A log that was opened with a horizon gets it back, and the frame
+  // of this version will start there. Does no I/O.
+  void StartWith(Version version);
 
   // Writing.
 

@@ -147,6 +147,15 @@ Result<std::optional<FrameInfo>> Log::FramePastEnd() {
   return reader.NextHeader(parts_->FlushedSector() + 1, extent.stored_end);
 }
 
+void Log::StartWith(Version version) {
+  Horizon start = options().horizon;
+  SetHorizon(start);
+  start.version = version;
+  const std::lock_guard lock(parts_->mutex);
+  TF_CHECK(parts_->writable && !parts_->tip);
+  parts_->tip = parts_->flushed = parts_->before_frames = start.before();
+}
+
 Status Log::Cut(const std::optional<Progress>& keep) {
   Parts& log = *parts_;
   log.Reset(keep);

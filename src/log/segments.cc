@@ -209,7 +209,8 @@ Status SegmentWriter::Write(std::uint64_t first, std::span<const char> bytes) {
     const std::uint64_t index = segments_.IndexOf(first);
     const std::uint64_t room = (segments_.StartOf(index + 1) - first) * kSectorBytes;
     const auto piece = bytes.first(std::min<std::uint64_t>(room, bytes.size()));
-    const bool may_create = purpose_ == Purpose::kRepair || first == segments_.StartOf(index);
+    const bool may_create = purpose_ == Purpose::kRepair ||
+                            first == std::max(segments_.StartOf(index), segments_.begin());
     TF_TRY(MoveTo(index, may_create ? OpenMode::kCreate : OpenMode::kWrite));
     unsynced_.emplace_back(segments_.OffsetOf(first), piece.size());
     TF_TRY(WriteAt(segments_.OffsetOf(first), piece));

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <optional>
 #include <span>
+#include <vector>
 
 #include "sealed/catalog.h"
 
@@ -23,6 +24,11 @@ struct StackFiles {
   const ListedFile* snapshot = nullptr;  // Without one, the base lies below the tables.
   std::span<const ListedFile> tables;
 
+  std::vector<ListedFile> All() const {
+    std::vector<ListedFile> all(tables.begin(), tables.end());
+    if (snapshot != nullptr) all.push_back(*snapshot);
+    return all;
+  }
   // Whether the tables hold every write from the state at this version up to their end.
   bool Reaches(Version version) const {
     return !tables.empty() && tables.front().description.first <= Next(version) &&

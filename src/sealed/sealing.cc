@@ -30,6 +30,20 @@ Result<Opened> ReadBack(const Workshop& workshop, ListedFile& file) {
   return opened;
 }
 
+template <typename Opened>
+Result<ListedFile> MergeFiles(const Workshop& workshop, std::span<const ListedFile> files) {
+  std::deque<Opened> opened;
+  std::vector<const Opened*> inputs;
+  for (const ListedFile& file : files) {
+    TF_ASSIGN(Opened input,
+              Opened::Open(workshop.disk, workshop.AddressOf(file), workshop.compressor));
+    inputs.push_back(&opened.emplace_back(std::move(input)));
+  }
+  return Merge(workshop, inputs);
+}
+
+}  // namespace
+
 Result<ListedFile> WriteTable(const Workshop& workshop, const Description& description,
                               WriteSum& expected, const std::function<Status(TableWriter&)>& fill) {
   ListedFile file{Identity::Random(workshop.runtime), description};
@@ -49,8 +63,6 @@ Result<ListedFile> ProveRecords(const Workshop& workshop, ListedFile file,
   TF_TRY(records.Prove(file.description.last_header, take, workshop.WorkersFor(file.description)));
   return file;
 }
-
-}  // namespace
 
 Status CheckSectors(const SectorReader& sectors) {
   for (std::uint64_t group = 0; group < sectors.group_count(); ++group) {
@@ -143,6 +155,11 @@ Result<ListedFile> Merge(const Workshop& workshop, std::span<const Records* cons
   TF_TRY(nodes.WriteTo(writer));
   TF_TRY(writer.Finish(merged.description));
   return ProveRecords(workshop, merged, [](const Slice&) { return Status(); });
+}
+
+Result<ListedFile> MergeListed(const Workshop& workshop, std::span<const ListedFile> files) {
+  return files.front().description.kind == Kind::kTable ? MergeFiles<Table>(workshop, files)
+                                                        : MergeFiles<Records>(workshop, files);
 }
 
 RootSource RootsIn(const Workshop& workshop, const Catalog& catalog) {

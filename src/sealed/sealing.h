@@ -22,6 +22,7 @@
 #include "sealed/state/marks.h"
 #include "sealed/state/shard_state.h"
 #include "sealed/table/table_builder.h"
+#include "sealed/table/write_sum.h"
 
 namespace tallyfold::sealed {
 
@@ -79,6 +80,13 @@ class RangeSealer {
 // them. A table is proved against a second reading of its inputs, and records are hashed afresh.
 Result<ListedFile> Merge(const Workshop& workshop, std::span<const Table* const> tables);
 Result<ListedFile> Merge(const Workshop& workshop, std::span<const Records* const> files);
+Result<ListedFile> MergeListed(const Workshop& workshop, std::span<const ListedFile> files);
+
+Result<ListedFile> WriteTable(const Workshop& workshop, const Description& description,
+                              WriteSum& expected, const std::function<Status(TableWriter&)>& fill);
+// For a file of records that was just written. `take` is as for Records::Prove.
+Result<ListedFile> ProveRecords(const Workshop& workshop, ListedFile file,
+                                const std::function<Status(const Slice&)>& take);
 
 // The roots in the catalog's records, where a gap is kNotFound. The catalog must outlive the
 // result.

@@ -36,6 +36,20 @@ struct LoggedWrite {
 // Is given the index of a write that is sought, and says whether this is its key and value.
 using ValueOffer = std::function<bool(std::size_t, std::string_view key, std::string_view value)>;
 
+struct BaseScan {
+  Version version{};
+  std::uint64_t base_bytes = 0;
+  // Gives the next entries in order, and none at the end. It keeps this base, even if pruning
+  // replaces it.
+  std::function<Result<EntryList>()> next;
+};
+
+// Is given a key that is present, with about where the log had its last write, or nothing if that
+// is in the base. Returning false ends the walk.
+using SealedVisitor =
+    std::function<bool(const Hash& key_hash, std::string_view key, std::string_view value,
+                       std::optional<std::uint64_t> log_position)>;
+
 struct StateOptions {
   Disk* disk = nullptr;
   Runtime* runtime = nullptr;
@@ -49,6 +63,8 @@ struct StateOptions {
   std::uint64_t memory_bytes = 0;
   bool read_only = false;
   Tuning tuning;
+  // Visits the keys under a prefix at a sealed version above the base, in order of hash.
+  std::function<Status(const BaseScan&, const Prefix&, Version, const SealedVisitor&)> scan_sealed;
   // The state roots in the headers of some consecutive committed versions. If set, old versions
   // are checked against them.
   std::function<Result<std::vector<Hash>>(Version first, std::size_t count)> committed_roots;
@@ -57,9 +73,15 @@ struct StateOptions {
   std::function<Status(Version, std::span<const LoggedWrite>, const ValueOffer&)> find_sealed;
 };
 
+enum class StackCheck : std::uint8_t {
+  kSuspects,  // Only the files that will not open, or in which reads have met trouble.
+  kAll,
+};
+
 // What a repair of the state may draw on.
 struct StateRepair {
   Version floor{};
+  Version horizon{};  // The highest of the logs'.
   Version version{};
   std::span<const Progress> marked;  // The overall marker's, in the order of State::stores.
   // The write sets of a version above the floor.
@@ -67,6 +89,11 @@ struct StateRepair {
   std::function<Result<Hash>(Version)> root;
   // Proved entries from peers, or kUnavailable.
   std::function<Result<EntryList>(Version, const Prefix&)> fetch;
+  // Checks the sealed files that lead from a shard's base to a version, and makes any that are lost
+  // again. Each call of `base` starts at the shard's first key.
+  std::function<Status(std::size_t shard, Version, const std::function<BaseScan()>& base,
+                       StackCheck)>
+      mend_stack;
   // Where damage was met, if it was. That spares a search of the other large shards.
   std::vector<Location> met_at;
 };
@@ -95,13 +122,7 @@ class ShardHistory {
   virtual Result<std::vector<Subtree>> ReadChanges(Version first, std::size_t count,
                                                    const ChangeVisitor& visit) const = 0;
 
-  struct BaseScan {
-    Version version{};
-    std::uint64_t base_bytes = 0;
-    // Gives the next entries in order, and none at the end. It keeps this base, even if pruning
-    // replaces it.
-    std::function<Result<EntryList>()> next;
-  };
+  using BaseScan = tallyfold::BaseScan;
   virtual BaseScan ScanBase(const Prefix& prefix) const = 0;
   // Where a version ends in the shard's log.
   virtual Result<std::uint64_t> LogEnd(Version version) const = 0;

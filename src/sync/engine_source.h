@@ -25,6 +25,9 @@ class EngineSource final : public Source {
   Result<Chunk> ReadChunk(const ChunkRequest& request, Duration timeout) override;
   Result<HistoryBatch> ReadHistory(const HistoryRequest& request, Duration timeout) override;
   Result<AnchoredRecords> ReadRecords(const VersionRequest& request, Duration timeout) override;
+  Result<ByteList> ReadShardRoots(const RootsRequest& request, Duration /*timeout*/) override {
+    return engine_.ShardRoots(request.first, request.count);
+  }
 
   // As ReadChunk, but for a prefix of `least_length` or longer, where the tree is that deep.
   Result<Chunk> ReadNarrowChunk(const ChunkRequest& request, std::size_t least_length);

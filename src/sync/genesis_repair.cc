@@ -37,6 +37,14 @@ Result<VersionRecords> GenesisRepair::FetchRecords(Version version) {
   return peers_ == nullptr ? NoPeers(version) : peers_->FetchRecords(version);
 }
 
+Result<std::vector<VersionRecords>> GenesisRepair::FetchRun(Version first, Version last) {
+  return peers_ == nullptr ? NoPeers(first) : peers_->FetchRun(first, last);
+}
+
+Result<ByteList> GenesisRepair::FetchShardRoots(std::span<const Header> headers) {
+  return peers_ == nullptr ? NoPeers(headers.front().version) : peers_->FetchShardRoots(headers);
+}
+
 Result<EntryList> GenesisRepair::FetchEntries(const Header& header, const Prefix& prefix) {
   Result<EntryList> fetched =
       peers_ == nullptr ? NoPeers(header.version) : peers_->FetchEntries(header, prefix);

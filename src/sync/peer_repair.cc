@@ -3,11 +3,27 @@
 #include <utility>
 
 #include "base/check.h"
+#include "sealed/records/boundary.h"
+#include "sync/checks.h"
 #include "sync/chunk_fetch.h"
 #include "sync/chunk_plan.h"
 #include "sync/snapshot_sync.h"
 
 namespace tallyfold {
+namespace {
+
+// No hash covers a root's shape, so one that is empty or a leaf is believed only with its entries.
+Status CheckSmallShard(Source& source, Duration timeout, const Header& header, std::size_t shard,
+                       const Subtree& root) {
+  const Prefix prefix = Prefix::Nth(shard, kShardBits);
+  TF_ASSIGN(const Chunk chunk, source.ReadChunk({header.version, prefix, kPageBytes}, timeout));
+  TF_TRY(CheckChunk(chunk, prefix, header));
+  if (chunk.prefix == prefix && RootOf(chunk.entries, kShardBits) == root) return {};
+  return Error(Code::kCorrupt, "got a wrong root for shard {} at version {}", shard,
+               Number(header.version));
+}
+
+}  // namespace
 
 PeerRepair::PeerRepair(SyncSession& session, const Header& anchor, Version newest)
     : session_(session), anchor_(anchor), newest_(newest) {}
@@ -17,6 +33,50 @@ Result<VersionRecords> PeerRepair::FetchRecords(Version version) {
   session_.pool().Reconsider();
   TF_ASSIGN(AnchoredRecords records, tallyfold::FetchRecords(session_, version, anchor_));
   return std::move(records.version);
+}
+
+Result<std::vector<VersionRecords>> PeerRepair::FetchRun(Version first, Version last) {
+  const HistoryRequest request{.after = Previous(first),
+                               .last = last,
+                               .anchor = anchor_.version,
+                               .limit_bytes = session_.piece_bytes(),
+                               .with_records = true};
+  HistoryBatch batch;
+  session_.pool().Reconsider();
+  const Status asked =
+      session_.pool().Ask([&](Source& source, Duration timeout) -> Result<std::size_t> {
+        TF_ASSIGN(batch, source.ReadHistory(request, timeout));
+        TF_TRY(CheckHistory(batch, request, anchor_));
+        return batch.bytes();
+      });
+  // A batch starts after a version that its source holds, so none has that source's floor.
+  if (asked.code() == Code::kPruned) return RepairSource::FetchRun(first, last);
+  TF_TRY(asked);
+  std::vector<VersionRecords> run;
+  for (HistoryVersion& version : batch.versions) {
+    if (version.records == nullptr) return RepairSource::FetchRun(first, last);
+    run.push_back(*std::exchange(version.records, nullptr));
+  }
+  return run;
+}
+
+Result<ByteList> PeerRepair::FetchShardRoots(std::span<const Header> headers) {
+  ByteList encoded;
+  session_.pool().Reconsider();
+  TF_TRY(session_.pool().Ask([&](Source& source, Duration timeout) -> Result<std::size_t> {
+    TF_ASSIGN(encoded, source.ReadShardRoots({headers.front().version, headers.size()}, timeout));
+    TF_ASSIGN(const auto roots, sealed::CheckShardRoots(encoded, headers));
+    for (std::size_t i = 0; i < roots.size(); ++i) {
+      for (std::size_t shard = 0; shard < kShardCount; ++shard) {
+        const Subtree& root = roots[i][shard];
+        if (root.shape == Subtree::Shape::kInner || (i > 0 && roots[i - 1][shard] == root))
+          continue;
+        TF_TRY(CheckSmallShard(source, timeout, headers[i], shard, root));
+      }
+    }
+    return encoded.bytes().size();
+  }));
+  return encoded;
 }
 
 Result<EntryList> PeerRepair::FetchEntries(const Header& header, const Prefix& prefix) {

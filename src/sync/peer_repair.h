@@ -14,6 +14,9 @@ class PeerRepair final : public RepairSource {
 
   Result<VersionRecords> FetchRecords(Version version) override;
   Result<EntryList> FetchEntries(const Header& header, const Prefix& prefix) override;
+  Result<std::vector<VersionRecords>> FetchRun(Version first, Version last) override;
+  Result<ByteList> FetchShardRoots(std::span<const Header> headers) override;
+  bool stopped() const override { return session_.pool().cancelled(); }
   Version newest() const override { return newest_; }
 
  private:

@@ -53,12 +53,18 @@ class RemoteSource final : public Source {
       reply = Call(plain, timeout);
     }
     TF_TRY(reply.status());
-    return wire::DecodeHistoryBatch(*reply);
+    return request.with_records ? wire::DecodeRecordsBatch(*reply)
+                                : wire::DecodeHistoryBatch(*reply);
   }
 
   Result<AnchoredRecords> ReadRecords(const VersionRequest& request, Duration timeout) override {
     TF_ASSIGN(const std::string reply, Call(wire::RecordsRequest{request}, timeout));
     return wire::DecodeAnchoredRecords(reply);
+  }
+
+  Result<ByteList> ReadShardRoots(const RootsRequest& request, Duration timeout) override {
+    TF_ASSIGN(const std::string reply, Call(request, timeout));
+    return wire::DecodeShardRoots(reply);
   }
 
  private:

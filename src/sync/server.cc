@@ -99,6 +99,10 @@ class SyncServer::Parts {
     return throttle_.Run([&] { return Encoded(source_.ReadRecords(request, kNoTimeout)); });
   }
 
+  Result<std::string> Answer(NodeId, const RootsRequest& request) {
+    return throttle_.Run([&] { return Encoded(source_.ReadShardRoots(request, kNoTimeout)); });
+  }
+
   Result<std::string> Answer(NodeId, const wire::ReadBackRequest& request) {
     return Encoded(engine_.ReadBack(request.ticket));
   }

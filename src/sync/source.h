@@ -56,9 +56,14 @@ struct HistoryRequest {
   Version anchor{};
   std::size_t limit_bytes = 0;
   bool prove_each = false;    // A path for every version, and not only for the batch's last.
-  bool with_records = false;  // In place of blocks. Only a source in this process can give them.
+  bool with_records = false;  // In place of blocks.
   // If the first version is a large one, the source may give an empty batch instead.
   bool only_small = false;
+};
+
+struct RootsRequest {
+  Version first{};
+  std::size_t count = 0;  // Up to kMaxBatchVersions.
 };
 
 struct HistoryVersion {
@@ -107,6 +112,10 @@ class Source {
   virtual Result<HistoryBatch> ReadHistory(const HistoryRequest& request, Duration timeout) = 0;
 
   virtual Result<AnchoredRecords> ReadRecords(const VersionRequest& request, Duration timeout) = 0;
+  // As Engine::ShardRoots. A backup has none.
+  virtual Result<ByteList> ReadShardRoots(const RootsRequest& /*request*/, Duration /*timeout*/) {
+    return Status(Code::kPruned, "this source has no shard roots");
+  }
 };
 
 using Sources = std::vector<std::unique_ptr<Source>>;

@@ -138,13 +138,15 @@ void ReadFields(Reader& reader, ChunkRequest& request) {
 
 constexpr std::uint8_t kProveEach = 1;
 constexpr std::uint8_t kOnlySmall = 2;
+constexpr std::uint8_t kWithRecords = 4;
 
 void PutFields(std::string& out, const HistoryRequest& request) {
   PutVersion(out, request.after);
   PutVersion(out, request.last);
   PutVersion(out, request.anchor);
   PutVarint(out, request.limit_bytes);
-  PutByte(out, (request.prove_each ? kProveEach : 0) | (request.only_small ? kOnlySmall : 0));
+  PutByte(out, (request.prove_each ? kProveEach : 0) | (request.only_small ? kOnlySmall : 0) |
+                   (request.with_records ? kWithRecords : 0));
 }
 void ReadFields(Reader& reader, HistoryRequest& request) {
   request.after = ReadVersion(reader);
@@ -152,9 +154,20 @@ void ReadFields(Reader& reader, HistoryRequest& request) {
   request.anchor = ReadVersion(reader);
   request.limit_bytes = reader.ReadVarint();
   const std::uint8_t flags = reader.ReadByte();
-  if (flags > (kProveEach | kOnlySmall)) reader.Fail();
+  if (flags > (kProveEach | kOnlySmall | kWithRecords)) reader.Fail();
   request.prove_each = (flags & kProveEach) != 0;
   request.only_small = (flags & kOnlySmall) != 0;
+  request.with_records = (flags & kWithRecords) != 0;
+}
+
+void PutFields(std::string& out, const RootsRequest& request) {
+  PutVersion(out, request.first);
+  PutVarint(out, request.count);
+}
+void ReadFields(Reader& reader, RootsRequest& request) {
+  request.first = ReadVersion(reader);
+  request.count = reader.ReadVarint();
+  if (request.count > kMaxBatchVersions) reader.Fail();
 }
 
 void PutFields(std::string& out, const ReadBackRequest& request) { PutVarint(out, request.ticket); }
@@ -240,6 +253,19 @@ Result<ReadBackProgress> DecodeReadBackProgress(std::string_view bytes) {
   if (progress.stage > ReadBackProgress::Stage::kFailed) reader.Fail();
   TF_TRY(reader.Finish("progress of a read-back"));
   return progress;
+}
+
+std::string Encode(const ByteList& shard_roots) {
+  std::string out;
+  PutByteList(out, shard_roots);
+  return out;
+}
+
+Result<ByteList> DecodeShardRoots(std::string_view bytes) {
+  Reader reader(bytes);
+  ByteList roots = reader.ReadByteList();
+  TF_TRY(reader.Finish("shard roots"));
+  return roots;
 }
 
 std::string Encode(const SnapshotHead& head) {

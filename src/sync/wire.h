@@ -24,7 +24,7 @@ struct ReadBackRequest {
 
 // The first byte is kFirstSyncRequest plus the index here, so new kinds go at the end.
 using Request = std::variant<DescribeRequest, LeaseRequest, ReleaseRequest, ChunkRequest,
-                             HistoryRequest, RecordsRequest, ReadBackRequest>;
+                             HistoryRequest, RecordsRequest, ReadBackRequest, RootsRequest>;
 
 std::string Encode(const Request& request);
 std::string Encode(const Offer& offer);
@@ -33,6 +33,7 @@ std::string Encode(const Chunk& chunk);
 std::string Encode(const HistoryBatch& batch);
 std::string Encode(const AnchoredRecords& records);
 std::string Encode(const ReadBackProgress& progress);
+std::string Encode(const ByteList& shard_roots);
 
 Result<Request> DecodeRequest(std::string_view bytes);
 Result<Offer> DecodeOffer(std::string_view bytes);
@@ -46,6 +47,7 @@ Result<AnchoredRecords> DecodeAnchoredRecords(std::string_view bytes);
 // How many transactions the records that begin with these bytes claim to have.
 std::uint64_t TransactionsInRecords(std::string_view start);
 Result<ReadBackProgress> DecodeReadBackProgress(std::string_view bytes);
+Result<ByteList> DecodeShardRoots(std::string_view bytes);
 
 void PutCommitted(std::string& out, const Committed& committed);
 Committed ReadCommitted(Reader& reader);

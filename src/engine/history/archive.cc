@@ -36,6 +36,10 @@ class ArchiveSource final : public RepairSource {
     return peers_ == nullptr ? NoPeers(header.version) : peers_->FetchEntries(header, prefix);
   }
 
+  Result<ByteList> FetchShardRoots(std::span<const Header> headers) override {
+    return peers_ == nullptr ? NoPeers(headers.front().version) : peers_->FetchShardRoots(headers);
+  }
+
  private:
   // Fails unless the archive ends with this version. It mends what keeps the archive from opening
   // or from giving the answer, until that fails once.

@@ -30,6 +30,9 @@ class RepairWithinRoom final : public RepairSource {
 
   Result<VersionRecords> FetchRecords(Version version) override;
   Result<EntryList> FetchEntries(const Header& header, const Prefix& prefix) override;
+  Result<ByteList> FetchShardRoots(std::span<const Header> headers) override {
+    return peers_.FetchShardRoots(headers);
+  }
 
  private:
   RepairSource& peers_;

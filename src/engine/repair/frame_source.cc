@@ -63,7 +63,7 @@ Result<VersionSummary> FrameSource::LocalSummary(LedgerPart part, Version versio
 
 Result<LedgerVersion> FrameSource::FromRecords(const Header& header) {
   VersionRecords version{.header = header};
-  if (header.version > marker_.floor) {
+  if (header.version > marker_.LogFloorOf(IndexOf(LedgerPart::kAccumulator))) {
     const Version parent = Previous(header.version);
     TF_ASSIGN(const AccumulatorFrame previous,
               last_made_ == parent ? AccumulatorFrame::Open(ReaderOf(last_made_frame_))
@@ -73,7 +73,7 @@ Result<LedgerVersion> FrameSource::FromRecords(const Header& header) {
     version.parent_frontier = start.peaks();
     TF_ASSIGN(version.records, ledger_.StoredRecords(header.version));
   }
-  // At a floor above genesis the parent is gone, and this fails.
+  // At a floor or a horizon above genesis the parent is gone, and this fails.
   return LedgerVersion::Checked(std::move(version), &ledger_.workers());
 }
 

@@ -7,6 +7,7 @@
 #include "base/check.h"
 #include "disk/files.h"
 #include "engine/repair/frame_source.h"
+#include "engine/repair/stack_repair.h"
 
 namespace tallyfold {
 namespace {
@@ -50,7 +51,8 @@ class LedgerStoreRepair {
         ledger_(stores.ledger()),
         store_(ledger_.store(part)),
         log_(store_.log()),
-        floor_(stores.opened_at().floor),
+        floor_(stores.opened_at().LogFloorOf(IndexOf(part))),
+        start_(log_.horizon().version == floor_ ? log_.horizon().before() : std::nullopt),
         marked_(stores.opened_at().progress[IndexOf(part)]),
         source_(source),
         pace_(pace),
@@ -230,7 +232,7 @@ class LedgerStoreRepair {
 
   // The first version to put back after a whole frame, or at the start of the log.
   Result<Version> VersionAfter(const std::optional<Progress>& before) const {
-    if (!before && (floor_ == Version{0} || log_.begin_position() == 0)) return floor_;
+    if (!before && (floor_ == Version{0} || start_ || log_.begin_position() == 0)) return floor_;
     if (before && Next(before->version) >= floor_ && before->version < marked_.version) {
       return Next(before->version);
     }
@@ -246,6 +248,7 @@ class LedgerStoreRepair {
 
   // Puts frames back in place, from `version` to `last` and then until the next one is whole.
   Status Rewrite(std::optional<Progress> before, Version version, Version last) {
+    if (!before) before = start_;
     while (true) {
       TF_ASSIGN(const std::string payload, PayloadAfter(before, version));
       TF_TRY(Note(before, version));
@@ -266,6 +269,7 @@ class LedgerStoreRepair {
       TF_ASSIGN(std::string payload, FrameOf(version));
       TF_TRY(Note(before, version));
       if (version == first) TF_TRY(log_.Cut(before));
+      if (!before) log_.StartWith(first);
       unflushed_bytes += payload.size() + kPageBytes;
       before = log_.Stage(version, std::move(payload)).progress;
       ++outcome_.repaired_versions;
@@ -315,7 +319,8 @@ class LedgerStoreRepair {
   Ledger& ledger_;
   LedgerStore& store_;
   Log& log_;
-  const Version floor_;
+  const Version floor_;                  // The oldest version that the log must hold.
+  const std::optional<Progress> start_;  // What precedes its frame, if that is the horizon.
   Progress marked_;  // Its position moves if frames are appended with another disk's padding.
   FrameSource& source_;
   Pace& pace_;
@@ -330,7 +335,9 @@ Result<StateRepaired> RepairState(StoreSet& stores, const RepairJob& job, Pace& 
   RepairSource* const peers = job.request.peers;
   const View view = ViewForRepair(stores);
   SealedLedger sealed(view);
+  StackRepair stacks(stores.site(), stores.sealed(), peers, job.write_catalog);
   StateRepair repair{.floor = marker.floor,
+                     .horizon = marker.horizon(),
                      .version = marker.version(),
                      .marked = std::span(marker.progress).subspan(kFirstStateStore),
                      .write_sets = [&](Version version) -> Result<ByteList> {
@@ -349,9 +356,13 @@ Result<StateRepaired> RepairState(StoreSet& stores, const RepairJob& job, Pace& 
                      .fetch = [&](Version version, const Prefix& prefix) -> Result<EntryList> {
                        if (peers == nullptr)
                          return Error(Code::kUnavailable, "only peers have what is lost");
-                       TF_ASSIGN(const VersionSummary summary, SummaryAt(view, version));
-                       return peers->FetchEntries(summary.header, prefix);
-                     }};
+                       if (const auto own = SummaryAt(view, version); own.ok()) {
+                         return peers->FetchEntries(own->header, prefix);
+                       }
+                       TF_ASSIGN(const VersionRecords theirs, peers->FetchRecords(version));
+                       return peers->FetchEntries(theirs.header, prefix);
+                     },
+                     .mend_stack = std::bind_front(&StackRepair::Mend, &stacks)};
   for (const Status& met : job.known.state) repair.met_at.push_back(met.location());
   // With no peers there is nobody to wait for.
   const auto settled = [&](const Status& status) {
@@ -368,7 +379,7 @@ Result<StateRepaired> RepairState(StoreSet& stores, const RepairJob& job, Pace& 
 
 Result<Repaired> RepairStores(const Site& site, StoreSet& stores, const RepairJob& job,
                               RecoveryReport& report) {
-  const auto& [plan, known, request, write_note] = job;
+  const auto& [plan, known, request, write_note, write_catalog] = job;
   const auto planned = [&](std::size_t index) {
     return job.plan.stores[index].action == StorePlan::Action::kRepair;
   };

@@ -11,8 +11,8 @@
 // A ledger store's frames depend only on the blocks (C5), so a damaged frame is encoded again and
 // written where it was, and a store that is behind is appended to until it has the checksum that
 // the marker holds. If the frames come out differently, say from another release of zstd, the
-// store is written again from the floor. The overall marker says where a repair is writing, so that
-// after a crash or an error the next one writes those frames again and goes on from them.
+// store is written again from its horizon. The overall marker says where a repair is writing, so
+// that after a crash or an error the next one writes those frames again and goes on from them.
 
 #include <functional>
 #include <vector>
@@ -27,6 +27,8 @@ struct RepairJob {
   RecoveryRequest request;
   // Makes a note durable in the overall marker.
   std::function<Status(std::size_t store, const RepairNote&)> write_note;
+  // Does the same for the hash of a catalog.
+  std::function<Status(const Hash&)> write_catalog;
 };
 
 struct Repaired {

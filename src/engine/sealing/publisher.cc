@@ -60,20 +60,15 @@ Status Publisher::Resume() {
   std::set<sealed::Identity> present;
   for (const Found& file : found) present.insert(file.address.identity);
 
-  sealed::CatalogChange lost;
   for (const sealed::ListedFile& file : catalog.listed()) {
-    if (!present.contains(file.identity)) lost.given_up.push_back(file.identity);
-  }
-  if (!lost.given_up.empty()) {
-    site_.runtime.Log(Severity::kWarning,
-                      fmt::format("{} sealed files are missing, and are made again from the logs",
-                                  lost.given_up.size()));
-    TF_TRY(Publish(lost));
+    if (present.contains(file.identity)) continue;
+    site_.lost_files.Add(file,
+                         Error(Code::kCorrupt, "{} is missing", workshop_.AddressOf(file).path()));
   }
   for (const auto& [identity, range, file_bytes, log_span] : catalog.retired()) {
     const sealed::ListedFile* const cover = catalog.Find(range.kind, range.shard, range.last);
     if (cover != nullptr && present.contains(identity) && present.erase(cover->identity) > 0) {
-      TF_TRY(Scrub(*cover).status());
+      TF_TRY(CheckSealedFile(site_, workshop_, *cover).status());
     }
   }
   const Status mended = ScrubCatalog();
@@ -91,13 +86,15 @@ Status Publisher::Publish(sealed::CatalogChange change) {
   for (const sealed::Identity& identity : std::exchange(deleted_, {})) read_back_.erase(identity);
   read_back_.merge(IdentitiesOf(change.added));
   files_.catalog().Publish(std::move(next));
+  site_.lost_files.KeepListed(*files_.catalog().Pin());
   return has_resumed_ ? Tidy() : Status();
 }
 
 Status Publisher::ReadBack(const sealed::ListedFile& file) {
   const auto sectors = sealed::SectorReader::Open(workshop_.disk, workshop_.AddressOf(file));
   Status status = sectors.status();
-  if (status.ok() && !read_back_.contains(file.identity)) status = CheckSectors(**sectors);
+  if (status.ok() && (!read_back_.contains(file.identity) || site_.lost_files.Has(file.identity)))
+    status = CheckSectors(**sectors);
   if (status.ok()) read_back_.insert(file.identity);
   if (IsSealedDamage(status)) files_.Suspect(file.identity);
   return status;
@@ -126,6 +123,7 @@ Status Publisher::Tidy() {
   const std::set<sealed::Identity> deletable = IdentitiesOf(unpinned);
   std::vector<std::string> strays;
   for (const auto& [address, path] : found) {
+    if (path != address.path() && site_.lost_files.IsDraft(address.identity)) continue;
     const bool is_known = listed.contains(address.identity) || retired.contains(address.identity);
     if (!is_known && path == address.path()) {
       strays.push_back(path);
@@ -149,30 +147,6 @@ Status Publisher::Tidy() {
   TF_TRY(RemoveOtherCatalogs(disk, site_.options.directory, published_));
   is_tidy_ = deletable.size() == retired.size();
   return {};
-}
-
-Result<bool> Publisher::Scrub(const sealed::ListedFile& file, std::uint64_t first,
-                              std::uint64_t count) {
-  Disk& disk = workshop_.disk;
-  Result<bool> more = [&]() -> Result<bool> {
-    TF_ASSIGN(const auto sectors, sealed::SectorReader::Open(disk, workshop_.AddressOf(file)));
-    std::uint64_t group = first;
-    for (; group < sectors->group_count() && group - first < count; ++group) {
-      TF_ASSIGN(const bool is_bad, sectors->Scrub(group));
-      if (!is_bad) continue;
-      TF_ASSIGN(const auto writable, disk.Open(sectors->path(), OpenMode::kWrite));
-      TF_TRY(sectors->Scrub(group, writable.get()).status());
-      TF_ASSIGN(const bool stays_bad, sectors->Scrub(group));
-      if (stays_bad) return Error(Code::kCorrupt, "a sector of {} stays bad", sectors->path());
-      site_.runtime.Log(Severity::kWarning, "parity has mended " + sectors->path());
-    }
-    return group < sectors->group_count();
-  }();
-  if (!IsSealedDamage(more.status())) return more;
-  site_.runtime.Log(Severity::kWarning,
-                    "a sealed file is made again from the logs: " + more.status().message());
-  TF_TRY(Publish({.given_up = {file.identity}}));
-  return false;
 }
 
 Status Publisher::ScrubCatalog() {

@@ -37,10 +37,6 @@ class Publisher {
   // opened. Otherwise the file becomes a suspect.
   Status ReadBack(const sealed::ListedFile& file);
 
-  // Checks and mends up to `count` groups of sectors from `first` on, and returns whether more
-  // follow. A file that cannot be mended is given up, so that its versions are sealed again.
-  Result<bool> Scrub(const sealed::ListedFile& file, std::uint64_t first = 0,
-                     std::uint64_t count = UINT64_MAX);
   Status ScrubCatalog();
 
  private:

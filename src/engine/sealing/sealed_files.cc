@@ -109,16 +109,7 @@ Status SealedFiles::FindLogged(Version version, std::span<const LoggedWrite> wri
   });
 }
 
-void SealedFiles::Suspect(const sealed::Identity& identity) {
-  const std::lock_guard lock(mutex_);
-  suspects_.insert(identity);
-}
-
-std::optional<sealed::Identity> SealedFiles::TakeSuspect() {
-  const std::lock_guard lock(mutex_);
-  if (suspects_.empty()) return std::nullopt;
-  return suspects_.extract(suspects_.begin()).value();
-}
+void SealedFiles::Suspect(const sealed::Identity& identity) { site_.lost_files.Suspect(identity); }
 
 SealedStatistics SealedFiles::Statistics(Version floor) const {
   const std::shared_ptr<const sealed::Catalog> catalog = catalog_.Pin();

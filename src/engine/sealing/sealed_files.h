@@ -1,17 +1,17 @@
 #pragma once
 
-// The sealed files of one set of stores: the catalog that reads pin, a bounded cache of open files,
-// and the files in which reads have met trouble. Records lie in the folder of the transactions, and
+// The sealed files of one set of stores: the catalog that reads pin, and a bounded cache of open
+// files. Records lie in the folder of the transactions, and
 // every other file in its shard's.
 
 #include <atomic>
 #include <map>
 #include <memory>
 #include <mutex>
-#include <set>
 #include <variant>
 
 #include "base/blocking_mutex.h"
+#include "engine/repair/sealed_scrub.h"
 #include "engine/site.h"
 #include "sealed/current_catalog.h"
 #include "sealed/sealing.h"
@@ -21,6 +21,10 @@ namespace tallyfold {
 // The sealer's share of the engine's memory.
 inline std::uint64_t SealingBytes(const EngineOptions& options) {
   return std::min<std::uint64_t>(options.memory_bytes / 32, 256 << 20);
+}
+// What it works in, which a very small share would not suffice for.
+inline std::uint64_t SealerBytes(const EngineOptions& options) {
+  return std::max<std::uint64_t>(SealingBytes(options), 1 << 20);
 }
 
 // The share of the proofs and chunks that are being made from sealed files.
@@ -55,7 +59,12 @@ class SealedFiles {
 
   // Asks the sealer to check a file, and to mend or replace it.
   void Suspect(const sealed::Identity& identity);
-  std::optional<sealed::Identity> TakeSuspect();
+
+  // As in State. For the one thread that scrubs.
+  Result<State::ScrubStep> Scrub(std::uint64_t budget_bytes) {
+    return scrubber_.Step(site_, workshop_, *catalog_.Pin(), budget_bytes);
+  }
+  void StartScrubAt(std::uint64_t offset) { scrubber_.StartAt(*catalog_.Pin(), offset); }
 
   // A proof or a chunk holds one of the turns that SealedTreeBytes allows. While it hashes a whole
   // shard, it holds that turn too.
@@ -81,6 +90,7 @@ class SealedFiles {
   sealed::Compressor compressor_;
   const sealed::Workshop workshop_;
   sealed::CurrentCatalog catalog_{sealed::Catalog()};
+  SealedScrubber scrubber_;
   std::atomic<std::uint64_t> reads_ = 0;
   std::atomic<std::uint64_t> strays_ = 0;
   BlockingMutex tree_turns_;
@@ -90,7 +100,6 @@ class SealedFiles {
   std::mutex mutex_;  // Guards the rest.
   std::map<sealed::Identity, Cached> open_;
   std::uint64_t uses_ = 0;
-  std::set<sealed::Identity> suspects_;
 };
 
 }  // namespace tallyfold

@@ -17,13 +17,10 @@ using sealed::ListedFile;
 constexpr Duration kLookInterval = std::chrono::seconds(1);
 constexpr Duration kLongestRetryPause = std::chrono::minutes(10);
 constexpr Duration kPauseBetweenScrubs = std::chrono::minutes(1);
-constexpr std::uint64_t kLeastMemoryBytes = 1 << 20;
 constexpr std::uint64_t kMemoryPerUnsealedByte = 16;
 constexpr std::uint64_t kMostThreads = 8;
 // Each takes about a MiB, from the quarter that a range's tables leave.
 constexpr std::uint64_t kMemoryPerThreadBytes = 4 << 20;
-// Sealed files are about this much smaller than the logs, so both passes take about as long.
-constexpr std::uint64_t kScrubShare = 8;
 // With a backlog tables wait for company, so that each byte is merged less often.
 constexpr std::size_t kBacklogTables = 12;
 
@@ -39,18 +36,6 @@ std::vector<std::span<const ListedFile>> AllSeries(const sealed::Catalog& catalo
   return all;
 }
 
-template <typename Opened>
-Result<ListedFile> MergeFiles(const sealed::Workshop& workshop, std::span<const ListedFile> files) {
-  std::deque<Opened> opened;
-  std::vector<const Opened*> inputs;
-  for (const ListedFile& file : files) {
-    TF_ASSIGN(Opened input,
-              Opened::Open(workshop.disk, workshop.AddressOf(file), workshop.compressor));
-    inputs.push_back(&opened.emplace_back(std::move(input)));
-  }
-  return sealed::Merge(workshop, inputs);
-}
-
 }  // namespace
 
 std::unique_ptr<Sealer> Sealer::Start(StoreSet& stores, Gate& gate, Committer& committer) {
@@ -63,7 +48,7 @@ Sealer::Sealer(StoreSet& stores, Gate& gate, Committer& committer)
       stores_(stores),
       gate_(gate),
       committer_(committer),
-      memory_bytes_(std::max(SealingBytes(site_.options), kLeastMemoryBytes)),
+      memory_bytes_(SealerBytes(site_.options)),
       interval_(std::chrono::milliseconds(std::max(site_.options.tuning.seal_interval_ms, 1U))),
       pace_(site_, gate, [&committer] { return committer.busy_time(); }),
       paced_disk_(site_.disk, [this] { return !pace_.Yield().ok(); }),
@@ -87,7 +72,7 @@ void Sealer::Run() {
     Time retry_at{};
     Duration pause = kLookInterval;
   };
-  auto steps = std::to_array<Step>({{&Sealer::CheckSuspects},
+  auto steps = std::to_array<Step>({{&Sealer::Mend},
                                     {&Sealer::Drop},
                                     {&Sealer::Seal},
                                     {&Sealer::SealMarks},
@@ -95,7 +80,7 @@ void Sealer::Run() {
                                     {&Sealer::Merge},
                                     {&Sealer::MergeMarks},
                                     {&Sealer::TakeSnapshot},
-                                    {&Sealer::Scrub}});
+                                    {&Sealer::ScrubCatalog}});
   while (has_more_.exchange(false) || pace_.Rest(std::min(interval_, kLookInterval))) {
     for (Step& step : steps) {
       if (site_.runtime.Now() < step.retry_at) continue;
@@ -127,16 +112,10 @@ Status Sealer::SealAll() {
   return horizons_.RaiseNow(committed);
 }
 
-Status Sealer::CheckSuspects() {
-  SealedFiles& files = stores_.sealed();
-  const std::optional<sealed::Identity> suspect = files.TakeSuspect();
-  if (!suspect) return {};
-  const sealed::Catalog catalog = Current();
-  const auto file = std::ranges::find(catalog.listed(), *suspect, &ListedFile::identity);
-  if (file != catalog.listed().end()) TF_TRY(publisher_.Scrub(*file).status());
-  // The open file remembers that it needed parity.
-  files.Close(*suspect);
-  has_more_ = true;
+Status Sealer::Mend() {
+  TF_ASSIGN(const bool has_checked, mender_.CheckSuspect());
+  TF_ASSIGN(const bool has_mended, mender_.Mend());
+  has_more_ = has_more_ || has_checked || has_mended;
   return {};
 }
 
@@ -314,7 +293,8 @@ Status Sealer::Merge() {
        AllSeries(catalog, {Kind::kRecords, Kind::kTable})) {
     const sealed::Description& first = series.front().description;
     if (first.kind == Kind::kTable) limits.snapshots = catalog.Series(Kind::kSnapshot, first.shard);
-    const std::span<const ListedFile> inputs = sealed::NextMerge(series, limits);
+    const std::span<const ListedFile> inputs =
+        sealed::NextMerge(site_.lost_files.AfterLast(series), limits);
     if (inputs.empty() || (goal_ && series.size() < kBacklogTables)) continue;
     const std::uint64_t bytes = sealed::BytesOf(inputs);
     TF_ASSIGN(const bool has_room, HasRoom(merged_bytes + bytes, 1));
@@ -331,9 +311,7 @@ Status Sealer::Merge() {
   std::vector<std::optional<ListedFile>> outputs(merges.size());
   const auto merge = [&](std::size_t index) {
     const std::span<const ListedFile> inputs = merges[index];
-    const Result<ListedFile> merged = inputs[0].description.kind == Kind::kTable
-                                          ? MergeFiles<sealed::Table>(workshop_, inputs)
-                                          : MergeFiles<sealed::Records>(workshop_, inputs);
+    const Result<ListedFile> merged = sealed::MergeListed(workshop_, inputs);
     if (merged.ok()) outputs[index] = *merged;
     if (IsSealedDamage(merged.status())) {
       for (const ListedFile& input : inputs) stores_.sealed().Suspect(input.identity);
@@ -414,32 +392,10 @@ Status Sealer::TakeSnapshot() {
   return publisher_.Publish({.added = {*snapshot}});
 }
 
-Status Sealer::Scrub() {
-  const std::uint64_t rate = site_.options.scrub_bytes_per_second / kScrubShare;
-  if (rate == 0 || site_.runtime.Now() < scrub_at_) return {};
-  const sealed::Catalog catalog = Current();
-  if (catalog.listed().empty()) return {};
-  // A node that restarts often still gives every file its turn.
-  if (!scrub_file_) scrub_file_ = sealed::Identity::Random(site_.runtime);
-  const ListedFile* next = nullptr;
-  for (const ListedFile& file : catalog.listed()) {
-    const bool is_ahead =
-        scrub_group_ > 0 ? file.identity >= *scrub_file_ : file.identity > *scrub_file_;
-    if (is_ahead && (next == nullptr || file.identity < next->identity)) next = &file;
-  }
-  if (next == nullptr || next->identity != scrub_file_) scrub_group_ = 0;
-  scrub_file_ = next == nullptr ? sealed::Identity{} : next->identity;
-  if (next == nullptr) {
-    scrub_at_ = site_.runtime.Now() + kPauseBetweenScrubs;
-    return publisher_.ScrubCatalog();
-  }
-  const std::uint64_t groups = std::clamp<std::uint64_t>(rate / sealed::kGroupBytes, 1, 256);
-  scrub_at_ =
-      site_.runtime.Now() + std::chrono::milliseconds(1000 * groups * sealed::kGroupBytes / rate);
-  const std::uint64_t first = std::exchange(scrub_group_, 0);
-  TF_ASSIGN(const bool has_more, publisher_.Scrub(*next, first, groups));
-  if (has_more) scrub_group_ = first + groups;
-  return {};
+Status Sealer::ScrubCatalog() {
+  if (site_.options.scrub_bytes_per_second == 0 || site_.runtime.Now() < scrub_at_) return {};
+  scrub_at_ = site_.runtime.Now() + kPauseBetweenScrubs;
+  return publisher_.ScrubCatalog();
 }
 
 }  // namespace tallyfold

@@ -11,6 +11,7 @@
 
 #include "disk/stoppable_disk.h"
 #include "engine/sealing/horizons.h"
+#include "engine/sealing/mender.h"
 
 namespace tallyfold {
 
@@ -28,7 +29,7 @@ class Sealer {
   Sealer(StoreSet& stores, Gate& gate, Committer& committer);
 
   void Run();
-  Status CheckSuspects();
+  Status Mend();
   Status Drop();
   Status Seal();
   Status SealMarks();
@@ -36,7 +37,7 @@ class Sealer {
   Status Merge();
   Status MergeMarks();
   Status TakeSnapshot();
-  Status Scrub();
+  Status ScrubCatalog();
 
   // A copy, since a pin would keep the files that a step retires from being deleted.
   sealed::Catalog Current() const { return *stores_.sealed().catalog().Pin(); }
@@ -60,6 +61,8 @@ class Sealer {
   BlockingMutex step_mutex_{site_.runtime};  // Guards the rest, but for the thread.
   sealed::Workshop workshop_;
   Publisher publisher_;
+  Mender mender_{stores_,    gate_, workshop_,
+                 publisher_, pace_, [this](std::uint64_t bytes) { return HasRoom(bytes, 1); }};
   MarksSealer marks_{gate_, workshop_, pace_};
   HorizonRaiser horizons_{stores_, gate_, committer_, workshop_, pace_, publisher_, marks_};
   std::size_t snapshot_shard_ = 0;  // Shards take turns.
@@ -70,8 +73,6 @@ class Sealer {
   std::optional<Version> unsealable_;   // Sealing waits for the floor to pass it.
   std::atomic<bool> has_more_ = false;  // The next round need not wait.
   Time scrub_at_;
-  std::optional<sealed::Identity> scrub_file_;  // Files are scrubbed in order of identity.
-  std::uint64_t scrub_group_ = 0;
 
   std::unique_ptr<Thread> thread_;
 };

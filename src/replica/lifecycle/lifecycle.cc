@@ -415,7 +415,8 @@ void Lifecycle::Settle(Time now) {
     return member.versions && member.versions->first < floor;
   };
   const std::vector<Holding> holdings = census_.Holdings();
-  if (!first && storage_.paused_bytes() == 0 && std::ranges::none_of(holdings, reaches_lower))
+  if (!first && storage_.paused_bytes() == 0 && !storage_.HasLostRecords() &&
+      std::ranges::none_of(holdings, reaches_lower))
     return;
   jobs_.Post([this, peers = context_.LikelySources()] { storage_.Settle(peers); });
 }

@@ -87,7 +87,7 @@ Census::Own Lifecycle::inventory() const {
     custody = Custody::kDiscards;
   } else if (halt()) {
     custody = Custody::kHalted;
-  } else if (IsOpen(state_) && !storage_.engine()->statistics().damage.empty()) {
+  } else if (IsOpen(state_) && !storage_.engine()->statistics().is_whole()) {
     custody = Custody::kDamaged;
   } else if (context_.options.engine.retained_versions) {
     custody = Custody::kPrunes;

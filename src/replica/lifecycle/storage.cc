@@ -109,6 +109,11 @@ std::string Storage::backfill_obstacle() const {
   return backfill_obstacle_;
 }
 
+bool Storage::HasLostRecords() const {
+  return std::ranges::count(engine()->statistics().lost_history, LostHistory::kRecords,
+                            &LostHistory::what) > 0;
+}
+
 void Storage::Cancel(bool for_good) {
   const std::lock_guard lock(mutex_);
   cancelled_ = cancelled_ || for_good;
@@ -233,11 +238,11 @@ void Storage::Settle(std::vector<NodeId> peers) {
   lock.unlock();
   if (finished) finished->ReleaseLease();
   ExpireArchives();
-  if (backfilling || engine()->floor() <= Version{0}) return;
   // All that a node with a window keeps from below its floor is the proof of version 0.
-  if (options_.retained_versions && !OpeningProofIsDamaged(context_.disk, options_.directory)) {
-    return;
-  }
+  const bool lacks_older =
+      !backfilling && engine()->floor() > Version{0} &&
+      (!options_.retained_versions || OpeningProofIsDamaged(context_.disk, options_.directory));
+  if (backfilling || !(lacks_older || HasLostRecords())) return;
 
   StopBackfill();
   lock.lock();
@@ -363,7 +368,13 @@ Status Storage::TryBackfill(const std::vector<NodeId>& peers) {
   if (OpeningProofIsDamaged(context_.disk, options_.directory)) {
     mended = FetchOpeningAgain(*engine(), *session);
   }
-  if (options_.retained_versions) return mended;
+  if (const auto held = engine()->committed(); held && HasLostRecords()) {
+    PeerRepair from_peers(*session, held->header);
+    const Status fetched = engine()->FetchLostHistory(from_peers);
+    if (mended.ok()) mended = fetched;
+    session->pool().Reconsider();
+  }
+  if (options_.retained_versions || engine()->floor() <= Version{0}) return mended;
 
   bool fetched = false;
   const auto make_room = [&](std::span<const HistoryVersion> versions) {

@@ -48,6 +48,8 @@ class Storage {
   SyncProgress backfill_progress() const;
   // Why it is not fetching the history below its floor. Empty while it is, or is about to.
   std::string backfill_obstacle() const;
+  // Whether it has sealed records to fetch again. The engine is open.
+  bool HasLostRecords() const;
   // The size of an archive that is neither attached nor growing.
   std::uint64_t paused_bytes() const { return paused_bytes_.load(); }
   // Ends any job that is waiting for peers. Cancel(true) also ends a repair, and later jobs end at

@@ -105,6 +105,7 @@ void DescribeEngine(const Engine& engine, v1::NodeStatus& out) {
   for (const Damage& damage : statistics.damage) {
     storage.add_damage(fmt::format("{}: {}", damage.store, damage.cause));
   }
+  for (const LostHistory& lost : statistics.lost_history) storage.add_damage(lost.ToString());
   if (recovery.commit_point) storage.set_recovered_version(Number(*recovery.commit_point));
   storage.set_recovery_ms(recovery.elapsed_ms);
 

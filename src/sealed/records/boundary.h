@@ -8,15 +8,24 @@
 #include <functional>
 #include <optional>
 #include <span>
+#include <string>
+#include <vector>
 
 #include "merkle/accumulator.h"
 #include "merkle/sparse_tree.h"
 #include "tallyfold/block.h"
+#include "tallyfold/status.h"
 
 namespace tallyfold::sealed {
 
 // No hash covers a shape, so a header proves these only as far as they are inner nodes.
 using ShardRoots = std::array<Subtree, kShardCount>;
+
+// As nodes exchange them: for each shard its shape (byte) and, unless it is empty, its hash.
+std::string EncodeShardRoots(const ShardRoots& roots);
+// kCorrupt unless there are as many as headers, and each gives its header's state root.
+Result<std::vector<ShardRoots>> CheckShardRoots(const ByteList& encoded,
+                                                std::span<const Header> headers);
 
 using RootVisitor = std::function<void(Version, const ShardRoots&)>;
 

@@ -8,13 +8,15 @@
 namespace tallyfold::sealed {
 
 Status TableBuilder::Add(Version version, const ByteList& write_sets) {
-  return ForEachEntry(version, 0, write_sets, [this](const Entry& entry) {
-    Shard& shard = shards_[ShardOf(entry.position.key_hash)];
-    Row& row = shard.rows.emplace_back(Row{entry.position, shard.bytes.size()});
-    row.key_bytes = entry.key.size();
-    if (entry.value) row.value_bytes = entry.value->size();
-    shard.bytes.append(entry.key).append(entry.value.value_or(""));
-  });
+  return ForEachEntry(version, 0, write_sets, [this](const Entry& entry) { Add(entry); });
+}
+
+void TableBuilder::Add(const Entry& entry) {
+  Shard& shard = shards_[ShardOf(entry.position.key_hash)];
+  Row& row = shard.rows.emplace_back(Row{entry.position, shard.bytes.size()});
+  row.key_bytes = entry.key.size();
+  if (entry.value) row.value_bytes = entry.value->size();
+  shard.bytes.append(entry.key).append(entry.value.value_or(""));
 }
 
 std::size_t TableBuilder::memory_bytes() const {

@@ -18,6 +18,7 @@ class TableBuilder {
  public:
   // Each version is added once. If a write set is malformed, it adds nothing and is kCorrupt.
   Status Add(Version version, const ByteList& write_sets);
+  void Add(const Entry& entry);
   std::size_t memory_bytes() const;
 
   // Adds the shard's entries to `out` in order, and forgets them.

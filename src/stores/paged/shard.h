@@ -7,7 +7,8 @@
 //   pages        the buckets as of the last checkpoint
 //   checkpoint   the tree above the pages, kept in the Merkle store's directory
 //
-// The base and the log are the truth. The pages and the checkpoint save replaying them.
+// Sealed files replace the log up to its horizon. They, the base and the log are the truth. The
+// pages and the checkpoint save replaying them.
 
 #include <algorithm>
 #include <array>
@@ -69,7 +70,10 @@ class Shard final : public LogStore {
     kTrust,  // Until each is read.
     kMend,   // Reads them all, and writes those that are damaged again.
   };
-  // Rebuilds the tree at `version` from the checkpoint, or else the base, and the log.
+  // Where a replay with no checkpoint starts: at the frame of the base's version, or of the log's
+  // horizon if that is later.
+  Tip OriginOver(const Base& base) const;
+  // Rebuilds the tree at `version` from the checkpoint, or else the origin, and the log.
   Status Resume(Version version, Pages pages = Pages::kTrust);
   // Makes a later Resume fail with kOverloaded once its changed buckets pass this many bytes.
   void LimitReplay(std::uint64_t most_dirty_bytes) { most_dirty_bytes_ = most_dirty_bytes; }
@@ -79,9 +83,9 @@ class Shard final : public LogStore {
   Status LoadChunk(const Prefix& prefix, const EntryList& entries);
   // Builds the tree from the chunks on disk, and stages the loaded version.
   Status FinishLoad();
-  // Starts an empty log with the frame of the base's version, which the tree is at.
-  void StageBaseFrame();
-  // Durably removes the pages and the checkpoint, so that the next Resume starts from the base.
+  // Starts an empty log with the frame of the origin's version, which the tree is at.
+  void StageOriginFrame();
+  // Durably removes the pages and the checkpoint, so that the next Resume starts from the origin.
   Status DiscardCheckpoint();
 
   // Without what it replaced, a version takes less memory, and earlier ones are read from the log.
@@ -101,9 +105,13 @@ class Shard final : public LogStore {
 
  private:
   void SetBase(std::shared_ptr<const Base> base);
-  // Plants the base's entries, in buckets that follow `outline` or, if it is empty, make it.
-  Status Build(std::string& outline);
-  Result<HashedBucket> BucketInBase(const Place& place);
+  // Visits the origin's entries under a place, with their positions as for BucketCutter::Add.
+  using OriginVisitor = std::function<Status(const EntryList&, std::span<const std::uint64_t>)>;
+  Status ScanOrigin(const Place& place, const OriginVisitor& visit);
+  // Plants the origin's entries, in buckets that follow `outline`. If that is empty they make it,
+  // to suit the log up to `version`.
+  Status Build(std::string& outline, Version version);
+  Result<HashedBucket> BucketAtOrigin(const Place& place);
   // What one step of a replay may hold in memory.
   std::size_t ReplayBatchBytes() const;
   std::size_t AffordableBuckets() const;

@@ -1,15 +1,16 @@
-// How a shard's tree comes to be in memory: from a checkpoint or a base, and then the log.
+// How a shard's tree comes to be in memory: from a checkpoint or its origin, and then the log.
 
 #include <algorithm>
 #include <bit>
 #include <utility>
 
 #include "base/check.h"
-#include "merkle/sha256_lanes.h"
 #include "stores/paged/cache/page_reader.h"
+#include "stores/paged/checkpoint/bucket_cutter.h"
 #include "stores/paged/checkpoint/replay_batch.h"
 #include "stores/paged/format/packing.h"
 #include "stores/paged/format/record.h"
+#include "stores/paged/history/shard_history.h"
 #include "stores/paged/shard.h"
 #include "stores/paged/tree/rewrite.h"
 
@@ -27,91 +28,6 @@ constexpr std::size_t kLeastReplayedBuckets = 256;
 constexpr std::size_t kMostLotKeys = 512;
 constexpr std::size_t kLeastShedBytes = 512 << 10;
 constexpr std::size_t kLargestReplayBatchBytes = 8 << 20;
-
-// Cuts a stream of ascending entries into buckets that cover a shard.
-class BucketCutter {
- public:
-  // With no `places`, each bucket is as shallow as `bucket_keys` allows.
-  BucketCutter(const Place& shard, std::vector<Place> places, std::size_t bucket_keys)
-      : shard_(shard), places_(std::move(places)), bucket_keys_(bucket_keys), widest_(shard) {}
-
-  void Add(const EntryList& entries) {
-    Compact();
-    std::vector<std::string_view> outside;
-    for (std::size_t i = 0; i < entries.size(); ++i) {
-      if (!HoldsValue(entries.keys[i], entries.values[i])) outside.push_back(entries.values[i]);
-    }
-    // One more, so that there is a hash to pass for the inline entries after the last of them.
-    std::vector<Hash> value_hashes(outside.size() + 1);
-    Sha256Many(outside, std::span(value_hashes).first(outside.size()));
-    auto value_hash = value_hashes.begin();
-    for (std::size_t i = 0; i < entries.size(); ++i) {
-      pending_.push_back({entries.key_hashes[i].top(), bytes_.size()});
-      PutEntry(bytes_, {}, entries.key_hashes[i], entries.keys[i], entries.values[i], *value_hash);
-      if (!HoldsValue(entries.keys[i], entries.values[i])) ++value_hash;
-    }
-  }
-
-  // The buckets that are complete. Their bytes last until the next Add.
-  std::vector<BucketBody> Cut(bool no_more_entries) {
-    std::vector<BucketBody> bodies;
-    while (!done_) {
-      const Place place = NextPlace();
-      done_ = no_more_entries && place.last() == shard_.last();
-      std::size_t end = next_;
-      // The last bucket takes any strays, which then fail its checks.
-      while (end < pending_.size() && (done_ || pending_[end].top <= place.last())) ++end;
-      if (!no_more_entries && (end == pending_.size() || place.last() == shard_.last())) break;
-      bodies.push_back({place, std::string_view(bytes_).substr(OffsetOf(next_),
-                                                               OffsetOf(end) - OffsetOf(next_))});
-      next_ = end;
-      ++cut_count_;
-      if (done_) break;
-      const std::uint64_t start = place.last() + 1;
-      widest_ = Place::Of(start, 64 - std::countr_zero(start));
-    }
-    return bodies;
-  }
-
- private:
-  struct Pending {
-    std::uint64_t top;
-    std::size_t offset;
-  };
-
-  Place NextPlace() const {
-    if (!places_.empty()) return places_[cut_count_];
-    Place place = widest_;
-    const std::size_t one_too_many = next_ + bucket_keys_;
-    while (one_too_many < pending_.size() && place.Contains(pending_[one_too_many].top) &&
-           place.depth < kMaxBucketDepth) {
-      place = place.Child(false);
-    }
-    return place;
-  }
-
-  std::size_t OffsetOf(std::size_t index) const {
-    return index == pending_.size() ? bytes_.size() : pending_[index].offset;
-  }
-
-  void Compact() {
-    const std::size_t used_bytes = OffsetOf(next_);
-    bytes_.erase(0, used_bytes);
-    pending_.erase(pending_.begin(), pending_.begin() + next_);
-    for (Pending& pending : pending_) pending.offset -= used_bytes;
-    next_ = 0;
-  }
-
-  const Place shard_;
-  const std::vector<Place> places_;
-  const std::size_t bucket_keys_;
-  Place widest_;  // The largest place that starts where the last bucket ended.
-  std::size_t cut_count_ = 0;
-  bool done_ = false;
-  std::string bytes_;
-  std::vector<Pending> pending_;
-  std::size_t next_ = 0;
-};
 
 }  // namespace
 
@@ -143,39 +59,88 @@ Status Shard::FinishLoad() {
   TF_ASSIGN(const std::shared_ptr<const Base> loaded, std::exchange(loader_, {})->Finish(0));
   SetBase(loaded);
   std::string outline;
-  const Status built = Build(outline);
+  const Status built = Build(outline, loaded->version());
   // The next BeginLoad then asks for this shard's chunks again.
   if (built.code() == Code::kCorrupt) TF_TRY(base_files_.data.RemoveAll());
   TF_TRY(built);
   TF_TRY(loaded->Publish(outline));
-  StageBaseFrame();
+  StageOriginFrame();
   return {};
 }
 
-void Shard::StageBaseFrame() {
+void Shard::StageOriginFrame() {
   const Tree::Summary built = tree_.summary();
+  log().StartWith(built.tip.version);
   log().Stage(built.tip.version, FrameWriter(built.tip.version, 0, 0).Finish(built.root));
 }
 
-Status Shard::Build(std::string& outline) {
+Tip Shard::OriginOver(const Base& base) const {
+  const Horizon& horizon = log().options().horizon;
+  if (horizon.version > base.version()) return {horizon.version, horizon.position};
+  return {base.version(), std::max(base.log_position(), horizon.position)};
+}
+
+Status Shard::ScanOrigin(const Place& place, const OriginVisitor& visit) {
   const std::shared_ptr<const Base> source = base();
-  const bool write_pages =
-      !options_.read_only &&
-      source->data_bytes() > std::min(kSmallBaseBytes, options_.tuning.segment_bytes / kShardCount);
-  std::vector<Place> places;
-  if (!outline.empty()) {
-    TF_ASSIGN(places, PlacesOf(place_, std::exchange(outline, {})));
+  const Tip origin = OriginOver(*source);
+  const std::size_t batch_bytes = std::min(kBuildBatchBytes, memory_bytes_ / 4 + 1);
+  if (origin.version == source->version()) {
+    if (place != place_) {
+      TF_ASSIGN(const EntryList entries, source->ReadRange(place.bits, place.last()));
+      return visit(entries, {});
+    }
+    for (std::size_t next_block = 0; next_block < source->blocks().size();) {
+      TF_ASSIGN(const EntryList entries, source->Read(next_block, batch_bytes));
+      TF_TRY(visit(entries, {}));
+    }
+    return {};
   }
-  BucketCutter cutter(place_, std::move(places), options_.tuning.bucket_keys);
-  std::uint64_t key_count = 0;
-  std::size_t next_block = 0;
-  for (bool ended = false; !ended;) {
-    TF_ASSIGN(const EntryList entries,
-              source->Read(next_block, std::min(kBuildBatchBytes, memory_bytes_ / 4 + 1)));
-    ended = next_block == source->blocks().size();
-    key_count += entries.size();
-    cutter.Add(entries);
-    const std::vector<BucketBody> bodies = cutter.Cut(ended);
+
+  EntryList entries;
+  std::vector<std::uint64_t> positions;
+  Status visited;
+  const auto add = [&](const Hash& key_hash, std::string_view key, std::string_view value,
+                       std::optional<std::uint64_t> position) {
+    entries.Add(key_hash, key, value);
+    // Only a position between the base and the horizon leads to the sealed files.
+    positions.push_back(position ? std::min(std::max(*position, source->log_position() + 1),
+                                            origin.log_position - 1)
+                                 : 0);
+    if (entries.keys.bytes().size() + entries.values.bytes().size() >= batch_bytes) {
+      visited = visit(std::exchange(entries, {}), std::exchange(positions, {}));
+    }
+    return visited.ok();
+  };
+  const Prefix prefix = place.ToPrefix();
+  TF_TRY(options_.scan_sealed(ScanBase(*this, source, prefix), prefix, origin.version, add));
+  TF_TRY(visited);
+  return visit(entries, positions);
+}
+
+Status Shard::Build(std::string& outline, Version version) {
+  const std::shared_ptr<const Base> source = base();
+  const Tip origin = OriginOver(*source);
+  const bool is_small = origin.version == source->version() &&
+                        source->data_bytes() <=
+                            std::min(kSmallBaseBytes, options_.tuning.segment_bytes / kShardCount);
+  const bool write_pages = !options_.read_only && !is_small;
+  std::vector<Place> places;
+  LoggedShape shape;
+  if (!outline.empty() && origin.version == source->version()) {
+    TF_ASSIGN(places, PlacesOf(place_, outline));
+  } else if (version > origin.version) {
+    const auto learn = [&](std::span<const Frame> frames) -> Status {
+      for (const Frame& frame : frames) {
+        TF_TRY(DecodeFrame(frame, std::bind_front(&LoggedShape::Add, &shape)).status());
+      }
+      return {};
+    };
+    TF_TRY(ScanFrames(log(), origin, version, ReplayBatchBytes(), learn));
+    shape.Finish();
+  }
+  outline.clear();
+
+  const auto plant = [&](std::span<const BucketBody> bodies) -> Status {
     TF_ASSIGN(std::vector<HashedBucket> buckets, MakeBuckets(bodies));
 
     std::vector<PageFiles::Page> pages;
@@ -193,17 +158,31 @@ Status Shard::Build(std::string& outline) {
       write_pages ? tree_.Plant(pages[i].node, buckets[i].root, addresses[i])
                   : tree_.Plant(pages[i].node, buckets[i]);
     }
-  }
-  const Tip tip{source->version(), source->log_position()};
-  TF_TRY(tree_.Seal(tip, key_count));
-  checkpoints_.StartAt(tip);
+    return {};
+  };
+  BucketCutter cutter(place_, std::move(places), options_.tuning.bucket_keys, std::move(shape));
+  std::uint64_t key_count = 0;
+  TF_TRY(
+      ScanOrigin(place_, [&](const EntryList& entries, std::span<const std::uint64_t> positions) {
+        // A batch waits for the next, so that the last is written with the buckets that end the
+        // shard.
+        if (key_count > 0) TF_TRY(plant(cutter.Cut(/*no_more_entries=*/false)));
+        key_count += entries.size();
+        cutter.Add(entries, positions);
+        return Status();
+      }));
+  TF_TRY(plant(cutter.Cut(/*no_more_entries=*/true)));
+  TF_TRY(tree_.Seal(origin, key_count));
+  checkpoints_.StartAt(origin);
   return write_pages ? checkpoints_.WriteWhole() : Status();
 }
 
-Result<HashedBucket> Shard::BucketInBase(const Place& place) {
-  TF_ASSIGN(const EntryList entries, base()->ReadRange(place.bits, place.last()));
+Result<HashedBucket> Shard::BucketAtOrigin(const Place& place) {
   BucketCutter cutter(place, {place}, options_.tuning.bucket_keys);
-  cutter.Add(entries);
+  TF_TRY(ScanOrigin(place, [&](const EntryList& entries, std::span<const std::uint64_t> positions) {
+    cutter.Add(entries, positions);
+    return Status();
+  }));
   TF_ASSIGN(std::vector<HashedBucket> buckets, MakeBuckets(cutter.Cut(/*no_more_entries=*/true)));
   return std::move(buckets.front());
 }
@@ -218,12 +197,13 @@ Status Shard::Resume(Version version, Pages pages) {
   TF_TRY(pages_.Open());
   TF_ASSIGN(const bool restored, checkpoints_.Restore());
   if (!options_.read_only) TF_TRY(checkpoints_.RemoveLeftovers());
-  if (!restored) TF_TRY(Build(opened.outline));
+  if (!restored) TF_TRY(Build(opened.outline, version));
 
   const Tip start = checkpoints_.durable();
-  if (start.version > version || start.version < opened.base->version()) {
+  const Version oldest = OriginOver(*opened.base).version;
+  if (start.version > version || start.version < oldest) {
     return Error(Code::kCorrupt, "its checkpoint is of version {}, outside {} to {}",
-                 Number(start.version), Number(opened.base->version()), Number(version));
+                 Number(start.version), Number(oldest), Number(version));
   }
   if (log().begin_position() > std::max(opened.base->log_position(), log().horizon().position)) {
     return Error(Code::kCorrupt, "its log does not reach back to its base");

@@ -32,6 +32,7 @@ struct Place {
   Place Child(bool right) const {
     return {bits | (std::uint64_t{right} << (63 - depth)), static_cast<std::uint8_t>(depth + 1)};
   }
+  Prefix ToPrefix() const { return Prefix::Nth(bits >> (64 - depth), depth); }
   Place Parent() const { return Of(bits, depth - 1); }
 
   friend bool operator==(const Place&, const Place&) = default;

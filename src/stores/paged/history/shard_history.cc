@@ -135,8 +135,7 @@ class PagedHistory final : public ShardHistory {
   }
 
   BaseScan ScanBase(const Prefix& prefix) const override {
-    const std::shared_ptr<const Base> base = shard_.base();
-    return {base->version(), base->data_bytes(), BaseWalk(shard_, base, prefix)};
+    return paged::ScanBase(shard_, shard_.base(), prefix);
   }
 
   Result<std::uint64_t> LogEnd(Version version) const override {
@@ -193,6 +192,11 @@ class PagedHistory final : public ShardHistory {
 };
 
 }  // namespace
+
+BaseScan ScanBase(const Shard& shard, const std::shared_ptr<const Base>& base,
+                  const Prefix& prefix) {
+  return {base->version(), base->data_bytes(), BaseWalk(shard, base, prefix)};
+}
 
 std::unique_ptr<ShardHistory> NewShardHistory(Shard& shard) {
   return std::make_unique<PagedHistory>(shard);

@@ -131,7 +131,7 @@ Result<State::ScrubStep> StateScrubber::Step(const Log& merkle, Shards shards,
 Result<std::uint64_t> StateScrubber::CheckMerkle(const Log& merkle, Version floor,
                                                  std::uint64_t budget_bytes) {
   // The frames before the floor are about to go, and nothing reads them.
-  TF_ASSIGN(const FrameInfo first, merkle.Find(floor));
+  TF_ASSIGN(const FrameInfo first, merkle.Find(std::max(floor, merkle.horizon().version)));
   if (merkle_position_ == 0) {
     TF_TRY(merkle.CheckLabels(first.position));
     merkle_end_ = merkle.flushed_position();

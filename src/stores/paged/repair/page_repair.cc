@@ -1,4 +1,4 @@
-// Mends damaged pages without touching the rest. A bucket is what the base holds for its place,
+// Mends damaged pages without touching the rest. A bucket is what the origin holds for its place,
 // with the log's changes to those keys. So the log is read through once, and only the damaged
 // buckets are rewritten and hashed.
 
@@ -69,15 +69,15 @@ Status Shard::MendPages() {
   if (damaged.empty()) return {};
   std::vector<HashedBucket> buckets;
   for (BucketHandle& handle : damaged) {
-    TF_ASSIGN(buckets.emplace_back(), BucketInBase(handle.place));
+    TF_ASSIGN(buckets.emplace_back(), BucketAtOrigin(handle.place));
     handle.bucket = std::move(buckets.back().bucket);
   }
   const Tree::Summary checkpoint = tree_.summary();
-  const Tip start{base()->version(), base()->log_position()};
+  const Tip start = OriginOver(*base());
   const auto advance = [&](std::span<const Frame> frames) -> Status {
     TF_ASSIGN(const ReplayBatch batch, ReplayBatch::Of(frames));
     for (std::size_t i = 0; i < damaged.size(); ++i) {
-      TF_TRY(Advance(damaged[i], buckets[i].root, batch, start.log_position));
+      TF_TRY(Advance(damaged[i], buckets[i].root, batch, base()->log_position()));
     }
     return {};
   };
@@ -85,7 +85,7 @@ Status Shard::MendPages() {
 
   for (std::size_t i = 0; i < damaged.size(); ++i) {
     if (buckets[i].root != damaged[i].root) {
-      return Error(Code::kCorrupt, "its base and its log do not give the pages of its checkpoint");
+      return Error(Code::kCorrupt, "its history does not give the pages of its checkpoint");
     }
     tree_.Plant(damaged[i].page.node, {damaged[i].bucket, damaged[i].root});
   }

@@ -15,10 +15,6 @@ namespace {
 constexpr std::size_t kFetchBytes = 4 << 20;
 constexpr std::size_t kFirstFetchBits = 20;
 
-Prefix PrefixOf(const Place& place) {
-  return Prefix::Nth(place.bits >> (64 - place.depth), place.depth);
-}
-
 // Completes the data file of a base at the floor.
 Status FetchMissingParts(const Shard& shard, const StateRepair& repair) {
   TF_ASSIGN(const std::unique_ptr<BaseWriter> writer,
@@ -33,8 +29,8 @@ Status FetchMissingParts(const Shard& shard, const StateRepair& repair) {
     if (const auto found = held.find(part.bits); found != held.end()) {
       part = found->second;
     } else {
-      TF_ASSIGN(const EntryList entries, repair.fetch(repair.floor, PrefixOf(part)));
-      TF_TRY(writer->Append(PrefixOf(part), entries, /*sync=*/true));
+      TF_ASSIGN(const EntryList entries, repair.fetch(repair.floor, part.ToPrefix()));
+      TF_TRY(writer->Append(part.ToPrefix(), entries, /*sync=*/true));
       bytes = entries.keys.bytes().size() + entries.values.bytes().size();
     }
     if (part.last() == shard.place().last()) return {};
@@ -54,9 +50,8 @@ Status FetchBesideOlderBase(const Shard& shard, const StateRepair& repair) {
   return fetched;
 }
 
-}  // namespace
-
-Status Refetch(Shard& shard, const StateRepair& repair) {
+// Leaves a whole data file at the floor, and no index.
+Status FetchData(const Shard& shard, const StateRepair& repair) {
   TF_TRY(shard.disk().CreateDirectory(shard.log().options().directory));
   TF_ASSIGN(const std::vector<std::uint64_t> bases, shard.base_files().index.List());
   if (bases.empty()) {
@@ -66,11 +61,27 @@ Status Refetch(Shard& shard, const StateRepair& repair) {
   } else {
     // The base in the way is of no use, but it stays until peers have shown that they have another.
     const Place first = Place::Of(shard.place().bits, kFirstFetchBits);
-    TF_TRY(repair.fetch(repair.floor, PrefixOf(first)).status());
-    TF_TRY(shard.Cut(std::nullopt));
+    TF_TRY(repair.fetch(repair.floor, first.ToPrefix()).status());
+    TF_TRY(shard.base_files().index.RemoveAll());
+    TF_TRY(shard.base_files().data.RemoveAll());
     TF_TRY(FetchMissingParts(shard, repair));
   }
-  TF_TRY(shard.base_files().index.RemoveAll());
+  return shard.base_files().index.RemoveAll();
+}
+
+}  // namespace
+
+Status RefetchBase(const Shard& shard, const StateRepair& repair) {
+  TF_TRY(FetchData(shard, repair));
+  TF_ASSIGN(const auto writer, BaseWriter::Open(shard.base_files(), repair.floor));
+  TF_ASSIGN(const std::shared_ptr<const Base> base, writer->Finish(0));
+  TF_TRY(base->Publish({}));
+  return shard.base_files().data.RemoveIf(
+      [&](std::uint64_t version) { return version != Number(repair.floor); });
+}
+
+Status Refetch(Shard& shard, const StateRepair& repair) {
+  TF_TRY(FetchData(shard, repair));
   TF_TRY(shard.BeginLoad(repair.floor).status());
   return shard.FinishLoad();
 }

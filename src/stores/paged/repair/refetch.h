@@ -17,6 +17,8 @@ namespace tallyfold::paged {
 
 // `shard` has not resumed. On success it has, with the floor's frame staged in an empty log.
 Status Refetch(Shard& shard, const StateRepair& repair);
+// For a log whose horizon is above the floor. It replaces the base alone, which gets no outline.
+Status RefetchBase(const Shard& shard, const StateRepair& repair);
 
 // A shard is fetched from left to right. This is the part after one that held so many bytes.
 Place NextPartToFetch(const Place& fetched, std::size_t bytes);

@@ -1,12 +1,15 @@
 // Mends the state's files from the nearest source that is whole:
 //
 //   damaged                  comes back from
-//   a few pages              those buckets' part of the shard's base and log
-//   more, or a checkpoint    all of the shard's base and log
+//   a few pages              those buckets' part of the shard's origin and log
+//   more, or a checkpoint    all of the shard's origin and log
 //   a change log             the write sets after its last whole frame, applied again
 //   the Merkle store's log   the roots in the shards' frames
+//   a file of the origin     the sealed records
 //   a block of a base        peers, for just those keys
 //   anything else            peers, for that shard at the floor, and then the write sets
+//
+// The origin is the shard at its log's horizon: its base, with the sealed files that lead there.
 //
 // Nothing whole is dropped until all that replaces it has been read from this node's disk. A store
 // that cannot be mended so, and still reaches the commit point, is left as it is. Every step leaves
@@ -28,6 +31,7 @@
 #include "disk/files.h"
 #include "stores/paged/format/crown.h"
 #include "stores/paged/format/record.h"
+#include "stores/paged/history/shard_history.h"
 #include "stores/paged/repair/refetch.h"
 #include "stores/paged/shard.h"
 #include "stores/paged/wide_block.h"
@@ -83,7 +87,8 @@ Status FlushRemade(LogStore& store, Version version) {
   if (flushed.ok()) {
     store.Release(version);
   } else {
-    TF_TRY(store.log().Cut(first.previous()));
+    const bool is_first = first.position == store.log().horizon().position;
+    TF_TRY(store.log().Cut(is_first ? std::nullopt : first.previous()));
   }
   return flushed;
 }
@@ -93,6 +98,7 @@ class Repairer {
   Repairer(const StateOptions& options, const StateRepair& repair)
       : options_(options),
         repair_(repair),
+        log_floor_(std::max(repair.floor, repair.horizon)),
         shards_(kShardCount),
         write_sets_mutex_(*options.runtime),
         read_after_(repair.version) {}
@@ -111,16 +117,17 @@ class Repairer {
 
  private:
   // Whole frames may still be of an abandoned block or another history. A log that ends as the
-  // marker says has none. Any other is made again from the floor, and failing that from peers.
+  // marker says has none. Any other is made again from its origin, and failing that from peers.
   Status MendShards() {
     TF_TRY(MendUnsettled([&](std::size_t index, const Progress& end) -> Status {
       TF_ASSIGN(const bool spared, ResumeIfUnsuspected(index));
       return spared ? Status() : Mend(index, end, repair_.version);
     }));
     TF_TRY(MendUnsettled(
-        [&](std::size_t index, const Progress& end) { return Mend(index, end, repair_.floor); }));
+        [&](std::size_t index, const Progress& end) { return Mend(index, end, log_floor_); }));
     if (const Status roots = CheckRoots(); !IsDamage(roots)) return roots;
-    TF_TRY(MendUnsettled([&](std::size_t index, const Progress& /*end*/) { return Fetch(index); }));
+    TF_TRY(MendUnsettled(
+        [&](std::size_t index, const Progress& end) { return Fetch(index, end, log_floor_); }));
     return CheckRoots();
   }
 
@@ -140,7 +147,7 @@ class Repairer {
   }
 
   Status CheckRoots() {
-    for (const Version version : {repair_.floor, repair_.version}) {
+    for (const Version version : {log_floor_, repair_.version}) {
       const Result<Crown> crown =
           CrownOf([&](std::size_t index) { return shards_[index]->log().ReadVersion(version); });
       // A shard that was left or spared may be damaged at the floor.
@@ -208,9 +215,8 @@ class Repairer {
   Status Mend(std::size_t index, Progress end, Version limit) {
     TF_TRY(Examine(Reopen(index), end));
     Status local = MendFromOwnFiles(index, limit);
-    // Peers that lack a block of the base lack the shard too, and the rest of the base is of use.
-    if (!IsDamage(local) || std::exchange(peers_lack_block_[index], false)) return local;
-    return Fetch(index).During(local.message());
+    if (!IsDamage(local) || fetch_is_vain_[index]) return local;
+    return Fetch(index, end, limit).During(local.message());
   }
 
   // Comes before anything is dropped that the write sets above `version` would have to bring back.
@@ -228,49 +234,73 @@ class Repairer {
   }
 
   Status MendFromOwnFiles(std::size_t index, Version limit) {
+    fetch_is_vain_[index] = false;
     TF_ASSIGN(const Base::Opened opened, Base::Open(shards_[index]->base_files()));
     const Base& base = *opened.base;
     const Status mended = MendBase(base, shards_[index]->place());
-    peers_lack_block_[index] = mended.code() == Code::kPruned;
+    // Peers that lack a block of the base lack the shard too, and the rest of the base is of use.
+    // Below a horizon, a whole base at the floor is all that they could give.
+    fetch_is_vain_[index] = mended.ok()
+                                ? base.version() == repair_.floor && log_floor_ > repair_.floor
+                                : mended.code() == Code::kPruned;
     TF_TRY(mended);
+    TF_TRY(MendStack(index, opened, StackCheck::kSuspects));
+    const Tip origin = shards_[index]->OriginOver(base);
     TF_ASSIGN(const std::optional<Progress> keep,
-              WholeFrames(shards_[index]->log(), base.log_position(), limit));
-    const Version version = keep ? keep->version : base.version();
+              WholeFrames(shards_[index]->log(), origin.log_position, limit));
+    const Version version = keep ? keep->version : origin.version;
     if (version < repair_.floor) {
       return Error(Code::kCorrupt, "its log is damaged below the history floor");
     }
     TF_TRY(CheckCanCatchUpFrom(version));
-    if (!keep) return RestartLog(index, opened);
 
-    Status resumed = ResumeAndCheck(index, *keep);
-    if (!IsDamage(resumed)) return resumed;
-    TF_TRY(Reopen(index).DiscardCheckpoint());
-    return ResumeAndCheck(index, *keep);
+    if (keep) {
+      if (Status resumed = ResumeAndCheck(index, *keep); !IsDamage(resumed)) return resumed;
+    }
+    // The pages may be the only other copy of what the sealed files hold.
+    TF_TRY(MendStack(index, opened, StackCheck::kAll));
+    if (keep) {
+      TF_TRY(Reopen(index).DiscardCheckpoint());
+      Status resumed = ResumeAndCheck(index, *keep);
+      // Sealed files are of this history, so it is the frames that are not.
+      if (!IsDamage(resumed) || origin.version <= repair_.floor) return resumed;
+      TF_TRY(CheckCanCatchUpFrom(origin.version));
+    }
+    return RestartLog(index, opened);
   }
 
+  Status MendStack(std::size_t index, const Base::Opened& opened, StackCheck check) {
+    const Shard& shard = *shards_[index];
+    const Version version = shard.OriginOver(*opened.base).version;
+    if (version == opened.base->version()) return {};
+    const auto scan = [&] { return ScanBase(shard, opened.base, shard.place().ToPrefix()); };
+    return repair_.mend_stack(index, version, scan, check);
+  }
+
+  // The frames after `keep` stay until the shard is known to do without them.
   Status ResumeAndCheck(std::size_t index, const Progress& keep) {
     Shard& shard = *shards_[index];
     TF_TRY(Examine(shard, keep));
-    TF_TRY(shard.Cut(keep));
-    TF_TRY(shard.log().MendLabels());
     TF_TRY(shard.Resume(keep.version, Shard::Pages::kMend));
     TF_ASSIGN(const Frame frame, shard.log().ReadVersion(keep.version));
     TF_ASSIGN(const Subtree logged, RootIn(frame));
     if (shard.tree().summary().root != logged) {
       return Error(Code::kCorrupt, "its tree and its log disagree");
     }
-    return {};
+    TF_TRY(shard.Cut(keep));
+    return shard.log().MendLabels();
   }
 
-  // Not even the base's own frame is left, so the log starts again at position zero.
+  // Not even the origin's own frame is of use, so the log starts again with that version.
   Status RestartLog(std::size_t index, const Base::Opened& opened) {
-    Shard& shard = *shards_[index];
+    Shard& shard = Reopen(index);
+    const Version version = shard.OriginOver(*opened.base).version;
     TF_TRY(shard.DiscardCheckpoint());
     TF_TRY(shard.log().Cut(std::nullopt));
-    TF_TRY(opened.base->AtLogStart().Publish(opened.outline));
-    const Version version = opened.base->version();
+    if (version == opened.base->version())
+      TF_TRY(opened.base->AtLogStart().Publish(opened.outline));
     TF_TRY(shard.Resume(version));
-    shard.StageBaseFrame();
+    shard.StageOriginFrame();
     return FlushRemade(shard, version);
   }
 
@@ -310,7 +340,13 @@ class Repairer {
     return base.RewriteBlock(index, entries);
   }
 
-  Status Fetch(std::size_t index) {
+  Status Fetch(std::size_t index, const Progress& end, Version limit) {
+    if (log_floor_ > repair_.floor) {
+      options_.runtime->Log(Severity::kWarning, "fetching the base of " + shards_[index]->name());
+      TF_TRY(RefetchBase(Reopen(index), repair_));
+      TF_TRY(Examine(Reopen(index), end));
+      return MendFromOwnFiles(index, limit);
+    }
     TF_TRY(CheckCanCatchUpFrom(repair_.floor));
     options_.runtime->Log(Severity::kWarning, "fetching all of " + shards_[index]->name());
     Status fetched = Refetch(Reopen(index), repair_);
@@ -363,11 +399,10 @@ class Repairer {
     const Progress& marked = repair_.marked[0];
     TF_TRY(Examine(merkle, marked));
     std::optional<Progress> keep;
-    if (const Result<FrameInfo> floor = merkle.log().Find(repair_.floor);
-        keep_frames && floor.ok()) {
+    if (const Result<FrameInfo> floor = merkle.log().Find(log_floor_); keep_frames && floor.ok()) {
       TF_ASSIGN(keep, WholeFrames(merkle.log(), floor->position, marked.version));
     }
-    const Version first = keep ? Next(keep->version) : repair_.floor;
+    const Version first = keep ? Next(keep->version) : log_floor_;
     if (const Status read = ForEachCrown(first, [](Version, const Crown&) { return Status(); });
         !read.ok()) {
       TF_ASSIGN(const Store::Found found, merkle.Examine(marked));
@@ -375,6 +410,7 @@ class Repairer {
     }
     TF_TRY(merkle.Cut(keep));
     TF_TRY(merkle.log().MendLabels());
+    if (!keep) merkle.log().StartWith(first);
     TF_TRY(ForEachCrown(first, [&](Version version, const Crown& crown) {
       merkle.log().Stage(version, crown.Encode());
       const bool due = version == repair_.version || Number(version) % kVersionsPerFlush == 0;
@@ -397,9 +433,10 @@ class Repairer {
 
   const StateOptions& options_;
   const StateRepair& repair_;
+  const Version log_floor_;  // The oldest version that the logs must hold.
   std::vector<std::unique_ptr<Shard>> shards_;
-  std::array<Status, kShardCount> left_;  // Why each shard keeps some damage, if it does.
-  std::array<bool, kShardCount> peers_lack_block_{};
+  std::array<Status, kShardCount> left_;           // Why each shard keeps some damage, if it does.
+  std::array<bool, kShardCount> fetch_is_vain_{};  // As MendFromOwnFiles last found.
 
   BlockingMutex write_sets_mutex_;
   Version read_after_;  // Guarded by write_sets_mutex_. Those above it have been tried.

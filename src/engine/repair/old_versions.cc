@@ -1,0 +1,127 @@
+#include "engine/repair/old_versions.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/check.h"
+#include "engine/sealing/sealed_ledger.h"
+
+namespace tallyfold {
+namespace {
+
+// A version is held as it was stored or sent, decoded, and encoded again.
+constexpr std::uint64_t kCopies = 4;
+constexpr std::uint64_t kLeastLentBytes = 4 << 20;
+
+}  // namespace
+
+OldVersions::OldVersions(const Site& site, const sealed::Workshop& workshop,
+                         std::span<const sealed::ListedFile> files, RepairSource* peers,
+                         Lender lend)
+    : site_(site), workshop_(workshop), files_(files), peers_(peers), lend_(std::move(lend)) {}
+
+template <typename Query>
+std::invoke_result_t<Query, sealed::RecordsCursor&> OldVersions::FromFile(Version version,
+                                                                          const Query& query) {
+  const auto file = std::ranges::partition_point(
+      files_, [&](const sealed::ListedFile& one) { return one.description.last < version; });
+  if (file == files_.end() || !file->description.Holds(version)) {
+    return Error(Code::kCorrupt, "no sealed file has the records of version {}", Number(version));
+  }
+  if (std::exchange(file_, &*file) != &*file) {
+    cursor_.reset();
+    opened_ = workshop_.Open<sealed::Records>(*file);
+    if (opened_.ok()) cursor_.emplace(**opened_);
+  }
+  auto answer = cursor_ ? query(*cursor_) : opened_.status();
+  if (!IsSealedDamage(answer.status())) return answer;
+  site_.lost_files.Suspect(file->identity);
+  return Error(Code::kCorrupt, "only peers have the records of version {}: {}", Number(version),
+               answer.status().message());
+}
+
+Status OldVersions::Borrow(Version version, std::uint64_t records_bytes) {
+  loan_.reset();
+  const std::uint64_t bytes = kCopies * records_bytes;
+  if (!lend_ || bytes <= std::max(SealingBytes(site_.options) / 2, kLeastLentBytes)) return {};
+  TF_ASSIGN(loan_, lend_(version, bytes));
+  return {};
+}
+
+Result<VersionRecords> OldVersions::Records(Version version, Version last) {
+  if (fetched_.empty() || fetched_.front().header.version != version) {
+    fetched_.clear();
+    Result<VersionRecords> own =
+        FromFile(version, [&](sealed::RecordsCursor& cursor) -> Result<VersionRecords> {
+          TF_ASSIGN(const std::uint64_t bytes, cursor.MostBytes(version));
+          TF_TRY(Borrow(version, bytes));
+          return cursor.Read(version);
+        });
+    if (own.status().code() != Code::kCorrupt || peers_ == nullptr) return own;
+    TF_ASSIGN(std::vector<VersionRecords> run, peers_->FetchRun(version, last));
+    if (run.empty() || run.front().header.version != version) {
+      return Error(Code::kUnavailable, "peers sent bad records for version {}", Number(version));
+    }
+    TF_TRY(Borrow(version, RecordsBytes(run.front().records)));
+    std::ranges::move(run, std::back_inserter(fetched_));
+  }
+  VersionRecords records = std::move(fetched_.front());
+  fetched_.pop_front();
+  return records;
+}
+
+Result<sealed::ShardRoots> OldVersions::Roots(const Header& header) {
+  const Version version = header.version;
+  if (fetched_roots_.empty() || fetched_roots_.front().first != version) {
+    fetched_roots_.clear();
+    const bool is_start = !files_.empty() && files_.front().description.first == Next(version);
+    const Result<sealed::Boundary> own =
+        FromFile(is_start ? Next(version) : version,
+                 [&](sealed::RecordsCursor& cursor) -> Result<sealed::Boundary> {
+                   if (is_start) return cursor.Start();
+                   TF_ASSIGN(auto summary, cursor.Summarise(version));
+                   return std::move(summary.end);
+                 });
+    if (own.ok()) return own->shard_roots;
+    if (own.status().code() != Code::kCorrupt || peers_ == nullptr) return own.status();
+
+    std::vector<Header> headers = {header};
+    for (const VersionRecords& later : fetched_) {
+      if (later.header.version == Next(headers.back().version)) headers.push_back(later.header);
+    }
+    TF_ASSIGN(const ByteList encoded, peers_->FetchShardRoots(headers));
+    TF_ASSIGN(const auto roots, sealed::CheckShardRoots(encoded, headers));
+    for (std::size_t i = 0; i < roots.size(); ++i) {
+      fetched_roots_.emplace_back(headers[i].version, roots[i]);
+    }
+  }
+  const sealed::ShardRoots roots = fetched_roots_.front().second;
+  fetched_roots_.pop_front();
+  return roots;
+}
+
+Result<ByteList> ReadShardRoots(const View& view, Version first, std::size_t count) {
+  if (count > Number(view.marker->version()) - Number(first) + 1) {
+    return Error(Code::kNotYetCommitted, "{} versions from {} on are not all committed", count,
+                 Number(first));
+  }
+  SealedLedger files(view);
+  ByteList encoded;
+  for (Version version = first; encoded.size() < count; version = Next(version)) {
+    const auto summary = files.Summarise(version);
+    sealed::ShardRoots roots = summary ? summary->end.shard_roots : sealed::ShardRoots();
+    StoreSet& stores = view.StoresAt(version);
+    for (std::size_t shard = 0; shard < kShardCount && !summary; ++shard) {
+      const std::unique_ptr<ShardHistory> history = stores.state().HistoryOf(shard);
+      if (history == nullptr)
+        return Error(Code::kInvalid, "this state layout keeps no shard roots");
+      TF_ASSIGN(const auto logged,
+                stores.Watch(history->ReadChanges(version, 1, [](Version, const Write&) {})));
+      roots[shard] = logged.front();
+    }
+    encoded.Add(sealed::EncodeShardRoots(roots));
+  }
+  return encoded;
+}
+
+}  // namespace tallyfold

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "engine/gate.h"
+#include "sealed/sealing.h"
+
+namespace tallyfold {
+
+// Sealed versions, from the files of records where those can be read, and otherwise from peers.
+// Ascending versions share their reads. For one thread.
+class OldVersions {
+ public:
+  // Finds memory for a version that takes more than `memory_bytes`, or gives null.
+  using Lender = std::function<Result<std::shared_ptr<Pin>>(Version, std::uint64_t bytes)>;
+
+  // `files` are files of records, oldest first. `peers` and `lend` may be null.
+  OldVersions(const Site& site, const sealed::Workshop& workshop,
+              std::span<const sealed::ListedFile> files, RepairSource* peers, Lender lend = {});
+
+  // The caller will go on up to `last`. Any memory that was lent lasts until the next call.
+  Result<VersionRecords> Records(Version version, Version last);
+  Result<sealed::ShardRoots> Roots(const Header& header);
+
+ private:
+  template <typename Query>
+  std::invoke_result_t<Query, sealed::RecordsCursor&> FromFile(Version version, const Query& query);
+  Status Borrow(Version version, std::uint64_t records_bytes);
+
+  const Site& site_;
+  const sealed::Workshop& workshop_;
+  const std::span<const sealed::ListedFile> files_;
+  RepairSource* const peers_;
+  const Lender lend_;
+  std::shared_ptr<Pin> loan_;
+
+  const sealed::ListedFile* file_ = nullptr;  // These three are of one file.
+  Result<std::shared_ptr<const sealed::Records>> opened_ = Status(Code::kNotFound, "");
+  std::optional<sealed::RecordsCursor> cursor_;
+
+  std::deque<VersionRecords> fetched_;  // These follow the version that was given last.
+  std::deque<std::pair<Version, sealed::ShardRoots>> fetched_roots_;
+};
+
+// Engine::ShardRoots, which is the other end of that.
+Result<ByteList> ReadShardRoots(const View& view, Version first, std::size_t count);
+
+}  // namespace tallyfold

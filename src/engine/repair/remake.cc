@@ -1,0 +1,226 @@
+#include "engine/repair/remake.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/check.h"
+#include "disk/files.h"
+#include "disk/stoppable_disk.h"
+#include "engine/history/space_margin.h"
+#include "engine/repair/frame_source.h"
+#include "sealed/table/write_sum.h"
+
+namespace tallyfold {
+namespace {
+
+using sealed::ListedFile;
+
+constexpr std::size_t kMostMergedRuns = 16;
+
+Status CheckReplaces(const sealed::Description& remade, const sealed::Description& lost) {
+  if (remade.last_header == lost.last_header) return {};
+  return Error(Code::kCorrupt, "the records do not lead to this node's header of version {}",
+               Number(lost.last));
+}
+
+// A table of the versions from `first` on, as many as fit in memory.
+Result<ListedFile> WriteRun(const sealed::Workshop& workshop, const sealed::Description& whole,
+                            Version first, OldVersions& versions, std::uint64_t memory_bytes) {
+  sealed::TableBuilder builder;
+  sealed::WriteSum sum(workshop.runtime);
+  sealed::Description run = whole;
+  run.first = first;
+  for (Version next = first; next <= whole.last && builder.memory_bytes() < memory_bytes / 2;
+       next = Next(next)) {
+    TF_ASSIGN(const VersionRecords version, versions.Records(next, whole.last));
+    TF_TRY(sealed::ForEachEntry(next, 0, version.records.write_sets, [&](const auto& entry) {
+      if (ShardOf(entry.position.key_hash) != whole.shard) return;
+      builder.Add(entry);
+      sum.Add(entry);
+    }));
+    // Hashing them afterwards shows that the sum is of the right bytes.
+    TF_TRY(CheckVersionRecords(version));
+    if (next == first) {
+      run.parent_header = version.header.parent;
+      run.first_leaf = version.parent.accumulator_size;
+    } else if (version.header.parent != run.last_header) {
+      return Error(Code::kCorrupt, "version {} does not follow its parent", Number(next));
+    }
+    run.last = next;
+    run.last_header = HeaderHash(version.header);
+    run.end_leaf = version.header.accumulator_size;
+  }
+  return sealed::WriteTable(workshop, run, sum, [&](sealed::TableWriter& writer) {
+    return builder.Drain(whole.shard, writer);
+  });
+}
+
+// The sorted runs of one table, oldest first. Each merge deletes its inputs, which nothing lists.
+class Runs {
+ public:
+  Runs(const sealed::Workshop& workshop, std::uint64_t memory_bytes)
+      : workshop_(workshop), memory_bytes_(memory_bytes) {}
+
+  // Runs merge with those that have been through as many merges, so each byte goes through few.
+  Status Add(const ListedFile& run) {
+    files_.push_back(run);
+    merges_.push_back(0);
+    while (true) {
+      const std::size_t peers = std::ranges::count(merges_, merges_.back());
+      if (peers < 2 || (peers < kMostMergedRuns && Fit(peers, memory_bytes_ / 2))) return {};
+      TF_TRY(MergeLast(peers));
+    }
+  }
+
+  Result<ListedFile> Finish() {
+    while (files_.size() > 1) {
+      std::size_t count = std::min(files_.size(), kMostMergedRuns);
+      while (count > 2 && !Fit(count, memory_bytes_)) --count;
+      TF_TRY(MergeLast(count));
+    }
+    return files_.front();
+  }
+
+ private:
+  bool Fit(std::size_t count, std::uint64_t bytes) const {
+    return sealed::MergingBytes(std::span(files_).last(count)) <= bytes;
+  }
+
+  Status MergeLast(std::size_t count) {
+    const std::span<const ListedFile> inputs = std::span(files_).last(count);
+    TF_ASSIGN(const ListedFile merged, sealed::MergeListed(workshop_, inputs));
+    for (const ListedFile& input : inputs) {
+      TF_TRY(workshop_.disk.Remove(DraftOf(workshop_.AddressOf(input).path())));
+    }
+    files_.resize(files_.size() - count + 1);
+    merges_.resize(files_.size());
+    files_.back() = merged;
+    ++merges_.back();
+    return {};
+  }
+
+  const sealed::Workshop& workshop_;
+  const std::uint64_t memory_bytes_;
+  std::vector<ListedFile> files_;
+  std::vector<int> merges_;
+};
+
+}  // namespace
+
+Result<ListedFile> RemakeTable(const sealed::Workshop& workshop, const ListedFile& lost,
+                               Version base, OldVersions& versions, std::uint64_t memory_bytes) {
+  const sealed::Description& whole = lost.description;
+  Runs runs(workshop, memory_bytes);
+  for (Version next = std::clamp(Next(base), whole.first, whole.last); next <= whole.last;) {
+    TF_ASSIGN(const ListedFile run, WriteRun(workshop, whole, next, versions, memory_bytes));
+    TF_TRY(runs.Add(run));
+    next = Next(run.description.last);
+  }
+  TF_ASSIGN(ListedFile remade, runs.Finish());
+  TF_TRY(CheckReplaces(remade.description, whole));
+  return remade;
+}
+
+Result<sealed::StackFiles> StackBelow(const sealed::Catalog& catalog, std::size_t shard,
+                                      Version version, Version base) {
+  sealed::StackFiles stack{catalog.SnapshotAt(shard, Previous(version)),
+                           sealed::TablesThrough(catalog, shard, version)};
+  if (stack.snapshot != nullptr && stack.snapshot->description.last <= base) {
+    stack.snapshot = nullptr;
+  }
+  const Version start = stack.snapshot == nullptr ? base : stack.snapshot->description.last;
+  if (!stack.Reaches(start) || start > version) {
+    return Error(Code::kCorrupt, "no tables lead from version {} to version {}", Number(start),
+                 Number(version));
+  }
+  while (stack.tables.size() > 1 && stack.tables.front().description.last <= start) {
+    stack.tables = stack.tables.subspan(1);
+  }
+  return stack;
+}
+
+Result<ListedFile> RemakeSnapshot(const sealed::Workshop& workshop, const ListedFile& lost,
+                                  const sealed::StackFiles& below, const sealed::BaseReader& base,
+                                  OldVersions& versions) {
+  sealed::Boundary end;
+  {
+    const Version version = lost.description.last;
+    TF_ASSIGN(const VersionRecords records, versions.Records(version, version));
+    end.header = records.header;
+  }
+  TF_ASSIGN(end.shard_roots, versions.Roots(end.header));
+  TF_ASSIGN(ListedFile remade,
+            sealed::WriteSnapshot(workshop, below,
+                                  below.snapshot == nullptr ? base : sealed::BaseReader(), end));
+  TF_TRY(CheckReplaces(remade.description, lost.description));
+  return remade;
+}
+
+Result<ListedFile> RemakeRecords(const sealed::Workshop& workshop, const ListedFile& lost,
+                                 Version floor, const sealed::Identity& identity,
+                                 OldVersions& versions) {
+  const Version last = lost.description.last;
+  std::optional<sealed::RecordsWriter> writer;
+  for (Version next = std::clamp(floor, lost.description.first, last); next <= last;
+       next = Next(next)) {
+    TF_ASSIGN(const VersionRecords version, versions.Records(next, last));
+    if (!writer) {
+      sealed::Boundary start{version.parent};
+      if (next > floor) {
+        TF_ASSIGN(start.shard_roots, versions.Roots(version.parent));
+      }
+      TF_ASSIGN(start.frontier,
+                Frontier::FromPeaks(version.parent.accumulator_size, version.parent_frontier));
+      TF_ASSIGN(writer, sealed::RecordsWriter::Create(
+                            workshop.disk, {workshop.records_folder, identity}, start,
+                            workshop.compressor, workshop.records_piece_bytes));
+    }
+    TF_ASSIGN(const sealed::ShardRoots roots, versions.Roots(version.header));
+    TF_TRY(writer->Add(version.header, roots, version.records));
+  }
+  TF_ASSIGN(const sealed::Description description, writer->Finish());
+  TF_TRY(CheckReplaces(description, lost.description));
+  return sealed::ProveRecords(workshop, {identity, description},
+                              [](const sealed::Slice&) { return Status(); });
+}
+
+sealed::CatalogChange Replacing(const ListedFile& lost, ListedFile remade) {
+  remade.log_span = lost.log_span;
+  return {.added = {remade},
+          .retired = {lost.identity},
+          .expired_through = Previous(remade.description.first)};
+}
+
+Status FetchLostRecords(const Site& site, const std::function<Version()>& floor,
+                        std::uint64_t margin_bytes, RepairSource& peers) {
+  const auto stopped = [&] { return peers.stopped(); };
+  StoppableDisk disk(site.disk, stopped);
+  SealedFiles files(site);
+  const sealed::Workshop workshop = files.WorkshopOn(disk);
+  const auto lend = [&](Version, std::uint64_t bytes) -> Result<std::shared_ptr<Pin>> {
+    if (!site.options.lend) return std::shared_ptr<Pin>();
+    TF_ASSIGN(std::shared_ptr<Pin> loan, site.options.lend({.bytes = bytes, .given_up = stopped}));
+    return loan;
+  };
+  Status obstacle;
+  for (const LostFiles::Lost& lost : site.lost_files.List()) {
+    const ListedFile& file = lost.file;
+    if (file.description.kind != sealed::Kind::kRecords || lost.replacement) continue;
+    TF_TRY(CheckMargin(disk, workshop.records_folder, margin_bytes + file.file_bytes));
+    const sealed::Identity draft = sealed::Identity::Random(site.runtime);
+    site.lost_files.SetDraft(file.identity, draft);
+    OldVersions versions(site, workshop, {&file, 1}, &peers, lend);
+    const Result<ListedFile> remade = RemakeRecords(workshop, file, floor(), draft, versions);
+    if (remade.ok()) site.lost_files.Offer(file.identity, *remade);
+    if (remade.ok()) continue;
+    site.lost_files.SetDraft(file.identity, std::nullopt);
+    // The sealer removes it in time if this cannot.
+    static_cast<void>(disk.Remove(DraftOf(sealed::Address{workshop.records_folder, draft}.path())));
+    obstacle = remade.status();
+    // Peers that lack these versions may have those of the next file.
+    if (!LacksSource(obstacle) && !IsSealedDamage(obstacle)) break;
+  }
+  return obstacle;
+}
+
+}  // namespace tallyfold

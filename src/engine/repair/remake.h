@@ -1,0 +1,43 @@
+#pragma once
+
+// Making a sealed file again, in place of one that is lost:
+//
+//   lost        comes back from
+//   a table     the write sets in the records
+//   a snapshot  the snapshot or the base before it, and the tables in between
+//   records     what is left of the file, and peers
+//   marks       nowhere, since proofs are only slower without them
+//
+// The catalog has the hash of each file's last header, which this node committed, and the new file
+// must end with the same. Each result is a proved ".new" file, as in sealed/sealing.h.
+
+#include "engine/repair/old_versions.h"
+#include "stores/state.h"
+
+namespace tallyfold {
+
+// It leaves out the versions up to the shard's base.
+Result<sealed::ListedFile> RemakeTable(const sealed::Workshop& workshop,
+                                       const sealed::ListedFile& lost, Version base,
+                                       OldVersions& versions, std::uint64_t memory_bytes);
+
+// What a shard's snapshot at this version is made from. kCorrupt if the tables have a gap.
+Result<sealed::StackFiles> StackBelow(const sealed::Catalog& catalog, std::size_t shard,
+                                      Version version, Version base);
+Result<sealed::ListedFile> RemakeSnapshot(const sealed::Workshop& workshop,
+                                          const sealed::ListedFile& lost,
+                                          const sealed::StackFiles& below,
+                                          const sealed::BaseReader& base, OldVersions& versions);
+
+// It leaves out the versions below the floor.
+Result<sealed::ListedFile> RemakeRecords(const sealed::Workshop& workshop,
+                                         const sealed::ListedFile& lost, Version floor,
+                                         const sealed::Identity& identity, OldVersions& versions);
+
+sealed::CatalogChange Replacing(const sealed::ListedFile& lost, sealed::ListedFile remade);
+
+// Engine::FetchLostHistory. It uses no store, so a rollback may run beside it.
+Status FetchLostRecords(const Site& site, const std::function<Version()>& floor,
+                        std::uint64_t margin_bytes, RepairSource& peers);
+
+}  // namespace tallyfold

@@ -1,0 +1,117 @@
+#include "engine/repair/stack_repair.h"
+
+#include <algorithm>
+#include <mutex>
+#include <set>
+#include <utility>
+
+#include "base/check.h"
+#include "disk/files.h"
+#include "engine/repair/remake.h"
+#include "engine/sealing/catalog_files.h"
+
+namespace tallyfold {
+namespace {
+
+using sealed::Kind;
+using sealed::ListedFile;
+
+Result<sealed::StackFiles> StackOver(const sealed::Catalog& catalog, std::size_t shard,
+                                     Version version, Version base) {
+  const sealed::StackFiles stack = sealed::StackAt(catalog, shard, version);
+  if (stack.snapshot != nullptr && stack.snapshot->description.last > base) return stack;
+  return StackBelow(catalog, shard, version, base);
+}
+
+}  // namespace
+
+Status ScanStack(SealedFiles& files, const BaseScan& base, const Prefix& prefix, Version version,
+                 const SealedVisitor& visit) {
+  const std::shared_ptr<const sealed::Catalog> catalog = files.catalog().Pin();
+  const std::size_t shard = ShardOf(prefix.bits);
+  TF_ASSIGN(const sealed::StackFiles listed, StackOver(*catalog, shard, version, base.version));
+  const auto pass_on = [&](const sealed::Entry& entry) {
+    std::optional<std::uint64_t> position;
+    if (entry.position.version > base.version) {
+      const ListedFile* const table = catalog->Find(Kind::kTable, shard, entry.position.version);
+      position = table == nullptr ? 0 : table->log_span.begin;
+    }
+    return visit(entry.position.key_hash, entry.key, *entry.value, position);
+  };
+  return files.ReadTables([&](const sealed::TableOpener& open) -> Status {
+    TF_ASSIGN(const sealed::Stack stack, sealed::OpenStack(listed, open));
+    const sealed::BaseReader below = listed.snapshot == nullptr ? base.next : nullptr;
+    return sealed::ScanShard(&stack, below, prefix, version, pass_on);
+  });
+}
+
+StackRepair::StackRepair(const Site& site, SealedFiles& files, RepairSource* peers,
+                         MarkerWriter write_marker)
+    : site_(site),
+      files_(files),
+      peers_(peers),
+      write_marker_(std::move(write_marker)),
+      disk_(site.disk, [&site] { return site.options.should_stop && site.options.should_stop(); }),
+      workshop_(files.WorkshopOn(disk_)),
+      mutex_(site.runtime) {}
+
+Status StackRepair::Mend(std::size_t shard, Version version, const std::function<BaseScan()>& base,
+                         StackCheck check) {
+  const std::lock_guard lock(mutex_);
+  const sealed::Catalog catalog = Current();
+  TF_ASSIGN(const sealed::StackFiles stack, StackOver(catalog, shard, version, base().version));
+  for (const ListedFile& file : stack.All()) TF_TRY(MakeWhole(file, base, check));
+  return {};
+}
+
+Status StackRepair::MakeWhole(const ListedFile& file, const std::function<BaseScan()>& base,
+                              StackCheck check) {
+  LostFiles& lost = site_.lost_files;
+  if (check == StackCheck::kSuspects && !lost.Has(file.identity) &&
+      !lost.IsSuspect(file.identity) && files_.Open<sealed::Table>(file).ok()) {
+    return {};
+  }
+  TF_ASSIGN(const bool is_whole, CheckSealedFile(site_, workshop_, file));
+  if (is_whole) return {};
+  TF_TRY(RemoveDrafts(workshop_.table_folders[file.description.shard]));
+  const Result<ListedFile> remade = Remake(file, base);
+  if (IsSealedDamage(remade.status())) return {Code::kCorrupt, remade.status().message()};
+  TF_TRY(remade.status());
+
+  // The sealer's next start renames the new file and deletes the old.
+  const std::string& directory = site_.options.directory;
+  TF_ASSIGN(sealed::Catalog next, Current().With(Replacing(file, *remade)));
+  TF_ASSIGN(const Hash hash, WriteCatalog(site_.disk, directory, next));
+  TF_TRY(write_marker_(hash));
+  files_.catalog().Publish(std::move(next));
+  lost.Forget(file.identity);
+  return RemoveOtherCatalogs(site_.disk, directory, hash);
+}
+
+Result<ListedFile> StackRepair::Remake(const ListedFile& file,
+                                       const std::function<BaseScan()>& base) {
+  const sealed::Description& range = file.description;
+  const BaseScan scan = base();
+  const sealed::Catalog before = Current();
+  OldVersions versions(site_, workshop_, before.Series(Kind::kRecords), peers_);
+  if (range.kind == Kind::kTable) {
+    return RemakeTable(workshop_, file, scan.version, versions, SealerBytes(site_.options));
+  }
+  TF_ASSIGN(sealed::StackFiles below, StackBelow(before, range.shard, range.last, scan.version));
+  for (const ListedFile& input : below.All()) TF_TRY(MakeWhole(input, base, StackCheck::kAll));
+  const sealed::Catalog after = Current();
+  TF_ASSIGN(below, StackBelow(after, range.shard, range.last, scan.version));
+  return RemakeSnapshot(workshop_, file, below, scan.next, versions);
+}
+
+// What a repair that was cut short has left must not take the room of the next.
+Status StackRepair::RemoveDrafts(const std::string& folder) {
+  const sealed::Catalog catalog = Current();
+  return RemoveOwnFiles(site_.disk, folder, [&](std::string_view name) {
+    const std::optional<sealed::Identity> identity = sealed::IdentityOf(name);
+    return identity && name != sealed::NameOf(*identity) &&
+           std::ranges::count(catalog.listed(), *identity, &ListedFile::identity) == 0;
+  });
+}
+
+}  // namespace tallyfold

@@ -1,0 +1,46 @@
+#pragma once
+
+// What a shard is rebuilt from once its log starts at a horizon: its base, and the stack of sealed
+// files that leads from there to that version.
+
+#include <functional>
+
+#include "disk/stoppable_disk.h"
+#include "engine/sealing/sealed_files.h"
+#include "stores/state.h"
+
+namespace tallyfold {
+
+// StateOptions::scan_sealed.
+Status ScanStack(SealedFiles& files, const BaseScan& base, const Prefix& prefix, Version version,
+                 const SealedVisitor& visit);
+
+// Makes lost files again in the course of a recovery. Any thread may call it.
+class StackRepair {
+ public:
+  // `write_marker` durably names a catalog. `peers` may be null.
+  using MarkerWriter = std::function<Status(const Hash& catalog)>;
+  StackRepair(const Site& site, SealedFiles& files, RepairSource* peers, MarkerWriter write_marker);
+
+  // StateRepair::mend_stack.
+  Status Mend(std::size_t shard, Version version, const std::function<BaseScan()>& base,
+              StackCheck check);
+
+ private:
+  sealed::Catalog Current() const { return *files_.catalog().Pin(); }
+  Status MakeWhole(const sealed::ListedFile& file, const std::function<BaseScan()>& base,
+                   StackCheck check);
+  Result<sealed::ListedFile> Remake(const sealed::ListedFile& file,
+                                    const std::function<BaseScan()>& base);
+  Status RemoveDrafts(const std::string& folder);
+
+  const Site& site_;
+  SealedFiles& files_;
+  RepairSource* const peers_;
+  const MarkerWriter write_marker_;
+  StoppableDisk disk_;
+  const sealed::Workshop workshop_;
+  BlockingMutex mutex_;  // One shard at a time has the sealer's memory, and changes the catalog.
+};
+
+}  // namespace tallyfold

@@ -1,0 +1,116 @@
+#include "engine/sealing/mender.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/check.h"
+#include "engine/repair/remake.h"
+
+namespace tallyfold {
+namespace {
+
+using sealed::Kind;
+using sealed::ListedFile;
+
+constexpr Duration kLeastRetryPause = std::chrono::minutes(1);
+constexpr int kPausePerTry = 10;
+
+}  // namespace
+
+Mender::Mender(StoreSet& stores, Gate& gate, const sealed::Workshop& workshop, Publisher& publisher,
+               BackgroundPace& pace, RoomCheck has_room)
+    : site_(stores.site()),
+      stores_(stores),
+      gate_(gate),
+      workshop_(workshop),
+      publisher_(publisher),
+      pace_(pace),
+      has_room_(std::move(has_room)) {}
+
+Result<bool> Mender::CheckSuspect() {
+  const std::optional<sealed::Identity> suspect = site_.lost_files.TakeSuspect();
+  if (!suspect) return false;
+  const sealed::Catalog catalog = Current();
+  const auto file = std::ranges::find(catalog.listed(), *suspect, &ListedFile::identity);
+  if (file != catalog.listed().end()) TF_TRY(CheckSealedFile(site_, workshop_, *file).status());
+  // The open file remembers that it needed parity.
+  stores_.sealed().Close(*suspect);
+  return true;
+}
+
+bool Mender::CanGiveUp(const sealed::Description& file) const {
+  return file.kind == Kind::kMarks || file.first > gate_.marker()->horizon();
+}
+
+Result<bool> Mender::Publish(const sealed::CatalogChange& change) {
+  TF_TRY(publisher_.Publish(change));
+  // What has come back may be what the others lacked.
+  retry_at_.clear();
+  return true;
+}
+
+Result<bool> Mender::Mend() {
+  site_.lost_files.KeepListed(*stores_.sealed().catalog().Pin());
+  const std::vector<LostFiles::Lost> all = site_.lost_files.List();
+  if (all.empty()) return false;
+  sealed::CatalogChange change;
+  for (const LostFiles::Lost& lost : all) {
+    if (CanGiveUp(lost.file.description)) change.given_up.push_back(lost.file.identity);
+  }
+  if (!change.given_up.empty()) return Publish(change);
+
+  const sealed::Catalog catalog = Current();
+  for (const LostFiles::Lost& lost : all) {
+    const sealed::Description& range = lost.file.description;
+    const ListedFile* const file = catalog.Find(range.kind, range.shard, range.last);
+    if (file == nullptr || file->identity != lost.file.identity) continue;
+    if (lost.replacement) return Publish(Replacing(*file, *lost.replacement));
+    const Time began = site_.runtime.Now();
+    if (began < retry_at_[file->identity]) continue;
+    retry_at_[file->identity] = began + kLeastRetryPause;
+    // Someone may have put it back.
+    TF_ASSIGN(const bool is_back, CheckSealedFile(site_, workshop_, *file));
+    if (is_back) stores_.sealed().Close(file->identity);
+    if (is_back || range.kind == Kind::kRecords) continue;
+    TF_ASSIGN(const bool has_room, has_room_(2 * file->file_bytes));
+    if (!has_room) continue;
+
+    publisher_.ExpectDrafts();
+    const Result<ListedFile> remade = Remake(catalog, *file);
+    if (remade.ok()) return Publish(Replacing(*file, *remade));
+    retry_at_[file->identity] += kPausePerTry * (site_.runtime.Now() - began);
+    if (!IsSealedDamage(remade.status())) return remade.status();
+    site_.runtime.Log(Severity::kWarning,
+                      "a lost sealed file cannot be made again yet: " + remade.status().message());
+    return true;
+  }
+  return false;
+}
+
+Result<ListedFile> Mender::Remake(const sealed::Catalog& catalog, const ListedFile& file) {
+  const sealed::Description& range = file.description;
+  const ShardHistory::BaseScan base =
+      stores_.state().HistoryOf(range.shard)->ScanBase(Prefix::Nth(range.shard, kShardBits));
+  OldVersions versions(site_, workshop_, catalog.Series(Kind::kRecords), nullptr,
+                       std::bind_front(&BackgroundPace::Borrow, &pace_));
+  if (range.kind == Kind::kTable) {
+    const Version first = std::clamp(Next(base.version), range.first, range.last);
+    if (catalog.Find(Kind::kRecords, 0, first) != nullptr) {
+      return RemakeTable(workshop_, file, base.version, versions, SealerBytes(site_.options));
+    }
+    // A repair fetches a base at the floor, which leaves no need for the pruned versions.
+    const std::string& store = StoreNames()[kStoreCount - kShardCount + range.shard];
+    return stores_.Watch<ListedFile>(
+        Error(Code::kCorrupt, "{} has lost writes whose records have been pruned", store)
+            .At({.store = store}));
+  }
+  TF_ASSIGN(const auto below, StackBelow(catalog, range.shard, range.last, base.version));
+  Result<ListedFile> remade =
+      RemakeSnapshot(workshop_, file, below, [&] { return stores_.Watch(base.next()); }, versions);
+  if (IsSealedDamage(remade.status())) {
+    for (const ListedFile& input : below.All()) site_.lost_files.Suspect(input.identity);
+  }
+  return remade;
+}
+
+}  // namespace tallyfold

@@ -1,0 +1,41 @@
+#pragma once
+
+// The sealer's steps that put lost files back while commits go on (H2). It makes tables and
+// snapshots itself (repair/remake.h), and publishes the records that the host has fetched. A file
+// that the logs can still replace is simply given up, and so sealed again.
+
+#include <functional>
+#include <map>
+
+#include "engine/sealing/pace.h"
+#include "engine/sealing/publisher.h"
+
+namespace tallyfold {
+
+// For the sealer's thread. Each step deals with one file, and says whether there was any.
+class Mender {
+ public:
+  using RoomCheck = std::function<Result<bool>(std::uint64_t more_bytes)>;
+  Mender(StoreSet& stores, Gate& gate, const sealed::Workshop& workshop, Publisher& publisher,
+         BackgroundPace& pace, RoomCheck has_room);
+
+  Result<bool> CheckSuspect();
+  Result<bool> Mend();
+
+ private:
+  sealed::Catalog Current() const { return *stores_.sealed().catalog().Pin(); }
+  bool CanGiveUp(const sealed::Description& file) const;
+  Result<sealed::ListedFile> Remake(const sealed::Catalog& catalog, const sealed::ListedFile& file);
+  Result<bool> Publish(const sealed::CatalogChange& change);
+
+  const Site& site_;
+  StoreSet& stores_;
+  Gate& gate_;
+  const sealed::Workshop& workshop_;
+  Publisher& publisher_;
+  BackgroundPace& pace_;
+  const RoomCheck has_room_;
+  std::map<sealed::Identity, Time> retry_at_;  // Of the files that could not be made again.
+};
+
+}  // namespace tallyfold

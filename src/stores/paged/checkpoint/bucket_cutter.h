@@ -1,0 +1,76 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <map>
+#include <span>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "stores/paged/format/record.h"
+#include "stores/paged/tree/bodies.h"
+
+namespace tallyfold::paged {
+
+// What a log shows of the tree's shape just before its first frame. Sealed files hold no outline,
+// and yet the frames must replay: each split needs its bucket, and each tier record an inner node.
+//
+// Anywhere else a bucket is as shallow as it can be with room for the keys that the log adds. So
+// none outgrows its page, and no node is inner unless it was when the log was written, which is
+// what decided whether the log has its history.
+class LoggedShape {
+ public:
+  // In the order of the log, and then Finish.
+  void Add(const Record& record);
+  void Finish();
+
+  bool IsBucket(const Place& place) const;
+  bool IsInner(const Place& place) const;
+  // Ascending and distinct.
+  std::span<const std::uint64_t> added_tops() const { return added_tops_; }
+
+ private:
+  enum class Node : std::uint8_t { kBucket, kInner };
+  std::map<std::pair<std::uint64_t, std::uint8_t>, Node> nodes_;  // By bits and depth.
+  std::vector<std::uint64_t> added_tops_;
+};
+
+// Cuts a stream of ascending entries into buckets that cover a place.
+class BucketCutter {
+ public:
+  // With no `places`, each bucket is as shallow as `bucket_keys` and `shape` allow.
+  BucketCutter(const Place& whole, std::vector<Place> places, std::size_t bucket_keys,
+               LoggedShape shape = {});
+
+  // If there are `positions`, each that is not zero starts its entry's chain.
+  void Add(const EntryList& entries, std::span<const std::uint64_t> positions);
+  // The buckets that are complete. Their bytes last until the next Add.
+  std::vector<BucketBody> Cut(bool no_more_entries);
+
+ private:
+  // A key that the log will add takes a place here, and no bytes.
+  struct Pending {
+    std::uint64_t top;
+    std::size_t offset;
+  };
+
+  void KeepRoomBefore(std::uint64_t top);
+  Place NextPlace() const;
+  std::size_t OffsetOf(std::size_t index) const;
+  void Compact();
+
+  const Place whole_;
+  const std::vector<Place> places_;
+  const std::size_t bucket_keys_;
+  const LoggedShape shape_;
+  std::size_t next_added_ = 0;
+  Place widest_;  // The largest place that starts where the last bucket ended.
+  std::size_t cut_count_ = 0;
+  bool done_ = false;
+  std::string bytes_;
+  std::vector<Pending> pending_;
+  std::size_t next_ = 0;
+};
+
+}  // namespace tallyfold::paged

@@ -1,0 +1,428 @@
+// Whatever a node mends while its logs are whole, it mends once sealed files have replaced them.
+
+#include <gmock/gmock.h>
+
+#include "disk/files.h"
+#include "engine/marker.h"
+#include "engine/sealing/catalog_files.h"
+#include "faults/scenarios.h"
+#include "log/log.h"
+#include "sealed/policy.h"
+
+namespace tallyfold {
+namespace {
+
+using namespace std::chrono_literals;
+using sealed::Kind;
+using testing::IsEmpty;
+using Paths = std::vector<std::string>;
+using Harm = std::function<void(CrashRig&)>;
+
+constexpr std::size_t kShard = 3;
+constexpr std::string_view kFolder = "state_03";
+
+RigOptions Options(std::uint64_t seed = 1, std::size_t keys = 160) {
+  return {.seed = seed,
+          .history = {.key_count = keys,
+                      .genesis_keys = keys / 3,
+                      .max_transactions = keys / 8,
+                      .large_value_bytes = 3000},
+          .damages_files = true};
+}
+
+OverallMarker MarkerOf(CrashRig& rig) {
+  return *MarkerFiles::Read(rig.files(), CrashRig::kDirectory)->found();
+}
+
+sealed::Catalog CatalogOf(CrashRig& rig) {
+  return *ReadCatalog(rig.files(), CrashRig::kDirectory, MarkerOf(rig).catalog);
+}
+
+Paths SealedPaths(CrashRig& rig, Kind kind) {
+  const bool are_records = kind == Kind::kRecords;
+  const sealed::Catalog catalog = CatalogOf(rig);
+  Paths paths;
+  for (const sealed::ListedFile& file : catalog.Series(kind, are_records ? 0 : kShard)) {
+    paths.push_back(
+        JoinPath(PathOf(are_records ? "transactions" : kFolder), sealed::NameOf(file.identity)));
+  }
+  return paths;
+}
+
+Paths PathsIn(CrashRig& rig, std::string_view store, std::string_view part) {
+  Paths paths = *ListFiles(rig.files(), PathOf(store));
+  std::erase_if(paths, [&](const auto& path) { return path.find(part) == std::string::npos; });
+  return paths;
+}
+
+void Remove(CrashRig& rig, const Paths& paths) {
+  EXPECT_FALSE(paths.empty());
+  for (const std::string& path : paths) ASSERT_OK(RemoveAll(rig.files(), path));
+}
+
+// Flips a bit in every 64 bytes of the range.
+void Spoil(CrashRig& rig, const std::string& path, std::size_t begin = 0,
+           std::size_t end = SIZE_MAX) {
+  std::string bytes = *ReadRawFile(rig.files(), path);
+  for (std::size_t at = begin; at < std::min(end, bytes.size()); at += 64) bytes[at] ^= 1;
+  ASSERT_OK(WriteRawFile(rig.files(), path, bytes));
+}
+
+Harm Removes(std::string_view store, std::string_view part = "") {
+  return [=](CrashRig& rig) { Remove(rig, PathsIn(rig, store, part)); };
+}
+
+Harm Removes(Kind kind) {
+  return [=](CrashRig& rig) { Remove(rig, SealedPaths(rig, kind)); };
+}
+
+Harm Spoils(std::string_view store, std::string_view part) {
+  return [=](CrashRig& rig) {
+    for (const std::string& path : PathsIn(rig, store, part)) Spoil(rig, path);
+  };
+}
+
+Harm SpoilsFrame(std::string_view store, std::uint64_t above_horizon) {
+  return [=](CrashRig& rig) {
+    const OverallMarker marker = MarkerOf(rig);
+    const Horizon horizon = marker.HorizonOf(store);
+    Log log(rig.files(), {.directory = PathOf(store),
+                          .ledger = marker.identity.ledger,
+                          .store = std::string(store),
+                          .horizon = horizon});
+    ASSERT_OK(log.FindEnd(horizon.before()));
+    const Location place =
+        log.Locate(log.Find(Version{Number(horizon.version) + above_horizon})->position);
+    Spoil(rig, place.file, place.offset, place.offset + 1);
+  };
+}
+
+Harm Both(const Harm& one, const Harm& other) {
+  return [=](CrashRig& rig) {
+    one(rig);
+    other(rig);
+  };
+}
+
+// Leaves the rig stopped, with some sealed versions and some unsealed ones above its horizon.
+Status Age(CrashRig& rig, std::size_t rounds = 3, bool takes_snapshots = true) {
+  Tuning& tuning = rig.engine_options().tuning;
+  tuning.seal_interval_ms = UINT32_MAX;
+  tuning.logged_versions = 2;
+  if (takes_snapshots) tuning.stack_bytes = 1;
+  rig.engine_options().await_repair = true;
+  TF_TRY(rig.Boot());
+  for (std::size_t round = 0; round < rounds; ++round) {
+    TF_TRY(rig.CommitBlocks(4));
+    TF_TRY(rig.engine().Compact());
+    rig.runtime().Sleep(20s);
+  }
+  TF_TRY(rig.Commit(WideBlock("splits buckets", rig.options().history.key_count)));
+  TF_TRY(rig.CommitBlocks(2));
+  rig.Stop();
+  EXPECT_EQ(Number(MarkerOf(rig).horizon()), 4 * rounds - 2);
+  return {};
+}
+
+bool ReadsBackWhole(CrashRig& rig) {
+  ReadBackProgress progress = *rig.engine().ReadBack(0);
+  while (progress.stage == ReadBackProgress::Stage::kUnderWay) {
+    rig.runtime().Sleep(100ms);
+    progress = *rig.engine().ReadBack(progress.ticket);
+  }
+  return progress.stage == ReadBackProgress::Stage::kWhole;
+}
+
+// Another node, which starts only if it is asked for more than the genesis could give.
+class Peer final : public RepairSource {
+ public:
+  explicit Peer(CrashRig& rig)
+      : model_(rig.model()), rig_(rig.runtime(), Unpruned(rig.options())) {}
+
+  Result<VersionRecords> FetchRecords(Version version) override {
+    if (version < floor) return Status(Code::kPruned, "the peer has pruned it");
+    ++fetched;
+    TF_TRY(Follow(rig_, model_, model_.tip()));
+    return HealthyPeer(rig_).FetchRecords(version);
+  }
+  Result<EntryList> FetchEntries(const Header& header, const Prefix& prefix) override {
+    return ModelEntries(model_.StateAt(header.version), prefix);
+  }
+  Result<ByteList> FetchShardRoots(std::span<const Header> headers) override {
+    TF_TRY(Follow(rig_, model_, model_.tip()));
+    return rig_.engine().ShardRoots(lies ? Version{0} : headers.front().version, headers.size());
+  }
+
+  Version floor{};
+  bool lies = false;
+  std::size_t fetched = 0;
+
+ private:
+  static RigOptions Unpruned(RigOptions options) {
+    options.retained_versions.reset();
+    return options;
+  }
+
+  const Model model_;
+  CrashRig rig_;
+};
+
+// Does what a node does about the damage that its scrub finds.
+Status Mend(CrashRig& rig, Peer& peer) {
+  if (rig.disk().down()) rig.Kill();
+  if (!rig.is_open()) TF_TRY(rig.Open());
+  for (int round = 0; round < 6; ++round) {
+    const EngineStatistics statistics = rig.engine().statistics();
+    if (!statistics.damage.empty() || !statistics.error.ok()) TF_TRY(rig.engine().Repair(&peer));
+    if (ReadsBackWhole(rig)) return {};
+    TF_TRY(rig.engine().FetchLostHistory(peer));
+    rig.runtime().Sleep(70s);
+  }
+  return Error(Code::kInternal, "the damage stays");
+}
+
+Status MendWithPeer(CrashRig& rig) {
+  Peer peer(rig);
+  return Mend(rig, peer);
+}
+
+// The repair is durable, every version reads right, and sealing goes on over what was repaired.
+void ExpectMended(CrashRig& rig) {
+  rig.CutPower();
+  ASSERT_OK(rig.Recover());
+  EXPECT_TRUE(ReadsBackWhole(rig));
+  ExpectEngineMatches(rig.engine(), rig.model());
+  ASSERT_OK(rig.CommitBlocks(3));
+  rig.Settle();
+  ASSERT_OK(rig.engine().Compact());
+  rig.Settle();
+  ExpectSnapshotMatches(**rig.engine().ReadAt(rig.model().tip()), rig.model());
+  const EngineStatistics statistics = rig.engine().statistics();
+  EXPECT_EQ(statistics.repairs + statistics.sealed.stray_files, 0);
+  EXPECT_TRUE(statistics.is_whole());
+  EXPECT_THAT(PathsIn(rig, kFolder, ".sealed.new"), IsEmpty());
+  EXPECT_THAT(PathsIn(rig, "transactions", ".sealed.new"), IsEmpty());
+  const auto verified = VerifyDirectory(rig.engine_options(), rig.files(), rig.runtime());
+  ASSERT_OK(verified);
+  EXPECT_EQ(verified->damaged_sealed_files, 0);
+}
+
+struct Case {
+  std::string name;
+  Harm harm;
+  // The versions whose records only peers have, of the 15 that there are.
+  std::size_t most_fetched = 0;
+
+  friend void PrintTo(const Case& one, std::ostream* out) { *out << one.name; }
+};
+
+std::vector<Case> Cases() {
+  return {
+      {"Pages", Spoils(kFolder, "pages_")},
+      {"LostPages", Removes(kFolder, "pages_")},
+      {"Checkpoints", Removes("merkle", "tree_")},
+      {"MerkleFolder", Removes("merkle")},
+      {"MerkleFrame", SpoilsFrame("merkle", 0)},
+      {"ShardFrameAtTheHorizon", SpoilsFrame(kFolder, 0)},
+      {"ShardFrameAboveTheHorizon", SpoilsFrame(kFolder, 1)},
+      {"ShardTail", SpoilsFrame(kFolder, 5)},
+      {"ShardLog", Removes(kFolder, ".log")},
+      {"Base", Removes(kFolder, "base_")},
+      {"ShardFolder", Removes(kFolder)},
+      {"PagesAndSealedFiles", Both(Spoils(kFolder, "pages_"), Spoils(kFolder, ".sealed"))},
+      {"Metadata", Removes("metadata")},
+      {"Accumulator", Removes("accumulator")},
+      {"AccumulatorFrame", SpoilsFrame("accumulator", 0)},
+      {"EventsFrame", SpoilsFrame("events", 0)},
+      {"WriteSets", Removes("write_sets"), 3},
+      {"TransactionsFolder", Removes("transactions"), 15 + 5},
+      {"TransactionsAndShardFolders", Both(Removes("transactions"), Removes(kFolder)), SIZE_MAX},
+  };
+}
+
+struct MendingWithoutLogs : testing::TestWithParam<Case> {
+  static void Run(const RigOptions& options, bool takes_snapshots) {
+    CrashRig::Run(options, [&](CrashRig& rig) {
+      ASSERT_OK(Age(rig, 3, takes_snapshots));
+      GetParam().harm(rig);
+      Peer peer(rig);
+      ASSERT_OK(Mend(rig, peer));
+      EXPECT_TRUE(options.retained_versions || peer.fetched <= GetParam().most_fetched)
+          << peer.fetched;
+      ExpectMended(rig);
+    });
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Harm, MendingWithoutLogs, testing::ValuesIn(Cases()),
+                         testing::PrintToStringParamName());
+TEST_P(MendingWithoutLogs, OverTheBase) { Run(Options(1 + ExtraSeed()), false); }
+TEST_P(MendingWithoutLogs, OverASnapshot) { Run(Options(2 + ExtraSeed()), true); }
+TEST_P(MendingWithoutLogs, UnderRetention) {
+  RigOptions options = Options(3 + ExtraSeed());
+  options.retained_versions = 10;
+  Run(options, true);
+}
+
+TEST(LostHistory, TablesAndSnapshotsComeBackWhileCommitsGoOn) {
+  CrashRig::Run(Options(), [](CrashRig& rig) {
+    ASSERT_OK(Age(rig));
+    Both(Removes(Kind::kTable), Removes(Kind::kSnapshot))(rig);
+    rig.disk().Inject(
+        {.kind = Fault::Kind::kHold, .operations = Operations::kSync, .path = ".sealed"});
+    ASSERT_OK(rig.Open());
+    rig.Settle();
+    ASSERT_EQ(rig.disk().tally().held, 1);
+    EXPECT_THAT(rig.engine().statistics().lost_history.front().ToString(),
+                testing::StartsWith("sealed writes of state_03, versions 1 to 12: "));
+    ASSERT_OK(rig.CommitBlocks(3));
+    EXPECT_FALSE(ReadsBackWhole(rig));
+    rig.disk().Release();
+    rig.Settle();
+    EXPECT_TRUE(rig.engine().statistics().is_whole());
+    EXPECT_EQ(rig.engine().statistics().recoveries, 1);
+    EXPECT_THAT(SealedPaths(rig, Kind::kSnapshot), testing::SizeIs(3));
+    ExpectMended(rig);
+  });
+}
+
+TEST(LostHistory, ATableLargerThanMemoryComesBackAsOneFile) {
+  CrashRig::Run(Options(1, 16), [](CrashRig& rig) {
+    ASSERT_OK(Age(rig, 1));
+    ASSERT_OK(rig.Open());
+    std::string key = "large";
+    while (ShardOf(ModelSha256(key)) != kShard) key += '.';
+    for (char fill = 'a'; fill < 'i'; ++fill) {
+      TestBlock block;
+      for (int i = 0; i < 4; ++i) block.AddTransaction({{key, std::string(70'000 + i, fill)}});
+      ASSERT_OK(rig.Commit(block));
+    }
+    ASSERT_OK(rig.engine().Compact());
+    rig.runtime().Sleep(40s);
+    rig.Stop();
+    ASSERT_THAT(SealedPaths(rig, Kind::kTable), testing::SizeIs(2));
+    Removes(Kind::kTable)(rig);
+    std::size_t removed_runs = 0;
+    rig.observe = [&](Operations operation, const std::string& path) {
+      removed_runs += operation == Operations::kRemove && path.ends_with(".sealed.new");
+    };
+    ASSERT_OK(MendWithPeer(rig));
+    EXPECT_GT(removed_runs, 2);
+    EXPECT_THAT(SealedPaths(rig, Kind::kTable), testing::SizeIs(2));
+    ExpectMended(rig);
+  });
+}
+
+TEST(LostHistory, WhatNobodyHasIsReportedAndTheRestStaysReadable) {
+  CrashRig::Run(Options(), [](CrashRig& rig) {
+    ASSERT_OK(Age(rig));
+    const Paths records = SealedPaths(rig, Kind::kRecords);
+    Remove(rig, {records[0], records[1]});
+    ASSERT_OK(rig.Open());
+    rig.Settle();
+    const auto lost = [&] {
+      std::vector<std::pair<std::uint64_t, std::uint64_t>> ranges;
+      for (const LostHistory& range : rig.engine().statistics().lost_history) {
+        ranges.emplace_back(Number(range.first), Number(range.last));
+      }
+      return ranges;
+    };
+    Peer peer(rig);
+    peer.lies = true;
+    EXPECT_FALSE(rig.engine().FetchLostHistory(peer).ok());
+    rig.Settle();
+    EXPECT_THAT(lost(), testing::ElementsAre(testing::Pair(1, 8)));
+
+    peer.lies = false;
+    peer.floor = Version{3};
+    EXPECT_TRUE(HasCode(rig.engine().FetchLostHistory(peer), Code::kPruned));
+    // What was fetched outlasts a rollback.
+    ASSERT_OK(rig.Recover());
+    ASSERT_OK(Commits(4)(rig));
+    ASSERT_OK(rig.engine().Compact());
+    EXPECT_THAT(lost(), testing::ElementsAre(testing::Pair(1, 4)));
+    EXPECT_THAT(PathsIn(rig, "transactions", ".sealed.new"), IsEmpty());
+    EXPECT_TRUE(HasCode(rig.engine().ReadAt(Version{2}), Code::kCorrupt));
+    for (Version at{5}; at <= rig.model().tip(); at = Next(at)) {
+      EXPECT_OK((*rig.engine().ReadAt(at))->Records());
+      ExpectSnapshotMatches(**rig.engine().ReadAt(at), rig.model(), Refusals::kAllowed);
+    }
+    EXPECT_THAT(rig.engine().statistics().damage, IsEmpty());
+    EXPECT_FALSE(ReadsBackWhole(rig));
+  });
+}
+
+TEST(LostHistory, AFileThatIsPutBackIsTakenUpAgain) {
+  CrashRig::Run(Options(), [](CrashRig& rig) {
+    ASSERT_OK(Age(rig));
+    const std::string path = SealedPaths(rig, Kind::kRecords).front();
+    const std::string bytes = *ReadRawFile(rig.files(), path);
+    Remove(rig, {path});
+    ASSERT_OK(rig.Open());
+    EXPECT_FALSE(ReadsBackWhole(rig));
+    ASSERT_OK(WriteRawFile(rig.files(), path, bytes));
+    rig.runtime().Sleep(2min);
+    EXPECT_TRUE(ReadsBackWhole(rig));
+    ExpectEngineMatches(rig.engine(), rig.model());
+  });
+}
+
+TEST(LostHistory, PagesStayWhileNothingCanReplaceThem) {
+  CrashRig::Run(Options(), [](CrashRig& rig) {
+    ASSERT_OK(Age(rig, 3, false));
+    Remove(rig, {SealedPaths(rig, Kind::kRecords).front()});
+    Both(Removes(Kind::kTable), SpoilsFrame(kFolder, 0))(rig);
+    const DiskImage before = rig.Image(PathOf(kFolder));
+    ASSERT_OK(rig.Open());
+    EXPECT_FALSE(ReadsBackWhole(rig));
+    rig.engine_options().scrub_bytes_per_second = 64 << 20;
+    rig.Stop();
+    ASSERT_OK(rig.Open());
+    rig.runtime().Sleep(1min);
+    EXPECT_TRUE(HasCode(rig.engine().Repair(nullptr), Code::kCorrupt));
+    EXPECT_TRUE(rig.Image(PathOf(kFolder)) == before);
+    ASSERT_OK(rig.CommitBlocks(1));
+    ASSERT_OK(MendWithPeer(rig));
+    ExpectMended(rig);
+  });
+}
+
+struct MendingSweep : SweepTest {
+  static void Run(Fault::Kind kind, const Harm& harm) {
+    RunSweep({.rig = Options(5, 24),
+              .fault = {.kind = kind},
+              .before = [&](CrashRig& rig) -> Status {
+                TF_TRY(Age(rig, 1));
+                harm(rig);
+                return {};
+              },
+              .during = MendWithPeer,
+              .after =
+                  [](CrashRig& rig) {
+                    if (!rig.disk().down()) rig.disk().ClearFaults();
+                    ASSERT_OK(MendWithPeer(rig));
+                    ExpectMended(rig);
+                  }});
+  }
+
+  // One shard is built over its own log, one starts its log again, and one has nothing left.
+  static void LoseState(CrashRig& rig) {
+    Both(Removes("merkle", "tree_05"), Removes("merkle", ".log"))(rig);
+    Both(Removes("state_07", ".log"), Removes(kFolder))(rig);
+  }
+
+  static void LoseRecords(CrashRig& rig) {
+    Both(Removes("transactions"), Removes(Kind::kTable))(rig);
+    SpoilsFrame("events", 0)(rig);
+    Spoil(rig, PathsIn(rig, "state_01", ".sealed").front(), 0, 1);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Sweep, MendingSweep, AllSlices());
+TEST_P(MendingSweep, PowerCutInARebuild) { Run(Fault::Kind::kPowerCut, LoseState); }
+TEST_P(MendingSweep, PowerCutInRemakingFiles) { Run(Fault::Kind::kPowerCut, LoseRecords); }
+TEST_P(MendingSweep, KillInARebuild) { Run(Fault::Kind::kKill, LoseState); }
+TEST_P(MendingSweep, KillInRemakingFiles) { Run(Fault::Kind::kKill, LoseRecords); }
+TEST_P(MendingSweep, FailureInARebuild) { Run(Fault::Kind::kFail, LoseState); }
+TEST_P(MendingSweep, FailureInRemakingFiles) { Run(Fault::Kind::kFail, LoseRecords); }
+
+}  // namespace
+}  // namespace tallyfold
