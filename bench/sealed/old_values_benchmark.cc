@@ -1,7 +1,8 @@
 // Times values, statements and proofs at old versions of a data directory, from the opening of the
-// snapshot. The newest version must be sealed.
+// snapshot. It times the newest version first, then seals the directory and deletes its logs, and
+// then times everything. No node may be using the directory.
 //
-//   old_values_benchmark DIRECTORY NEWEST_VERSION
+//   old_values_benchmark DIRECTORY
 
 #include <fmt/core.h>
 
@@ -10,23 +11,30 @@
 #include <map>
 #include <numeric>
 #include <random>
+#include <set>
 
-#include "disk/fault_disk.h"
+#include "base/check.h"
+#include "merkle/sha256.h"
 #include "tallyfold/engine.h"
 
 int main(int argc, char** argv) {
   using namespace tallyfold;
   constexpr std::size_t kReads = 2000;
-  if (argc != 3) {
-    fmt::print(stderr, "usage: old_values_benchmark DIRECTORY NEWEST_VERSION\n");
+  if (argc != 2) {
+    fmt::print(stderr, "usage: old_values_benchmark DIRECTORY\n");
     return 2;
   }
   const std::unique_ptr<Disk> real_disk = NewRealDisk();
   const std::unique_ptr<Runtime> runtime = NewRealRuntime();
-  const std::unique_ptr<FaultDisk> disk = NewFaultDisk(*real_disk, *runtime, {});
-  const std::unique_ptr<Engine> engine =
-      *Engine::OpenReadOnly({.directory = argv[1], .memory_bytes = 1 << 30}, *disk, *runtime);
-  const std::uint64_t newest = std::max(std::strtoull(argv[2], nullptr, 10), 1ULL);
+  const Header last =
+      (*Engine::OpenReadOnly({.directory = argv[1]}, *real_disk, *runtime))->committed()->header;
+  const EngineOptions options{.directory = argv[1],
+                              .ledger = last.ledger,
+                              .validators = last.validators,
+                              .memory_bytes = 1 << 30,
+                              .tuning = {.seal_interval_ms = UINT32_MAX, .logged_versions = 0}};
+  const std::unique_ptr<Engine> engine = *Engine::Open(options, *real_disk, *runtime);
+  const std::uint64_t newest = Number(engine->committed()->header.version);
   std::mt19937_64 random(newest);
   const auto any_snapshot = [&] { return *engine->ReadAt(Version{1 + random() % newest}); };
 
@@ -39,9 +47,6 @@ int main(int argc, char** argv) {
     const std::vector<Write> writes = *DecodeWriteSet(one.write_set);
     if (!writes.empty()) keys.emplace_back(writes[random() % writes.size()].key);
   }
-  const SealedStatistics sealed = engine->statistics().sealed;
-  fmt::print("sealed through {} of {} in {} files\n", Number(sealed.point.value_or(Version{0})),
-             Number(engine->committed()->header.version), sealed.files);
   // `read` gives the number of its answers.
   const auto measure = [&](std::string_view name, std::size_t count, const auto& read) {
     const std::uint64_t reads_before = real_disk->counters().reads;
@@ -72,19 +77,40 @@ int main(int argc, char** argv) {
     return entries;
   };
   const auto prove = [&](std::string_view key) { return any_snapshot()->Prove({&key, 1})->size(); };
+  const auto export_from = [&](const Snapshot& snapshot) {
+    return (*snapshot.Export(Prefix::Nth(random() % 1024, 10), SIZE_MAX))->entries.size();
+  };
   std::map<std::string_view, std::size_t> counts;
   for (const std::string& key : keys) ++counts[key];
   std::vector<std::string_view> ranked(keys.begin(), keys.end());
   std::ranges::stable_sort(ranked, {}, [&](std::string_view key) { return counts[key]; });
 
+  const auto measure_newest = [&](std::string_view source) {
+    const auto snapshot = *engine->ReadAt(Version{newest});
+    // A proof of absence needs its neighbours' keys, which pages omit.
+    measure(fmt::format("newest absences from {}", source), kReads, [&](std::string_view key) {
+      return snapshot->Prove(std::array{key.substr(1)})->size();
+    });
+    measure(fmt::format("execution's reads from {}", source), 50, [&](std::string_view) {
+      std::set<Hash> hashes;
+      for (int i = 0; i < 200; ++i) hashes.insert(Sha256(keys[random() % keys.size()]));
+      return engine->ReadTip(std::vector(hashes.begin(), hashes.end()))->size();
+    });
+    measure(fmt::format("newest exported keys from {}", source), 30,
+            [&](std::string_view) { return export_from(*snapshot); });
+  };
+
+  measure_newest("logs");
+  TF_CHECK(engine->Compact().ok());
+  fmt::print("sealed {} versions in {} files\n", newest, engine->statistics().sealed.files);
+  measure_newest("files");
   measure("values", kReads,
           [&](std::string_view key) { return any_snapshot()->Get({&key, 1})->size(); });
   measure("busy entries", 10, [&](std::string_view) { return statement(ranked.back()); });
   auto rare = ranked.begin();
   measure("sparse entries", 200, [&](std::string_view) { return statement(*rare++); });
-  measure("proofs from logs", 100, prove);
-  disk->Inject({.operations = Operations::kRead, .path = ".log", .times = Fault::kForever});
-  measure("proofs from files", 100, prove);
-  measure("absences from files", 100, [&](std::string_view key) { return prove(key.substr(1)); });
+  measure("proofs", 200, prove);
+  measure("absences", 200, [&](std::string_view key) { return prove(key.substr(1)); });
+  measure("exported keys", 30, [&](std::string_view) { return export_from(*any_snapshot()); });
   return 0;
 }

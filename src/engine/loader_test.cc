@@ -66,6 +66,45 @@ TEST_F(Restore, GivesAWhollyReadableFloorAndGoesOn) {
   EXPECT_OK(Verify());
 }
 
+TEST_F(Restore, TheFloorAndAnArchiveReadTheSameOnceTheirLogsHaveGone) {
+  const auto answers = [&] {
+    const auto floor = *node->ReadAt(kTarget);
+    const auto newest = *node->ReadAt(Version{15});
+    std::vector<Code> codes{floor->Records().status().code(), floor->RecordsOf(0).status().code(),
+                            floor->BytesToRead().status().code(),
+                            floor->RecordsOnward(Version{15}, 1).status().code()};
+    for (std::uint64_t leaf = 0; leaf < newest->header().accumulator_size; ++leaf) {
+      for (const auto& at : {floor, newest}) {
+        codes.push_back(at->ProveInclusion(leaf).status().code());
+        codes.push_back(at->ProveConsistency(leaf).status().code());
+      }
+    }
+    return std::tuple(codes, *floor->Frontier(), floor->transaction_count(), newest->Writes("m/ledger", {})->first,
+                      *floor->Export({}, SIZE_MAX), *newest->Changes("m/ledger", 9));
+  };
+  for (const bool with_records : {true, false}) {
+    options = ledger.OptionsFor(with_records ? "whole" : "bare");
+    options.tuning.logged_versions = 0;
+    Reopen();
+    ledger.RestoreInto(*node, kTarget, with_records);
+    ledger.CatchUp(*node, Version{15});
+    const auto logged = answers();
+    ASSERT_OK(node->Compact());
+    Reopen();
+    EXPECT_TRUE(answers() == logged) << with_records;
+  }
+  {
+    const auto archive = *Engine::Open(ArchiveOptions(options), *ledger.disk, *ledger.runtime);
+    ledger.CatchUp(*archive, kTarget);
+    ASSERT_OK(archive->Compact());
+  }
+  ASSERT_OK(node->AttachArchive());
+  Reopen();
+  EXPECT_EQ(node->floor(), Version{0});
+  ledger.ExpectMatchesModel(*node);
+  EXPECT_OK(Verify());
+}
+
 TEST_F(Restore, ServesNothingEarlyAndResumesAfterARestart) {
   ASSERT_OK(node->BeginRestore(Target()));
   const Prefix first = Prefix::Nth(0, kShardBits);

@@ -1,4 +1,4 @@
-// With every log unreadable, a sealed version reads as it does on a node that never sealed.
+// Once logs have been deleted, every version reads as it does on a node that never sealed.
 
 #include <algorithm>
 
@@ -15,12 +15,42 @@ using sealed::Kind;
 using sealed::MarksDepth;
 
 constexpr std::size_t kShard = 7;
+constexpr std::uint64_t kAllVersions = UINT64_MAX;
+
+std::vector<Hash> AscendingHashes(std::span<const std::string> keys) {
+  std::vector<Hash> hashes;
+  for (const std::string& key : keys) hashes.push_back(ModelSha256(key));
+  std::ranges::sort(hashes);
+  return hashes;
+}
+
+// It does not compress.
+std::string Noise(std::size_t size_bytes) {
+  std::string bytes;
+  for (Hash hash = ModelSha256(std::to_string(size_bytes)); bytes.size() < size_bytes;) {
+    hash = ModelSha256(hash.view());
+    bytes += hash.view();
+  }
+  return bytes.substr(0, size_bytes);
+}
+
+// Pages omit keys as long as these.
+std::vector<std::string> LongKeys(std::size_t count) {
+  std::vector<std::string> keys;
+  for (std::size_t number = 0; keys.size() < count; ++number) {
+    std::string key = fmt::format("a/{:064x}", number);
+    if (ShardOf(ModelSha256(key)) == kShard) keys.push_back(std::move(key));
+  }
+  return keys;
+}
 
 class Twins {
  public:
-  explicit Twins(CrashRig& rig, const std::optional<KeyValues>& genesis = std::nullopt)
+  explicit Twins(CrashRig& rig, const std::optional<KeyValues>& genesis = std::nullopt,
+                 std::uint64_t logged_versions = 0)
       : rig_(rig), unsealed_(rig.runtime(), rig.options()) {
     rig.engine_options().tuning.seal_interval_ms = 5'000;
+    rig.engine_options().tuning.logged_versions = logged_versions;
     unsealed_.engine_options().tuning.seal_interval_ms = UINT32_MAX;
     for (CrashRig* each : {&rig, &unsealed_}) {
       if (genesis) each->SetGenesis(*genesis);
@@ -64,35 +94,52 @@ class Twins {
     return depths;
   }
 
-  void CompareWithoutLogs(std::vector<std::string> keys) {
-    keys.emplace_back("never written");
+  void CompareWithoutLogs(const std::vector<std::string>& keys) {
     rig_.Settle();
-    ASSERT_EQ(rig_.engine().floor(), unsealed_.engine().floor());
+    ASSERT_OK(rig_.engine().Compact());
     // A restart takes the recent versions out of memory.
     Restart();
     EXPECT_EQ(
         VerifyDirectory(rig_.engine_options(), rig_.files(), rig_.runtime())->damaged_sealed_files,
         0);
-    rig_.disk().Inject({.operations = Operations::kRead, .path = ".log", .times = Fault::kForever});
-    for (Version at = *rig_.engine().floor(); at <= rig_.model().tip(); at = Next(at)) {
-      SCOPED_TRACE(Number(at));
-      const auto snapshot = rig_.engine().ReadAt(at);
-      ASSERT_OK(snapshot);
-      ours_ = *snapshot;
-      theirs_ = *unsealed_.engine().ReadAt(at);
-      CompareLedger();
-      CompareState({keys.begin(), keys.end()});
-      if (testing::Test::HasFailure()) break;
-    }
-    Restart();
+    Compare(keys);
+    CompareExecution(keys);
   }
 
- private:
+  // Versions may be committed meanwhile.
+  void Compare(std::vector<std::string> keys) {
+    keys.emplace_back("never written");
+    ASSERT_EQ(rig_.engine().floor(), unsealed_.engine().floor());
+    last_ = unsealed_.engine().committed()->header.version;
+    for (Version at = *rig_.engine().floor(); at <= last_; at = Next(at)) {
+      CompareAt(at, keys);
+      if (testing::Test::HasFailure()) break;
+    }
+  }
+
+  void CompareAt(Version at, const std::vector<std::string>& keys) {
+    SCOPED_TRACE(Number(at));
+    const auto snapshot = rig_.engine().ReadAt(at);
+    ASSERT_OK(snapshot);
+    ours_ = *snapshot;
+    theirs_ = *unsealed_.engine().ReadAt(at);
+    CompareLedger();
+    CompareState({keys.begin(), keys.end()});
+    EXPECT_TRUE(rig_.engine().statistics().damage.empty());
+  }
+
+  void CompareExecution(std::span<const std::string> keys) {
+    const auto values = rig_.engine().ReadTip(AscendingHashes(keys));
+    ASSERT_OK(values);
+    EXPECT_TRUE(*values == *unsealed_.engine().ReadTip(AscendingHashes(keys)));
+  }
+
   void Restart() {
     rig_.CutPower();
     ASSERT_OK(rig_.Recover());
   }
 
+ private:
   template <typename Read>
   void Same(std::string_view what, const Read& read) const {
     const auto ours = read(*ours_);
@@ -109,13 +156,14 @@ class Twins {
     Same("transactions", [](const Snapshot& at) { return at.Transactions(); });
     Same("frontier", [](const Snapshot& at) { return at.Frontier(); });
     EXPECT_GE(ours_->BytesToRead()->version, 2 * theirs_->Records()->write_sets.bytes().size());
-    const std::vector<VersionRecords> run = *ours_->RecordsOnward(rig_.model().tip(), 20'000);
+    const std::vector<VersionRecords> run = *ours_->RecordsOnward(last_, 20'000);
     ASSERT_EQ(run.at(0).header, ours_->header());
     EXPECT_TRUE(run.back() ==
                 *(*unsealed_.engine().ReadAt(run.back().header.version))->ExportRecords());
     for (std::size_t index = 0; index < ours_->transaction_count(); index += 1 + index / 2) {
       Same("transaction", [&](const Snapshot& at) { return at.RecordsOf(index); });
     }
+    EXPECT_TRUE(HasCode(ours_->RecordsOf(ours_->transaction_count()), Code::kNotFound));
     const std::uint64_t size = ours_->header().accumulator_size;
     for (std::uint64_t leaf = 0; leaf < size; leaf += size < 200 ? 1 : size / 5) {
       Same("inclusion", [&](const Snapshot& at) { return at.ProveInclusion(leaf); });
@@ -126,13 +174,28 @@ class Twins {
   void CompareState(const std::vector<std::string_view>& keys) const {
     Same("values", [&](const Snapshot& at) { return at.Get(keys); });
     Same("proofs", [&](const Snapshot& at) { return at.Prove(keys); });
-    EXPECT_OK(ours_->Sizes(keys));
+    Same("peeks", [&](const Snapshot& at) { return at.Peek(keys); });
+    CompareSizes(keys);
     std::size_t turn = Number(ours_->header().version);
     for (const std::string_view key : keys) {
       const Prefix prefix = Prefix::Of(ModelSha256(key), ++turn % 19);
       Same("chunk", [&](const Snapshot& at) { return at.Export(prefix, 7'000); });
       Same("changes", [&](const Snapshot& at) { return at.Changes(key, 1000); });
+      Same("newest changes", [&](const Snapshot& at) { return at.Changes(key, turn % 4); });
       Same("statement", [&](const Snapshot& at) { return Statement(at, key, 1 + turn % 5); });
+    }
+  }
+
+  // The logs do not know the size of a key that has changed since.
+  void CompareSizes(const std::vector<std::string_view>& keys) const {
+    const auto sizes = ours_->Sizes(keys);
+    ASSERT_OK(sizes);
+    const std::vector<Snapshot::EntrySize> known = *theirs_->Sizes(keys);
+    const std::vector<Value> values = *theirs_->Peek(keys);
+    for (std::size_t i = 0; i < keys.size(); ++i) {
+      if (!known[i] && !(*sizes)[i]) continue;
+      ASSERT_TRUE(values[i]);
+      EXPECT_EQ((*sizes)[i], keys[i].size() + values[i]->size());
     }
   }
 
@@ -157,6 +220,7 @@ class Twins {
 
   CrashRig& rig_;
   CrashRig unsealed_;
+  Version last_{};
   std::shared_ptr<const Snapshot> ours_;
   std::shared_ptr<const Snapshot> theirs_;
 };
@@ -179,7 +243,7 @@ TEST(WithoutLogs, EveryReadOfEveryVersionIsTheSame) {
            .damages_files = true},
           [&](CrashRig& rig) {
             rig.engine_options().tuning.stack_bytes = stack_bytes;
-            Twins twins(rig);
+            Twins twins(rig, std::nullopt, stack_bytes == 13'000 ? 4 : 0);
             for (std::size_t round = 1; round <= 18; ++round) {
               for (std::size_t i = 0; i <= round % 3; ++i) twins.Commit(rig.NextBlock());
               rig.Settle();
@@ -199,34 +263,173 @@ TEST(WithoutLogs, EveryReadOfEveryVersionIsTheSame) {
 }
 
 TEST(WithoutLogs, LargeValuesAndTheirNeighboursAreRead) {
-  CrashRig::Run({.damages_files = true}, [](CrashRig& rig) {
-    const std::vector<std::string> keys = KeysOfShard(kShard, 3);
-    Twins twins(rig, StateOf(keys));
-    twins.Write(keys, "small");
-    twins.Write(std::span(keys).first(1), std::string(300'000, 'v'));
-    twins.Write(keys, "small again");
-    twins.CompareWithoutLogs(keys);
+  for (const std::uint64_t stack_bytes : {1 << 30, 13'000}) {
+    CrashRig::Run({}, [&](CrashRig& rig) {
+      rig.engine_options().tuning.stack_bytes = stack_bytes;
+      std::vector<std::string> keys = LongKeys(3);
+      keys.push_back(Noise(70'000));
+      Twins twins(rig, StateOf(std::span(keys).first(2)));
+      twins.Write(keys, "small");
+      TestBlock block;
+      block.AddTransaction({{keys[2], "before"}});
+      block.AddTransaction({{keys[0], std::string(300'000, 'v')}});
+      block.AddTransaction({{keys[1], Noise(270'000)}});
+      block.AddTransaction({{keys[2], "after"}});
+      twins.Commit(block);
+      twins.Write({}, "");
+      twins.CompareWithoutLogs(keys);
+      // The versions above the horizon are now rewound to values below it.
+      twins.Write(keys, "small again");
+      twins.Restart();
+      twins.Compare(keys);
+    });
+  }
+}
+
+TEST(WithoutLogs, KeysThatPagesOmitSurviveSplitsDeletionsAndRecreation) {
+  CrashRig::Run({}, [](CrashRig& rig) {
+    const std::vector<std::string> keys = LongKeys(16);
+    Twins twins(rig, StateOf(std::span(keys).first(2)), 1);
+    for (std::size_t round = 0; round < 3; ++round) {
+      twins.Write(std::span(keys).first(6 + 5 * round), std::to_string(round));
+      twins.Write(std::span(keys).subspan(round, 3), std::nullopt);
+      twins.Write(std::span(keys).subspan(2 * round, 2), Noise(2000 + round));
+      ASSERT_OK(rig.engine().Compact());
+      twins.Write(std::span(keys).subspan(round + 1, 3), round == 1 ? Value() : "unsealed");
+      twins.Write(std::span(keys).subspan(4, 6 + 3 * round), "newest");
+      // Without a restart, versions below the horizon are still in memory.
+      if (round > 0) twins.Restart();
+      twins.Compare(keys);
+      twins.CompareExecution(keys);
+    }
   });
+}
+
+TEST(WithoutLogs, TheHorizonMovesUnderAReader) {
+  CrashRig::Run({}, [](CrashRig& rig) {
+    const std::vector<std::string> keys = LongKeys(6);
+    Twins twins(rig, StateOf(std::span(keys).first(1)));
+    twins.Write(keys, Noise(200));
+    std::size_t overlaps = 0;
+    for (std::size_t round = 0; round < 12; ++round) {
+      const Version read_at = rig.model().tip();
+      twins.Write(std::span(keys).subspan(round % 4, 2),
+                  round % 3 == 0 ? Value() : Noise(round * 9));
+      twins.Write({}, "");
+      twins.Restart();
+      // Each round stalls another of the reads, until all else has come to rest.
+      std::unique_ptr<Thread> compactor;
+      std::size_t reads_left = 1 + round * round;
+      rig.observe = [&](Operations operation, const std::string&) {
+        if (operation != Operations::kRead || reads_left == 0 || --reads_left > 0) return;
+        compactor = rig.runtime().Spawn("compactor", [&] { EXPECT_OK(rig.engine().Compact()); });
+        rig.runtime().Sleep(std::chrono::seconds(30));
+        ++overlaps;
+      };
+      twins.CompareAt(read_at, keys);
+      reads_left = 0;
+      compactor.reset();
+      rig.observe = nullptr;
+    }
+    EXPECT_GE(overlaps, 8);
+  });
+}
+
+TEST(WithoutLogs, NoReadTakesALargeValueThatItDoesNotGive) {
+  CrashRig::Run({}, [](CrashRig& rig) {
+    const std::vector<std::string> keys = LongKeys(9);
+    Twins twins(rig, StateOf(std::span(keys).first(3)));
+    TestBlock block;
+    for (std::size_t i = 3; i < keys.size(); ++i)
+      block.AddTransaction({{keys[i], Noise(i < 6 ? 100 : 600'000)}});
+    twins.Commit(block);
+    twins.Write({}, "");
+    twins.Write({}, "");
+    ASSERT_OK(rig.engine().Compact());
+    const auto old = *rig.engine().ReadAt(Version{2});
+    const std::vector<std::string_view> views(keys.begin(), keys.end());
+    const std::uint64_t before = rig.files().counters().read_bytes;
+    EXPECT_OK(old->Get(std::span(views).first(6)));
+    EXPECT_EQ(old->Sizes(views)->back(), keys.back().size() + 600'000);
+    twins.CompareExecution(std::span(keys).first(6));
+    EXPECT_LT(rig.files().counters().read_bytes - before, 300'000);
+  });
+}
+
+TEST(WithoutLogs, ALostFileFailsOnlyItsReadsAndBlamesNoLog) {
+  CrashRig::Run({.damages_files = true}, [](CrashRig& rig) {
+    const std::vector<std::string> keys = LongKeys(2);
+    const std::vector<std::string_view> views(keys.begin(), keys.end());
+    Twins twins(rig, StateOf(keys));
+    twins.Write(std::span(keys).first(1), Noise(200));
+    twins.Write({}, "");
+    twins.CompareWithoutLogs(keys);
+    const auto old = *rig.engine().ReadAt(Version{1});
+    const auto newest = *rig.engine().ReadAt(Version{2});
+    rig.disk().Inject({.operations = Operations::kRead,
+                       .path = ".sealed",
+                       .times = Fault::kForever,
+                       .error = Code::kCorrupt});
+    for (const Status& status :
+         {old->Get(views).status(), old->Prove(views).status(), old->Sizes(views).status(),
+          old->Records().status(), old->RecordsOf(0).status(), old->Frontier().status(),
+          old->Export({}, 1000).status(), old->ProveInclusion(1).status(),
+          newest->Get(views).status(), newest->Changes(keys[0], 9).status(),
+          newest->Writes(keys[0], {}).status()}) {
+      EXPECT_TRUE(HasCode(status, Code::kCorrupt));
+    }
+    EXPECT_OK(newest->Get(std::span(views).last(1)));
+    EXPECT_TRUE(rig.engine().statistics().damage.empty());
+    EXPECT_TRUE(HasCode(rig.engine().ReadTip(AscendingHashes(keys)), Code::kCorrupt));
+    EXPECT_FALSE(rig.engine().statistics().damage.empty());
+  });
+}
+
+TEST(WithoutLogs, AProofComesFromTheFilesIfLogsThatRemainFail) {
+  CrashRig::Run({.damages_files = true}, [](CrashRig& rig) {
+    const std::vector<std::string> keys = LongKeys(5);
+    Twins twins(rig, StateOf(keys), kAllVersions);
+    twins.Write(keys, "first");
+    twins.Write(keys, "second");
+    twins.CompareWithoutLogs(keys);
+    rig.disk().Inject({.operations = Operations::kRead, .path = ".log", .times = Fault::kForever});
+    const auto proofs =
+        (*rig.engine().ReadAt(Version{1}))->Prove(std::array<std::string_view, 1>{keys[0]});
+    ASSERT_OK(proofs);
+    EXPECT_TRUE(proofs->front() == rig.model().Prove(Version{1}, keys[0]));
+  });
+}
+
+void GrowAndEmpty(CrashRig& rig, Twins& twins, std::span<const std::string> keys) {
+  twins.Write(keys.first(4), "few");
+  twins.Write(keys, "many");
+  for (std::size_t round = 0; round < 18; ++round) {
+    if (round == 8) twins.Write(keys.subspan(3), std::nullopt);
+    if (round == 11) twins.Write(keys, "again");
+    twins.Write(keys.subspan(round % 5, round), std::to_string(round));
+    twins.Write({}, "");
+    rig.Settle();
+  }
 }
 
 TEST(WithoutLogs, MarksFollowAShardThatGrowsAndEmpties) {
   CrashRig::Run({.damages_files = true}, [](CrashRig& rig) {
     const std::vector<std::string> keys = KeysOfShard(kShard, 1200);
     Twins twins(rig, StateOf(std::span(keys).first(2)));
-    twins.Write(std::span(keys).first(4), "few");
-    twins.Write(keys, "many");
-    for (std::size_t round = 0; round < 18; ++round) {
-      if (round == 8) twins.Write(std::span(keys).subspan(3), std::nullopt);
-      if (round == 11) twins.Write(keys, "again");
-      twins.Write(std::span(keys).subspan(round % 5, round), std::to_string(round));
-      twins.Write({}, "");
-      rig.Settle();
-    }
+    GrowAndEmpty(rig, twins, keys);
     using enum MarksDepth;
     EXPECT_EQ(twins.Depths(), (std::vector{kShallow, kNone, kShallow}));
     EXPECT_EQ(twins.Catalog().Series(Kind::kMarks, kShard).size(), 3);
     twins.CompareWithoutLogs({keys.begin(), keys.begin() + 6});
+  });
+}
 
+TEST(WithoutLogs, LostMarksAreSealedAgainWhileTheLogsLast) {
+  CrashRig::Run({.damages_files = true}, [](CrashRig& rig) {
+    const std::vector<std::string> keys = KeysOfShard(kShard, 1200);
+    Twins twins(rig, StateOf(std::span(keys).first(2)), kAllVersions);
+    GrowAndEmpty(rig, twins, keys);
+    using enum MarksDepth;
     rig.Stop();
     const sealed::Identity lost = twins.Catalog().Series(Kind::kMarks, kShard)[0].identity;
     ASSERT_OK(RemoveFile(rig.files(), sealed::Address{PathOf("state_07"), lost}.path()));
