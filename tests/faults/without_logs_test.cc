@@ -106,12 +106,10 @@ class Twins {
     CompareExecution(keys);
   }
 
-  // Versions may be committed meanwhile.
   void Compare(std::vector<std::string> keys) {
     keys.emplace_back("never written");
     ASSERT_EQ(rig_.engine().floor(), unsealed_.engine().floor());
-    last_ = unsealed_.engine().committed()->header.version;
-    for (Version at = *rig_.engine().floor(); at <= last_; at = Next(at)) {
+    for (Version at = *rig_.engine().floor(); at <= rig_.model().tip(); at = Next(at)) {
       CompareAt(at, keys);
       if (testing::Test::HasFailure()) break;
     }
@@ -149,14 +147,21 @@ class Twins {
     ASSERT_TRUE(ours.ok() ? *ours == *theirs : ours.status().code() == Code::kPruned) << what;
   }
 
+  bool IsBelowHorizon() const {
+    return ours_->header().version < rig_.engine().statistics().sealed.horizon;
+  }
+
   void CompareLedger() const {
     EXPECT_EQ(ours_->header(), theirs_->header());
     ASSERT_EQ(ours_->transaction_count(), theirs_->transaction_count());
     Same("records", [](const Snapshot& at) { return at.ExportRecords(); });
     Same("transactions", [](const Snapshot& at) { return at.Transactions(); });
     Same("frontier", [](const Snapshot& at) { return at.Frontier(); });
-    EXPECT_GE(ours_->BytesToRead()->version, 2 * theirs_->Records()->write_sets.bytes().size());
-    const std::vector<VersionRecords> run = *ours_->RecordsOnward(last_, 20'000);
+    // A version that is in memory needs no unpacking.
+    const std::size_t copies = IsBelowHorizon() ? 2 : 1;
+    EXPECT_GE(ours_->BytesToRead()->version,
+              copies * theirs_->Records()->write_sets.bytes().size());
+    const std::vector<VersionRecords> run = *ours_->RecordsOnward(rig_.model().tip(), 20'000);
     ASSERT_EQ(run.at(0).header, ours_->header());
     EXPECT_TRUE(run.back() ==
                 *(*unsealed_.engine().ReadAt(run.back().header.version))->ExportRecords());
@@ -188,12 +193,12 @@ class Twins {
 
   // The logs do not know the size of a key that has changed since.
   void CompareSizes(const std::vector<std::string_view>& keys) const {
+    const bool knows_all = IsBelowHorizon() || ours_->header().version == rig_.model().tip();
     const auto sizes = ours_->Sizes(keys);
     ASSERT_OK(sizes);
-    const std::vector<Snapshot::EntrySize> known = *theirs_->Sizes(keys);
     const std::vector<Value> values = *theirs_->Peek(keys);
     for (std::size_t i = 0; i < keys.size(); ++i) {
-      if (!known[i] && !(*sizes)[i]) continue;
+      if (!(*sizes)[i] && !(values[i] && knows_all)) continue;
       ASSERT_TRUE(values[i]);
       EXPECT_EQ((*sizes)[i], keys[i].size() + values[i]->size());
     }
@@ -220,7 +225,6 @@ class Twins {
 
   CrashRig& rig_;
   CrashRig unsealed_;
-  Version last_{};
   std::shared_ptr<const Snapshot> ours_;
   std::shared_ptr<const Snapshot> theirs_;
 };

@@ -152,7 +152,7 @@ Result<bool> TableCursor::SeekFirst() {
 
 Result<bool> TableCursor::Find(const Hash& key_hash, Version version) {
   TF_ASSIGN(const bool found, SeekAtOrBefore(Position::EndOf(key_hash, version)));
-  return found && entry().position.key_hash == key_hash;
+  return found && position().key_hash == key_hash;
 }
 
 Result<bool> TableCursor::Next() {
