@@ -99,7 +99,7 @@ class Walk {
                                           Version& floor) {
     const auto places = std::make_shared<std::vector<Snapshot::Place>>();
     SealedReads files(view_, from);
-    if (auto sealed = files.Changes(key_hash_, lot, places.get())) {
+    if (auto sealed = files.Changes(key_hash_, lot, query_.since, places.get())) {
       places_ = places;
       return *std::move(sealed);
     }

@@ -21,6 +21,12 @@ std::vector<Hash> HashesOf(std::span<const std::string_view> keys) {
   return hashes;
 }
 
+// A read below the horizon decodes whole pieces, for which its caller has found no memory.
+std::unique_lock<BlockingMutex> TakeTurn(const View& view, Version version) {
+  if (view.IsLogged(version)) return {};
+  return std::unique_lock(view.stores->sealed().read_turns());
+}
+
 class GatedSnapshot final : public Snapshot {
  public:
   GatedSnapshot(std::shared_ptr<Gate> gate, std::uint64_t history, const VersionSummary& summary)
@@ -91,9 +97,8 @@ class GatedSnapshot final : public Snapshot {
   }
 
   Result<WritesPage> Writes(std::string_view key, const WritesQuery& query) const override {
-    return Read([&](const View& view) -> Result<WritesPage> {
-      return ReadKeyWrites(view, header(), key, query);
-    });
+    TF_ASSIGN(const Gate::Pass pass, Enter());
+    return ReadKeyWrites(*pass, header(), key, query);
   }
 
   Result<ReadingBytes> BytesToRead() const override {
@@ -213,6 +218,7 @@ class GatedSnapshot final : public Snapshot {
   template <typename Query>
   std::invoke_result_t<Query, const View&> Read(const Query& query) const {
     TF_ASSIGN(const Gate::Pass pass, Enter());
+    const auto turn = TakeTurn(*pass, version());
     return query(*pass);
   }
 
@@ -226,19 +232,18 @@ class GatedSnapshot final : public Snapshot {
   // `query` takes the state, or the sealed files if the logs lack the version or fail.
   template <typename Query>
   std::invoke_result_t<Query, State&> ReadState(const Query& query) const {
-    return Read([&](const View& view) {
-      StoreSet& stores = view.StoresAt(version());
-      const auto from_files = [&] {
-        SealedState sealed(*gate_, view);
-        return query(sealed);
-      };
-      if (!view.IsLogged(version())) return from_files();
-      auto logged = stores.Watch(query(stores.state()));
-      const Code code = logged.status().code();
-      if (code != Code::kCorrupt && code != Code::kIo) return logged;
-      auto sealed = from_files();
-      return sealed.ok() ? std::move(sealed) : std::move(logged);
-    });
+    TF_ASSIGN(const Gate::Pass pass, Enter());
+    const auto from_files = [&] {
+      SealedState sealed(*gate_, *pass);
+      return query(sealed);
+    };
+    if (!pass->IsLogged(version())) return from_files();
+    StoreSet& stores = pass->StoresAt(version());
+    auto logged = stores.Watch(query(stores.state()));
+    const Code code = logged.status().code();
+    if (code != Code::kCorrupt && code != Code::kIo) return logged;
+    auto sealed = from_files();
+    return sealed.ok() ? std::move(sealed) : std::move(logged);
   }
 
   // The state gives what the sealed files do not.
@@ -265,6 +270,7 @@ class GatedSnapshot final : public Snapshot {
 
 Result<std::shared_ptr<const Snapshot>> OpenSnapshot(std::shared_ptr<Gate> gate, Version version) {
   TF_ASSIGN(const Gate::Pass pass, gate->EnterAt(version));
+  const auto turn = TakeTurn(*pass, version);
   TF_ASSIGN(const VersionSummary summary, SummaryAt(*pass, version));
   return std::make_shared<const GatedSnapshot>(std::move(gate), pass->history, summary);
 }

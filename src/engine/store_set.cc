@@ -27,7 +27,7 @@ std::uint64_t StateBytes(const EngineOptions& options, const OverallMarker& mark
       may_have_archive ? std::min(ArchiveOptions(options).memory_bytes, options.memory_bytes / 2)
                        : 0;
   return options.memory_bytes - LedgerCacheBytes(options) - SealingBytes(options) -
-         SealedTreeBytes(options) - archive_bytes;
+         SealedReadBytes(options) - archive_bytes;
 }
 
 }  // namespace

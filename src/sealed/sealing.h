@@ -37,6 +37,7 @@ struct Workshop {
   std::size_t table_piece_bytes = kTablePieceBytes;
   std::size_t marks_piece_bytes = kMarksPieceBytes;
   WorkerPool* workers = nullptr;  // Each takes about a MiB.
+  ListCache* lists = nullptr;     // For the files that Open gives.
 
   Address AddressOf(const ListedFile& file) const;
   // None if the file's pieces may be large, since each worker would hold one.
@@ -44,6 +45,7 @@ struct Workshop {
   template <typename Opened>
   Result<std::shared_ptr<const Opened>> Open(const ListedFile& file) const {
     TF_ASSIGN(Opened opened, Opened::Open(disk, AddressOf(file), compressor));
+    opened.KeepListsIn(lists);
     return std::make_shared<const Opened>(std::move(opened));
   }
 };

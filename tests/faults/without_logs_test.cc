@@ -389,6 +389,59 @@ TEST(WithoutLogs, ALostFileFailsOnlyItsReadsAndBlamesNoLog) {
   });
 }
 
+TEST(WithoutLogs, RecentChangesNeedNoOlderTable) {
+  CrashRig::Run({.damages_files = true}, [](CrashRig& rig) {
+    const std::vector<std::string> keys = LongKeys(2);
+    Twins twins(rig, StateOf(keys));
+    twins.Write(keys, Noise(60'000));
+    rig.Settle();
+    twins.Write(keys, "recent");
+    twins.Write({}, "");
+    ASSERT_OK(rig.engine().Compact());
+    const sealed::Catalog catalog = twins.Catalog();
+    ASSERT_EQ(catalog.Series(Kind::kTable, kShard).size(), 2);
+    twins.Restart();
+    rig.disk().Inject({.operations = Operations::kRead,
+                       .path = NameOf(catalog.Series(Kind::kTable, kShard)[0].identity),
+                       .times = Fault::kForever,
+                       .error = Code::kUnavailable});
+    const auto newest = *rig.engine().ReadAt(Version{3});
+    EXPECT_OK(newest->Changes(keys[0], 1));
+    EXPECT_OK(newest->Writes(keys[0], {.since = Version{2}}));
+    EXPECT_TRUE(HasCode(newest->Changes(keys[0], 2), Code::kUnavailable));
+    EXPECT_TRUE(HasCode(newest->Writes(keys[0], {}), Code::kUnavailable));
+  });
+}
+
+TEST(WithoutLogs, SeveralExportsRunAtOnceAndExecutionWaitsForNone) {
+  CrashRig::Run({}, [](CrashRig& rig) {
+    const std::vector<std::string> keys = LongKeys(2);
+    Twins twins(rig, StateOf(keys));
+    twins.Write(keys, Noise(200));
+    twins.Write({}, "");
+    twins.CompareWithoutLogs(keys);
+    rig.Settle();
+    const auto old = *rig.engine().ReadAt(Version{1});
+    std::size_t stalled = 0;
+    bool is_stalling = true;
+    rig.observe = [&](Operations operation, const std::string& path) {
+      if (operation != Operations::kRead || !path.starts_with(PathOf("transactions"))) return;
+      for (++stalled; is_stalling;) rig.runtime().Sleep(std::chrono::seconds(1));
+    };
+    std::vector<std::unique_ptr<Thread>> exports(6);
+    for (std::unique_ptr<Thread>& thread : exports) {
+      thread = rig.runtime().Spawn("export", [&] { EXPECT_OK(old->Export({}, 1000)); });
+    }
+    rig.runtime().Sleep(std::chrono::seconds(1));
+    EXPECT_EQ(stalled, 4);
+    twins.CompareExecution(keys);
+    EXPECT_OK(old->Get(std::array<std::string_view, 1>{keys[0]}));
+    is_stalling = false;
+    exports.clear();
+    rig.observe = nullptr;
+  });
+}
+
 TEST(WithoutLogs, AProofComesFromTheFilesIfLogsThatRemainFail) {
   CrashRig::Run({.damages_files = true}, [](CrashRig& rig) {
     const std::vector<std::string> keys = LongKeys(5);

@@ -11,8 +11,10 @@ namespace {
 
 // Nine tables of each shard, and as many files of records as there are shards.
 constexpr std::size_t kMostOpenFiles = 10 * kShardCount;
-// A piece of marks, or else what is read ahead in each file of a stack.
-constexpr std::uint64_t kBytesPerTree = 4 << 20;
+constexpr std::uint64_t kBytesPerRead = 512 << 10;
+// A tree takes about 4 MiB, out of the buffers that the state keeps for the same read from its
+// logs.
+constexpr std::uint64_t kMemoryPerTree = 256 << 20;
 
 }  // namespace
 
@@ -29,8 +31,12 @@ bool IsInSealedFile(const Status& status) {
 SealedFiles::SealedFiles(const Site& site)
     : site_(site),
       workshop_(WorkshopOn(site.disk)),
+      read_turns_(site.runtime,
+                  std::max<std::size_t>(SealedReadBytes(site.options) / 2 / kBytesPerRead, 4)),
       tree_turns_(site.runtime,
-                  std::max<std::size_t>(SealedTreeBytes(site.options) / kBytesPerTree, 2)) {}
+                  std::clamp<std::size_t>(site.options.memory_bytes / kMemoryPerTree, 2, 16)) {
+  workshop_.lists = &lists_;
+}
 
 sealed::Workshop SealedFiles::WorkshopOn(Disk& disk) {
   sealed::Workshop workshop{disk, site_.runtime, compressor_,

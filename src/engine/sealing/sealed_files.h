@@ -27,8 +27,8 @@ inline std::uint64_t SealerBytes(const EngineOptions& options) {
   return std::max<std::uint64_t>(SealingBytes(options), 1 << 20);
 }
 
-// The share of the proofs and chunks that are being made from sealed files.
-inline std::uint64_t SealedTreeBytes(const EngineOptions& options) {
+// The share for reading sealed files: half for their index lists, and half for reads under way.
+inline std::uint64_t SealedReadBytes(const EngineOptions& options) {
   return std::min<std::uint64_t>(options.memory_bytes / 64, 64 << 20);
 }
 
@@ -66,8 +66,10 @@ class SealedFiles {
   }
   void StartScrubAt(std::uint64_t offset) { scrubber_.StartAt(*catalog_.Pin(), offset); }
 
-  // A proof or a chunk holds one of the turns that SealedTreeBytes allows. While it hashes a whole
-  // shard, it holds that turn too.
+  // These turns bound the memory of reads below the horizon. A proof or a chunk holds one for
+  // trees, and while it hashes a whole shard that turn too. Any other but a statement holds one for
+  // reads.
+  BlockingMutex& read_turns() { return read_turns_; }
   BlockingMutex& tree_turns() { return tree_turns_; }
   BlockingMutex& whole_shard_turn() { return whole_shard_turn_; }
   // For sealed::RecordsCursor.
@@ -88,11 +90,13 @@ class SealedFiles {
 
   const Site& site_;
   sealed::Compressor compressor_;
-  const sealed::Workshop workshop_;
+  sealed::ListCache lists_{SealedReadBytes(site_.options) / 2};
+  sealed::Workshop workshop_;
   sealed::CurrentCatalog catalog_{sealed::Catalog()};
   SealedScrubber scrubber_;
   std::atomic<std::uint64_t> reads_ = 0;
   std::atomic<std::uint64_t> strays_ = 0;
+  BlockingMutex read_turns_;
   BlockingMutex tree_turns_;
   BlockingMutex large_piece_turn_{site_.runtime};
   BlockingMutex whole_shard_turn_{site_.runtime};

@@ -13,6 +13,55 @@ namespace {
 // The state keeps up to this many of the versions that it has applied in memory.
 constexpr std::uint64_t kRecentVersions = 64;
 
+// Turns a key's writes, newest first, into its changes.
+class ChangeList {
+ public:
+  ChangeList(std::size_t limit, Version floor, Version since, std::vector<Snapshot::Place>* places)
+      : limit_(limit), floor_(floor), since_(since), places_(places) {}
+
+  // Whether it needs the writes of this version, which is older than all that it has had.
+  bool Wants(Version version) const {
+    return changes_.size() < limit_ && reached_ != floor_ && (version >= since_ || deleted_at_);
+  }
+
+  // Returns whether to go on.
+  bool Take(const sealed::Entry& entry) {
+    const Version version = entry.position.version;
+    if (reached_ != version) {
+      if (!Wants(version)) return false;
+      Add(std::max(version, floor_), Value(entry.value));
+    }
+    if (places_ == nullptr) return Wants(version);
+    places_->push_back({version, entry.position.index});
+    return reached_ != floor_;
+  }
+
+  void Add(Version version, Value value) {
+    reached_ = version;
+    if (!value) {
+      deleted_at_ = version;
+      return;
+    }
+    if (deleted_at_) changes_.push_back({*std::exchange(deleted_at_, std::nullopt), std::nullopt});
+    changes_.push_back({version, std::move(value)});
+  }
+
+  std::vector<Snapshot::Change> Finish() && {
+    if (changes_.size() > limit_) changes_.resize(limit_);
+    return std::move(changes_);
+  }
+
+ private:
+  const std::size_t limit_;
+  const Version floor_;
+  const Version since_;
+  std::vector<Snapshot::Place>* const places_;
+  std::vector<Snapshot::Change> changes_;
+  std::optional<Version> reached_;
+  // A deletion is a change only if the key was present, which the write before it shows.
+  std::optional<Version> deleted_at_;
+};
+
 }  // namespace
 
 std::vector<std::size_t> OrderOf(std::span<const Hash> key_hashes) {
@@ -159,58 +208,32 @@ Result<std::vector<Value>> SealedReads::Values(std::span<const Hash> key_hashes,
   return values;
 }
 
-std::optional<Version> SealedReads::Writes(const sealed::Position& from,
-                                           const sealed::Stack::Visitor& visit) {
-  Version first{};
-  const auto tables = sealed::TablesThrough(catalog(), ShardOf(from.key_hash), from.version);
-  const Status read = ReadStack({.tables = tables}, [&](const sealed::Stack& stack) {
-    first = stack.description().first;
-    return stack.Writes(from, visit);
-  });
-  return read.ok() ? std::optional(first) : std::nullopt;
-}
-
 std::optional<std::vector<Snapshot::Change>> SealedReads::Changes(
-    const Hash& key_hash, std::size_t limit, std::vector<Snapshot::Place>* places) {
-  std::vector<Snapshot::Change> changes;
-  // A deletion is a change only if the key was present, which the write before it shows.
-  std::optional<Version> deleted_at;
-  const auto add = [&](Version version, Value value) {
-    if (!value) {
-      deleted_at = version;
-      return;
-    }
-    if (deleted_at) changes.push_back({*std::exchange(deleted_at, std::nullopt), std::nullopt});
-    changes.push_back({version, std::move(value)});
-  };
-  std::optional<Version> reached;
-  const auto wants_more = [&] { return changes.size() < limit && reached != floor_; };
-  std::optional<Version> first =
-      Writes(sealed::Position::EndOf(key_hash, version_), [&](const sealed::Entry& entry) {
-        const Version version = std::max(entry.position.version, floor_);
-        if (reached != entry.position.version) {
-          if (!wants_more()) return false;
-          reached = version;
-          add(version, Value(entry.value));
-        }
-        if (places == nullptr) return wants_more();
-        places->push_back({entry.position.version, entry.position.index});
-        return reached != floor_;
-      });
-  if (!first && !reached && version_ == floor_ && floor_ < log_floor_) first = Next(version_);
-  if (!first) return std::nullopt;
-  if (wants_more()) {
+    const Hash& key_hash, std::size_t limit, Version since, std::vector<Snapshot::Place>* places) {
+  auto tables = sealed::TablesThrough(catalog(), ShardOf(key_hash), version_);
+  if (tables.empty() && version_ >= log_floor_) return std::nullopt;
+  ChangeList list(limit, floor_, since, places);
+  Version unread = version_;
+  for (; !tables.empty() && list.Wants(unread); tables = tables.first(tables.size() - 1)) {
+    const Status read = ReadStack({.tables = tables.last(1)}, [&](const sealed::Stack& table) {
+      return table.Writes(sealed::Position::EndOf(key_hash, unread),
+                          std::bind_front(&ChangeList::Take, &list));
+    });
+    if (!read.ok()) return std::nullopt;
+    unread = Previous(tables.back().description.first);
+  }
+  if (list.Wants(unread)) {
+    if (unread > floor_) return std::nullopt;
     // The tables may lead on from a snapshot instead.
-    auto base = FromBase({&key_hash, 1}, *first, floor_);
+    auto base = FromBase({&key_hash, 1}, Next(unread), floor_);
     std::optional<Value> oldest =
         base ? std::optional<Value>(std::in_place, std::move(base->front()))
              : ValuesInShard({&key_hash, 1}, floor_).front();
     if (!oldest) return std::nullopt;
-    add(floor_, *std::move(oldest));
+    list.Add(floor_, *std::move(oldest));
   }
-  if (changes.size() > limit) changes.resize(limit);
   stores_.sealed().CountReads(1);
-  return changes;
+  return std::move(list).Finish();
 }
 
 Result<Version> SealedReads::EndOfChains(const Hash& key_hash) {

@@ -31,9 +31,11 @@ class SealedReads {
   using ValueSource = std::function<Result<std::vector<Value>>(std::span<const Hash>)>;
   Result<std::vector<Value>> Values(std::span<const Hash> key_hashes, const ValueSource& otherwise);
 
-  // As State::Changes. `places` is given every write of those versions, newest first.
+  // As State::Changes, but it may leave out those before `since`. `places` is given every write of
+  // those versions, newest first. It opens no table that is older than it needs.
   std::optional<std::vector<Snapshot::Change>> Changes(
-      const Hash& key_hash, std::size_t limit, std::vector<Snapshot::Place>* places = nullptr);
+      const Hash& key_hash, std::size_t limit, Version since = {},
+      std::vector<Snapshot::Place>* places = nullptr);
   // If that gave nothing: the floor for State::Changes, from which the files take over again.
   Result<Version> EndOfChains(const Hash& key_hash);
 
@@ -48,9 +50,6 @@ class SealedReads {
   Status Trouble() const;
   Status ReadStack(const sealed::StackFiles& stack_files,
                    const std::function<Status(const sealed::Stack&)>& read);
-  // Visits the key's writes at or before a position, newest first, which may go on below the floor.
-  // Returns the oldest version that the walk can reach, or none after trouble.
-  std::optional<Version> Writes(const sealed::Position& from, const sealed::Stack::Visitor& visit);
   // For ascending keys of one shard that were not written from `first` to `last`.
   std::optional<std::vector<Value>> FromBase(std::span<const Hash> key_hashes, Version first,
                                              Version last);

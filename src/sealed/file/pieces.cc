@@ -25,19 +25,6 @@ std::size_t CountAtOrBefore(const ByteList& labels, std::string_view bound,
 
 }  // namespace
 
-Result<IndexList> IndexList::Decode(std::string_view bytes, std::size_t label_bytes) {
-  IndexList list;
-  Reader reader(bytes);
-  while (!reader.done()) {
-    const std::string_view label = reader.ReadRaw(label_bytes);
-    if (!list.labels.empty() && label <= list.labels[list.labels.size() - 1]) reader.Fail();
-    list.labels.Add(label);
-    list.extents.push_back({.offset = reader.ReadVarint(), .length = reader.ReadVarint()});
-  }
-  TF_TRY(reader.Finish("an index list"));
-  return list;
-}
-
 Status PieceWriter::Add(std::string_view label, std::string_view piece) {
   TF_ASSIGN(const Extent extent, file_.Append(piece));
   if (list_size_ == 0) first_label_ = label;
@@ -62,6 +49,7 @@ Result<PieceFile> PieceFile::Open(Disk& disk, const Address& address, Kind kind,
                                   std::size_t label_bytes) {
   PieceFile file;
   file.label_bytes_ = label_bytes;
+  file.identity_ = address.identity;
   TF_ASSIGN(file.sectors_, SectorReader::Open(disk, address));
   if (FormOf(file.sectors_->description().kind) != kind) {
     return file.Blame(Error(Code::kMismatch, "the file is of another kind"));
@@ -109,11 +97,13 @@ void PieceCursor::Preload(std::span<const Seek> seeks) {
   round([](const PieceCursor& cursor, std::string_view bound) {
     const IndexList& root = cursor.file_->root_;
     const std::size_t lists = CountAtOrBefore(root.labels, bound, 0);
-    return lists == 0 || cursor.list_number_ == lists - 1 ? Extent{} : root.extents[lists - 1];
+    const bool is_needless = lists == 0 || cursor.list_number_ == lists - 1 ||
+                             cursor.file_->CachedList(lists - 1) != nullptr;
+    return is_needless ? Extent{} : root.extents[lists - 1];
   });
   round([](PieceCursor& cursor, std::string_view bound) {
     const Result<bool> found = cursor.SeekAtOrBefore(bound);
-    const Extent piece = found.ok() && *found ? cursor.list_.extents[cursor.piece_] : Extent{};
+    const Extent piece = found.ok() && *found ? cursor.list_->extents[cursor.piece_] : Extent{};
     // The caller still has the piece that it read last.
     const bool is_last_read = piece.offset + piece.length == cursor.run_end_;
     return is_last_read || piece.length > kLargePieceBytes ? Extent{} : piece;
@@ -122,6 +112,18 @@ void PieceCursor::Preload(std::span<const Seek> seeks) {
 
 Status PieceCursor::Load(std::size_t list) {
   if (list_number_ == list) return {};
+  if (std::shared_ptr<const IndexList> cached = file_->CachedList(list)) {
+    list_ = std::move(cached);
+  } else {
+    TF_ASSIGN(IndexList read, ReadList(list));
+    list_ = std::make_shared<const IndexList>(std::move(read));
+    if (file_->cache_ != nullptr) file_->cache_->Add({file_->identity_, list}, list_);
+  }
+  list_number_ = list;
+  return {};
+}
+
+Result<IndexList> PieceCursor::ReadList(std::size_t list) const {
   TF_ASSIGN(const std::string bytes, Fetch(file_->root_.extents[list]));
   Result<IndexList> loaded = IndexList::Decode(bytes, file_->label_bytes_);
   TF_TRY(file_->Blame(loaded.status()));
@@ -131,23 +133,21 @@ Status PieceCursor::Load(std::size_t list) {
       (list + 1 < firsts.size() && labels[labels.size() - 1] >= firsts[list + 1])) {
     return file_->Blame(Error(Code::kCorrupt, "index list {} does not fit the root", list));
   }
-  list_ = *std::move(loaded);
-  list_number_ = list;
-  return {};
+  return loaded;
 }
 
 Result<std::string> PieceCursor::ReadStart(std::size_t length) const {
-  return Fetch({list_.extents[piece_].offset, length});
+  return Fetch({list_->extents[piece_].offset, length});
 }
 
 Result<std::string> PieceCursor::Read() {
   const SectorReader& sectors = *file_->sectors_;
-  const Extent piece = list_.extents[piece_];
+  const Extent piece = list_->extents[piece_];
   run_length_ = piece.offset == run_end_ ? run_length_ + 1 : 1;
   run_end_ = piece.offset + piece.length;
   if (run_length_ > 2 && piece.length < kGroupBytes && !IsAhead(piece)) {
     const std::uint64_t left =
-        list_.extents.back().offset + list_.extents.back().length - piece.offset;
+        list_->extents.back().offset + list_->extents.back().length - piece.offset;
     // Damage further on must not fail this piece.
     if (auto bytes = sectors.Read({piece.offset, std::min<std::uint64_t>(left, kGroupBytes)});
         bytes.ok()) {
@@ -161,8 +161,8 @@ Result<std::string> PieceCursor::Read() {
 }
 
 Result<std::string> PieceCursor::ReadAndKeep() {
-  TF_ASSIGN(ahead_, Fetch(list_.extents[piece_]));
-  ahead_offset_ = list_.extents[piece_].offset;
+  TF_ASSIGN(ahead_, Fetch(list_->extents[piece_]));
+  ahead_offset_ = list_->extents[piece_].offset;
   return ahead_;
 }
 
@@ -171,12 +171,12 @@ Result<bool> PieceCursor::SeekAtOrBefore(std::string_view bound, std::size_t ski
   if (lists == 0) return false;
   TF_TRY(Load(lists - 1));
   // The first label is the root's, so it counts even if that part of the others is out of order.
-  piece_ = std::max<std::size_t>(CountAtOrBefore(list_.labels, bound, skip_bytes), 1) - 1;
+  piece_ = std::max<std::size_t>(CountAtOrBefore(list_->labels, bound, skip_bytes), 1) - 1;
   return true;
 }
 
 Result<bool> PieceCursor::Next() {
-  if (piece_ + 1 < list_.labels.size()) {
+  if (list_ != nullptr && piece_ + 1 < list_->labels.size()) {
     ++piece_;
     return true;
   }
@@ -191,7 +191,7 @@ Result<bool> PieceCursor::Previous() {
   if (piece_ == 0) {
     if (list_number_.value_or(0) == 0) return false;
     TF_TRY(Load(*list_number_ - 1));
-    piece_ = list_.labels.size();
+    piece_ = list_->labels.size();
   }
   --piece_;
   return true;

@@ -19,21 +19,13 @@
 #include <string_view>
 #include <vector>
 
+#include "sealed/file/index_list.h"
 #include "sealed/file/sectors.h"
 
 namespace tallyfold::sealed {
 
-inline constexpr std::size_t kPiecesPerList = 256;
 // A larger piece is read only once it is known to be wanted.
 inline constexpr std::size_t kLargePieceBytes = 64 << 10;
-
-struct IndexList {
-  ByteList labels;
-  std::vector<Extent> extents;
-
-  // kCorrupt unless the labels ascend.
-  static Result<IndexList> Decode(std::string_view bytes, std::size_t label_bytes);
-};
 
 // One thread at a time may call it. After an error the file can only be abandoned.
 class PieceWriter {
@@ -61,16 +53,24 @@ class PieceFile {
   static Result<PieceFile> Open(Disk& disk, const Address& address, Kind kind,
                                 std::size_t label_bytes);
 
+  // Before any read. The cache must outlive the file.
+  void KeepListsIn(ListCache* cache) { cache_ = cache; }
+
   const SectorReader& sectors() const { return *sectors_; }
   // The error for content that passes its checksums and makes no sense.
   Status Blame(const Status& error) const;
 
  private:
   friend class PieceCursor;
+  std::shared_ptr<const IndexList> CachedList(std::size_t number) const {
+    return cache_ != nullptr ? cache_->Find({identity_, number}) : nullptr;
+  }
 
   std::unique_ptr<SectorReader> sectors_;
   std::size_t label_bytes_ = 0;
   IndexList root_;
+  Identity identity_;
+  ListCache* cache_ = nullptr;
 };
 
 // Stands at one piece of a file, which must outlive it. A move that returns false or an error
@@ -86,8 +86,8 @@ class PieceCursor {
   Result<bool> Next();
   Result<bool> Previous();
 
-  std::string_view label() const { return list_.labels[piece_]; }
-  std::uint64_t stored_bytes() const { return list_.extents[piece_].length; }
+  std::string_view label() const { return list_->labels[piece_]; }
+  std::uint64_t stored_bytes() const { return list_->extents[piece_].length; }
   // The start of a piece that is at least this long.
   Result<std::string> ReadStart(std::size_t length) const;
   // From the third of a run of pieces on, it reads ahead by up to a group of sectors.
@@ -106,12 +106,13 @@ class PieceCursor {
 
  private:
   Status Load(std::size_t list);
+  Result<IndexList> ReadList(std::size_t list) const;
   bool IsAhead(Extent extent) const;
   Result<std::string> Fetch(Extent extent) const;
 
   const PieceFile* file_;
   std::optional<std::size_t> list_number_;
-  IndexList list_;
+  std::shared_ptr<const IndexList> list_;
   std::size_t piece_ = 0;
   std::uint64_t run_end_ = 0;  // Where the last piece that was read ends.
   std::size_t run_length_ = 0;

@@ -64,6 +64,7 @@ class RecordsWriter {
 class Records {
  public:
   static Result<Records> Open(Disk& disk, const Address& address, Compressor& compressor);
+  void KeepListsIn(ListCache* cache) { file_.KeepListsIn(cache); }
 
   const SectorReader& sectors() const { return file_.sectors(); }
   const Description& description() const { return sectors().description(); }

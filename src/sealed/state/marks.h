@@ -41,6 +41,7 @@ class Marks {
  public:
   // Hashes do not compress. The compressor is taken so that every kind of file opens alike.
   static Result<Marks> Open(Disk& disk, const Address& address, Compressor& compressor);
+  void KeepListsIn(ListCache* cache) { file_.KeepListsIn(cache); }
 
   const SectorReader& sectors() const { return file_.sectors(); }
   const Description& description() const { return sectors().description(); }

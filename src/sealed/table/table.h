@@ -48,6 +48,7 @@ class TableWriter {
 class Table {
  public:
   static Result<Table> Open(Disk& disk, const Address& address, Compressor& compressor);
+  void KeepListsIn(ListCache* cache) { file_.KeepListsIn(cache); }
 
   const SectorReader& sectors() const { return file_.sectors(); }
   const Description& description() const { return sectors().description(); }
