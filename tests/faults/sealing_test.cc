@@ -168,9 +168,11 @@ TEST(Sealing, AReadNeverHoldsItsNeighboursLargeValue) {
       Restart(rig);
       ExpectWhollySealed(rig);
       const auto snapshot = *rig.engine().ReadAt(Version{2});
+      const std::uint64_t before_bytes = rig.files().counters().read_bytes;
       EXPECT_EQ(snapshot->Get(std::vector<std::string_view>{key})->front(), "1");
       EXPECT_EQ(snapshot->Changes(key, 5)->size(), 1);
-      EXPECT_EQ(SealedOf(rig).reads, value.size() == kLargeBytes ? 0 : 2);
+      EXPECT_EQ(SealedOf(rig).reads, 2);
+      EXPECT_LT(rig.files().counters().read_bytes - before_bytes, kLargeBytes / 2);
     });
   }
 }

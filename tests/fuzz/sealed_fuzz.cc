@@ -20,8 +20,11 @@ Compressor& SharedCompressor() {
 
 // Whatever decodes is written again, and must read back the same.
 void DecodeTable(std::string_view input) {
+  const std::optional<std::size_t> only_bytes = SizeOfOnlyValue(input);
   const Result<TablePiece> piece = TablePiece::Decode(input, SharedCompressor());
   if (!piece.ok()) return;
+  TF_CHECK(!only_bytes || (piece->size() == 1 &&
+                           only_bytes == (*piece)[0].key.size() + (*piece)[0].value->size()));
   TablePieceEncoder encoder;
   for (std::size_t i = 0; i < piece->size(); ++i) encoder.Add((*piece)[i]);
   const TablePiece again =

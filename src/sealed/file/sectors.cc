@@ -220,18 +220,24 @@ void SectorReader::ReadTogether(std::span<Wanted> wanted) {
     if (one.extent.length == 0 || !one.file->Holds(one.extent)) continue;
     const std::uint64_t first = one.extent.offset / kSectorPayloadBytes;
     const std::size_t count = SectorsUnder(one.extent);
-    if (first % kGroupDataSectors + count > kGroupDataSectors) continue;
+    if (count > kGroupDataSectors) continue;
     asked.push_back(&one);
-    requests.push_back({one.file->file_.get(), OffsetOf(first),
-                        buffers.emplace_back(count * kSectorBytes).span()});
+    requests.push_back(
+        {one.file->file_.get(), OffsetOf(first),
+         buffers.emplace_back(OffsetOf(first + count - 1) + kSectorBytes - OffsetOf(first))
+             .span()});
   }
   if (asked.empty() || !asked.front()->file->disk_.ReadMany(requests).ok()) return;
   for (std::size_t i = 0; i < asked.size(); ++i) {
     auto& [file, extent, bytes] = *asked[i];
     bool is_sound = true;
+    const std::uint64_t first = extent.offset / kSectorPayloadBytes;
     for (std::size_t sector = 0; is_sound && sector < SectorsUnder(extent); ++sector) {
-      is_sound = file->IsSound(extent.offset / kSectorPayloadBytes + sector,
-                               SectorOf(buffers[i].span(), sector));
+      // Those that follow a group's parity move up to take its place.
+      const std::size_t place = (OffsetOf(first + sector) - OffsetOf(first)) / kSectorBytes;
+      const std::span<char> data = SectorOf(buffers[i].span(), sector);
+      if (place != sector) std::ranges::copy(SectorOf(buffers[i].span(), place), data.begin());
+      is_sound = file->IsSound(first + sector, data);
     }
     if (is_sound) AppendPayload(buffers[i].view(), extent, bytes);
   }

@@ -105,7 +105,7 @@ class SectorReader {
     Extent extent;
     std::string bytes;
   };
-  // Reads from files of one disk in parallel. It leaves empty what is long, spans two groups or
+  // Reads from files of one disk in parallel. It leaves empty what is long or
   // meets any trouble, for Read to deal with.
   static void ReadTogether(std::span<Wanted> wanted);
 

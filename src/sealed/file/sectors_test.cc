@@ -132,6 +132,20 @@ TEST_F(SectorsTest, RefusesSectorsOfAnotherPlaceOrFile) {
   EXPECT_TRUE(HasCode(ReadAll(), Code::kCorrupt));
 }
 
+TEST_F(SectorsTest, ParallelReadsMayCrossFromOneGroupToTheNext) {
+  const auto reader = *SectorReader::Open(*disk, address_);
+  const std::size_t seam = kGroupDataSectors * kSectorPayloadBytes;
+  std::vector<SectorReader::Wanted> wanted;
+  for (const Extent extent :
+       {Extent{seam - 9, 9}, {seam - 1, 2}, {seam - 5000, 10'000}, {seam, 1}}) {
+    wanted.push_back({reader.get(), extent});
+  }
+  SectorReader::ReadTogether(wanted);
+  for (const auto& [file, extent, bytes] : wanted) {
+    EXPECT_TRUE(bytes == content_.substr(extent.offset, extent.length)) << extent.offset;
+  }
+}
+
 TEST_F(SectorsTest, RefusesAFileThatWasCutShort) {
   const auto file = *disk->Open(path_, OpenMode::kWrite);
   for (std::size_t size = *file->Size(); size > 0;) {

@@ -45,6 +45,34 @@ class TableTest : public testing::Test, public Rig {
 };
 
 // With pieces of one entry, the counts lie on either side of a full index list.
+TEST_F(TableTest, LargeValuesOnDemandReadTheSameInEveryDirection) {
+  std::vector<FoundWrite> writes = MakeWrites(60);
+  for (FoundWrite& write : writes) {
+    const std::size_t size_bytes = kLargePieceBytes - 100 + random() % 200;
+    if (random() % 2 == 0) continue;
+    write.value =
+        random() % 2 == 0 ? RandomBytes(random, size_bytes) : std::string(size_bytes, 'v');
+  }
+  const Table table = Write(writes);
+  TableCursor cursor(table, TableCursor::LargeValues::kOnDemand);
+  const auto stands_at = [&](const FoundWrite& write) {
+    EXPECT_EQ(cursor.position(), write.position);
+    EXPECT_EQ(cursor.size_bytes(),
+              write.value ? std::optional(write.key.size() + write.value->size()) : std::nullopt);
+    EXPECT_TRUE(random() % 2 == 0 || *cursor.Read() == View(write));
+    if (random() % 2 == 0) cursor.DropLargeValue();
+  };
+  for (std::size_t i = 1; i + 1 < writes.size(); ++i) {
+    TableCursor::Preload(std::array{TableCursor::Seek{&cursor, writes[i].position}});
+    ASSERT_TRUE(*cursor.SeekAtOrBefore(writes[i].position));
+    stands_at(writes[i]);
+    ASSERT_TRUE(*cursor.Previous());
+    stands_at(writes[i - 1]);
+    ASSERT_TRUE(*cursor.SkipThrough(writes[i].position) && *cursor.Next());
+    stands_at(writes[i + 1]);
+  }
+}
+
 TEST_F(TableTest, EveryMoveMatchesASortedList) {
   for (const auto& [count, piece_bytes] : std::vector<std::pair<int, std::size_t>>{
            {0, 1}, {1, 1}, {256, 1}, {257, 1}, {2000, 80}, {6000, kTablePieceBytes}}) {
