@@ -183,6 +183,8 @@ Time Upkeep::Watch() {
   const Archives archives = gate_.archives();
   for (const std::shared_ptr<StoreSet>& archive : archives.open) {
     NoteFailedVolume(*archive, archive->CheckFiles());
+    NoteFailedVolume(*archive, archive->sealed().CheckSuspect().status());
+    NoteLostArchiveFiles(*archive);
   }
   return site_.runtime.Now() + kWatchInterval;
 }

@@ -196,10 +196,15 @@ Status Mend(SyncSession& session, EngineOptions options, Disk& disk, const Goal&
   RepairWithinRoom peers(sources, goal.check_room);
   for (int repairs = 0; repairs < kMostRepairs; ++repairs) {
     TF_TRY(FindDamage(session, *archive));
-    if (archive->statistics().damage.empty()) break;
-    TF_TRY(archive->Repair(&peers));
+    if (archive->statistics().is_whole()) break;
+    if (!archive->statistics().damage.empty()) TF_TRY(archive->Repair(&peers));
+    if (!archive->statistics().lost_history.empty()) {
+      TF_TRY(archive->FetchLostHistory(peers));
+      // It waits for the sealer to put the files in place.
+      static_cast<void>(archive->Compact());
+    }
     // What a repair leaves, no source holds.
-    if (!archive->statistics().damage.empty()) break;
+    if (!archive->statistics().is_whole()) break;
   }
   return {};
 }

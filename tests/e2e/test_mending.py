@@ -1,5 +1,6 @@
 """Damage that can be mended is mended, from whoever has what was lost, and within the bounds."""
 
+import json
 import shutil
 import signal
 
@@ -17,7 +18,7 @@ from harness import (
 )
 from test_history import await_pruning, edit, resync, with_keepers
 from test_sync import data_of, floor_of, open_accounts, pay_bob, wipe
-from test_volumes import mount  # noqa: F401
+from test_volumes import add_below, mount  # noqa: F401
 
 
 def flip_middle(path):
@@ -53,6 +54,38 @@ def test_the_only_validator_mends_from_its_follower(make_cluster):
     wait_for(lambda: cluster.nodes()["v0"]["state"] in ("serving", "halted"), "v0 to settle")
     assert cluster.nodes()["v0"]["state"] == "serving"
     cluster.run("transaction", 3, 0, "--prove", "--node", "v0")
+
+
+def test_lost_folders_come_back_once_the_old_logs_are_gone(make_cluster):
+    cluster = make_cluster(validators=1, followers=1)
+    open_accounts(cluster)
+    pay_bob(cluster, 90)
+    cluster.converge()
+
+    def storage(name):
+        return json.loads(cluster.run("status", "--node", name, "--json").stdout)["storage"]
+
+    for name in ("v0", "f0"):
+        cluster.stop(name)
+        add_below(cluster.directory / name / "node.toml", "data_dir =", 'seal_interval = "1s"')
+        cluster.start(name)
+        wait_for(lambda name=name: int(storage(name)["log_horizon"]) > 20, "the old logs to go")
+    cluster.stop("f0")
+    data = data_of(cluster, "f0")
+    lost = set(data.glob("transactions/*.sealed"))
+    for store in ("transactions", "merkle", "state_03"):
+        shutil.rmtree(data / store)
+    cluster.start("f0")
+    pay_bob(cluster, 1)
+    cluster.converge()
+    wait_for(lambda: "damage in the sealed records" in cluster.log("f0"), "the loss to be noticed")
+    wait_for(lambda: not storage("f0")["damage"], "the records to be fetched")
+    assert lost.isdisjoint(data.glob("transactions/*.sealed"))
+    cluster.run("transaction", 3, 0, "--prove", "--node", "f0")
+    assert cluster.balance("bob", "--node", "f0", "--version", 11) == 10
+    assert "fetching a snapshot" not in cluster.log("f0")
+    cluster.stop("f0")
+    tallyfold("verify", "--data", data)
 
 
 def test_a_file_that_is_lost_while_a_repair_is_put_off_is_fetched_at_once(make_cluster):

@@ -386,6 +386,44 @@ TEST(LostHistory, PagesStayWhileNothingCanReplaceThem) {
   });
 }
 
+TEST(BadPages, AreMadeAgainByWhoeverMeetsThemWithNoRecovery) {
+  const std::vector<Harm> meetings = {
+      [](CrashRig& rig) { ExpectEngineMatches(rig.engine(), rig.model()); },
+      [](CrashRig& rig) { EXPECT_OK(rig.Commit(WideBlock("meets them"))); },
+      [](CrashRig& rig) {
+        const auto scrub = rig.runtime().Spawn("scrub", [&] { EXPECT_TRUE(ReadsBackWhole(rig)); });
+        EXPECT_OK(PipelinedCommits(30)(rig));
+      }};
+  for (const Harm& meet : meetings) {
+    for (const bool are_cached : {false, true}) {
+      CrashRig::Run(Options(1 + ExtraSeed()), [&](CrashRig& rig) {
+        ASSERT_OK(Age(rig));
+        // With a checkpoint of the tip, the next start reads no page.
+        ASSERT_OK(rig.Open());
+        ASSERT_OK(rig.engine().Compact());
+        rig.Stop();
+        if (are_cached) {
+          ASSERT_OK(rig.Open());
+          rig.Settle();
+        }
+        for (std::size_t shard = 0; shard < kShardCount; ++shard)
+          Spoils(ShardName(shard), "pages_")(rig);
+        if (!are_cached) {
+          ASSERT_OK(rig.Open());
+        }
+        meet(rig);
+        EXPECT_TRUE(ReadsBackWhole(rig));
+        ExpectEngineMatches(rig.engine(), rig.model());
+        EXPECT_EQ(rig.engine().statistics().recoveries, 1);
+        EXPECT_EQ(rig.engine().statistics().repairs, 0);
+        rig.Settle();
+        EXPECT_OK(VerifyDirectory(rig.engine_options(), rig.files(), rig.runtime()));
+        ExpectMended(rig);
+      });
+    }
+  }
+}
+
 struct MendingSweep : SweepTest {
   static void Run(Fault::Kind kind, const Harm& harm) {
     RunSweep({.rig = Options(5, 24),
@@ -412,7 +450,7 @@ struct MendingSweep : SweepTest {
 
   static void LoseRecords(CrashRig& rig) {
     Both(Removes("transactions"), Removes(Kind::kTable))(rig);
-    SpoilsFrame("events", 0)(rig);
+    Both(SpoilsFrame("events", 0), Spoils("state_09", "pages_"))(rig);
     Spoil(rig, PathsIn(rig, "state_01", ".sealed").front(), 0, 1);
   }
 };

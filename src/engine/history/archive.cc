@@ -8,6 +8,7 @@
 #include "base/check.h"
 #include "engine/directory/folders.h"
 #include "engine/repair/frame_source.h"
+#include "engine/repair/stack_repair.h"
 #include "tallyfold/verify.h"
 
 namespace tallyfold {
@@ -106,8 +107,24 @@ Result<std::shared_ptr<StoreSet>> OpenArchive(const Site& archive_site,
 Status RecoverArchive(const Site& archive_site, const RecoveryRequest& request) {
   TF_ASSIGN(const std::unique_ptr<DirectoryLock> lock,
             archive_site.disk.Lock(archive_site.options.directory));
-  TF_ASSIGN(const Recovered recovered, Recover(archive_site, request));
-  return recovered.damage;
+  TF_ASSIGN(Recovered recovered, Recover(archive_site, request));
+  if (!recovered.damage.ok() || !request.repair) return recovered.damage;
+
+  OverallMarker& marker = recovered.marker;
+  StoreSet& stores = *recovered.stores;
+  StackRepair files(archive_site, stores.sealed(), marker.floor, request.peers,
+                    [&](const Hash& catalog) {
+                      marker.catalog = catalog;
+                      return recovered.marker_files.Write(marker);
+                    });
+  Status mended = files.MendAllLost(stores.state(), marker.horizon());
+  NoteLostArchiveFiles(stores);
+  return mended;
+}
+
+void NoteLostArchiveFiles(const StoreSet& archive) {
+  const std::vector<LostHistory> lost = archive.site().lost_files.Ranges();
+  if (!lost.empty()) archive.NoteDamage(Status(Code::kCorrupt, lost.front().ToString()));
 }
 
 Status MarkOlderArchive(const Site& archive_site, ArchiveState state) {

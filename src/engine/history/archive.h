@@ -50,4 +50,7 @@ inline bool ArchiveMayBeAway(const Site& archive_site) {
 // Whether an error from those says that the archive is unusable, and not that it might be retried.
 bool ArchiveIsLost(const Status& status);
 
+// An archive has no sealer, so its lost sealed files count as damage, for a repair to mend.
+void NoteLostArchiveFiles(const StoreSet& archive);
+
 }  // namespace tallyfold

@@ -50,6 +50,11 @@ Result<VersionRecords> RepairWithinRoom::FetchRecords(Version version) {
   return peers_.FetchRecords(version);
 }
 
+Result<std::vector<VersionRecords>> RepairWithinRoom::FetchRun(Version first, Version last) {
+  TF_TRY(check_room_());
+  return peers_.FetchRun(first, last);
+}
+
 Result<EntryList> RepairWithinRoom::FetchEntries(const Header& header, const Prefix& prefix) {
   TF_TRY(check_room_());
   return peers_.FetchEntries(header, prefix);

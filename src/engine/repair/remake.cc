@@ -184,6 +184,16 @@ Result<ListedFile> RemakeRecords(const sealed::Workshop& workshop, const ListedF
                               [](const sealed::Slice&) { return Status(); });
 }
 
+sealed::CatalogChange GivingUp(std::span<const LostFiles::Lost> lost, Version horizon) {
+  sealed::CatalogChange change;
+  for (const LostFiles::Lost& one : lost) {
+    const sealed::Description& range = one.file.description;
+    if (range.kind == sealed::Kind::kMarks || range.first > horizon)
+      change.given_up.push_back(one.file.identity);
+  }
+  return change;
+}
+
 sealed::CatalogChange Replacing(const ListedFile& lost, ListedFile remade) {
   remade.log_span = lost.log_span;
   return {.added = {remade},

@@ -34,6 +34,8 @@ Result<sealed::ListedFile> RemakeRecords(const sealed::Workshop& workshop,
                                          const sealed::ListedFile& lost, Version floor,
                                          const sealed::Identity& identity, OldVersions& versions);
 
+// For the marks among them, and the files that the logs can still replace.
+sealed::CatalogChange GivingUp(std::span<const LostFiles::Lost> lost, Version horizon);
 sealed::CatalogChange Replacing(const sealed::ListedFile& lost, sealed::ListedFile remade);
 
 // Engine::FetchLostHistory. It uses no store, so a rollback may run beside it.

@@ -335,7 +335,7 @@ Result<StateRepaired> RepairState(StoreSet& stores, const RepairJob& job, Pace& 
   RepairSource* const peers = job.request.peers;
   const View view = ViewForRepair(stores);
   SealedLedger sealed(view);
-  StackRepair stacks(stores.site(), stores.sealed(), peers, job.write_catalog);
+  StackRepair stacks(stores.site(), stores.sealed(), marker.floor, peers, job.write_catalog);
   StateRepair repair{.floor = marker.floor,
                      .horizon = marker.horizon(),
                      .version = marker.version(),

@@ -45,10 +45,11 @@ Status ScanStack(SealedFiles& files, const BaseScan& base, const Prefix& prefix,
   });
 }
 
-StackRepair::StackRepair(const Site& site, SealedFiles& files, RepairSource* peers,
+StackRepair::StackRepair(const Site& site, SealedFiles& files, Version floor, RepairSource* peers,
                          MarkerWriter write_marker)
     : site_(site),
       files_(files),
+      floor_(floor),
       peers_(peers),
       write_marker_(std::move(write_marker)),
       disk_(site.disk, [&site] { return site.options.should_stop && site.options.should_stop(); }),
@@ -64,6 +65,26 @@ Status StackRepair::Mend(std::size_t shard, Version version, const std::function
   return {};
 }
 
+Status StackRepair::MendAllLost(State& state, Version horizon) {
+  const std::lock_guard lock(mutex_);
+  site_.lost_files.KeepListed(Current());
+  const sealed::CatalogChange spare = GivingUp(site_.lost_files.List(), horizon);
+  if (!spare.given_up.empty()) TF_TRY(Publish(spare));
+  Status obstacle;
+  for (const LostFiles::Lost& lost : site_.lost_files.List()) {
+    // A snapshot may have had it made already.
+    if (!site_.lost_files.Has(lost.file.identity)) continue;
+    const std::size_t shard = lost.file.description.shard;
+    const auto base = [&] {
+      return state.HistoryOf(shard)->ScanBase(Prefix::Nth(shard, kShardBits));
+    };
+    const Status made = MakeWhole(lost.file, base, StackCheck::kAll);
+    if (made.code() != Code::kCorrupt && made.code() != Code::kPruned) TF_TRY(made);
+    if (!made.ok()) obstacle = made;
+  }
+  return obstacle;
+}
+
 Status StackRepair::MakeWhole(const ListedFile& file, const std::function<BaseScan()>& base,
                               StackCheck check) {
   LostFiles& lost = site_.lost_files;
@@ -77,14 +98,27 @@ Status StackRepair::MakeWhole(const ListedFile& file, const std::function<BaseSc
   const Result<ListedFile> remade = Remake(file, base);
   if (IsSealedDamage(remade.status())) return {Code::kCorrupt, remade.status().message()};
   TF_TRY(remade.status());
+  return Publish(Replacing(file, *remade));
+}
 
-  // The sealer's next start renames the new file and deletes the old.
+// As the sealer does (sealing/publisher.h), with no reader to wait for.
+Status StackRepair::Publish(const sealed::CatalogChange& change) {
   const std::string& directory = site_.options.directory;
-  TF_ASSIGN(sealed::Catalog next, Current().With(Replacing(file, *remade)));
+  TF_ASSIGN(const sealed::Catalog next, Current().With(change));
   TF_ASSIGN(const Hash hash, WriteCatalog(site_.disk, directory, next));
   TF_TRY(write_marker_(hash));
-  files_.catalog().Publish(std::move(next));
-  lost.Forget(file.identity);
+  files_.catalog().Publish(next);
+  site_.lost_files.KeepListed(next);
+  for (const ListedFile& file : change.added) {
+    const sealed::Address address = workshop_.AddressOf(file);
+    TF_TRY(sealed::GiveFinalName(site_.disk, address));
+    TF_TRY(site_.disk.SyncDirectory(address.folder));
+  }
+  for (const ListedFile& file :
+       next.retired().last(change.retired.size() + change.given_up.size())) {
+    // It stays retired, so a sealer would try again.
+    static_cast<void>(workshop_.disk.Remove(workshop_.AddressOf(file).path()));
+  }
   return RemoveOtherCatalogs(site_.disk, directory, hash);
 }
 
@@ -94,6 +128,10 @@ Result<ListedFile> StackRepair::Remake(const ListedFile& file,
   const BaseScan scan = base();
   const sealed::Catalog before = Current();
   OldVersions versions(site_, workshop_, before.Series(Kind::kRecords), peers_);
+  if (range.kind == Kind::kRecords) {
+    return RemakeRecords(workshop_, file, floor_, sealed::Identity::Random(site_.runtime),
+                         versions);
+  }
   if (range.kind == Kind::kTable) {
     return RemakeTable(workshop_, file, scan.version, versions, SealerBytes(site_.options));
   }

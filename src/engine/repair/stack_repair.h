@@ -20,13 +20,17 @@ class StackRepair {
  public:
   // `write_marker` durably names a catalog. `peers` may be null.
   using MarkerWriter = std::function<Status(const Hash& catalog)>;
-  StackRepair(const Site& site, SealedFiles& files, RepairSource* peers, MarkerWriter write_marker);
+  StackRepair(const Site& site, SealedFiles& files, Version floor, RepairSource* peers,
+              MarkerWriter write_marker);
 
   // StateRepair::mend_stack.
   Status Mend(std::size_t shard, Version version, const std::function<BaseScan()>& base,
               StackCheck check);
+  // For stores that have no sealer to do it, and have been resumed.
+  Status MendAllLost(State& state, Version horizon);
 
  private:
+  Status Publish(const sealed::CatalogChange& change);
   sealed::Catalog Current() const { return *files_.catalog().Pin(); }
   Status MakeWhole(const sealed::ListedFile& file, const std::function<BaseScan()>& base,
                    StackCheck check);
@@ -36,6 +40,7 @@ class StackRepair {
 
   const Site& site_;
   SealedFiles& files_;
+  const Version floor_;
   RepairSource* const peers_;
   const MarkerWriter write_marker_;
   StoppableDisk disk_;

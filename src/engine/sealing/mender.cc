@@ -27,21 +27,6 @@ Mender::Mender(StoreSet& stores, Gate& gate, const sealed::Workshop& workshop, P
       pace_(pace),
       has_room_(std::move(has_room)) {}
 
-Result<bool> Mender::CheckSuspect() {
-  const std::optional<sealed::Identity> suspect = site_.lost_files.TakeSuspect();
-  if (!suspect) return false;
-  const sealed::Catalog catalog = Current();
-  const auto file = std::ranges::find(catalog.listed(), *suspect, &ListedFile::identity);
-  if (file != catalog.listed().end()) TF_TRY(CheckSealedFile(site_, workshop_, *file).status());
-  // The open file remembers that it needed parity.
-  stores_.sealed().Close(*suspect);
-  return true;
-}
-
-bool Mender::CanGiveUp(const sealed::Description& file) const {
-  return file.kind == Kind::kMarks || file.first > gate_.marker()->horizon();
-}
-
 Result<bool> Mender::Publish(const sealed::CatalogChange& change) {
   TF_TRY(publisher_.Publish(change));
   // What has come back may be what the others lacked.
@@ -53,10 +38,7 @@ Result<bool> Mender::Mend() {
   site_.lost_files.KeepListed(*stores_.sealed().catalog().Pin());
   const std::vector<LostFiles::Lost> all = site_.lost_files.List();
   if (all.empty()) return false;
-  sealed::CatalogChange change;
-  for (const LostFiles::Lost& lost : all) {
-    if (CanGiveUp(lost.file.description)) change.given_up.push_back(lost.file.identity);
-  }
+  const sealed::CatalogChange change = GivingUp(all, gate_.marker()->horizon());
   if (!change.given_up.empty()) return Publish(change);
 
   const sealed::Catalog catalog = Current();

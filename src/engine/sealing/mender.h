@@ -1,6 +1,6 @@
 #pragma once
 
-// The sealer's steps that put lost files back while commits go on (H2). It makes tables and
+// The sealer's step that puts lost files back while commits go on (H2). It makes tables and
 // snapshots itself (repair/remake.h), and publishes the records that the host has fetched. A file
 // that the logs can still replace is simply given up, and so sealed again.
 
@@ -12,19 +12,18 @@
 
 namespace tallyfold {
 
-// For the sealer's thread. Each step deals with one file, and says whether there was any.
+// For the sealer's thread.
 class Mender {
  public:
   using RoomCheck = std::function<Result<bool>(std::uint64_t more_bytes)>;
   Mender(StoreSet& stores, Gate& gate, const sealed::Workshop& workshop, Publisher& publisher,
          BackgroundPace& pace, RoomCheck has_room);
 
-  Result<bool> CheckSuspect();
+  // Deals with one file, and says whether there was any.
   Result<bool> Mend();
 
  private:
   sealed::Catalog Current() const { return *stores_.sealed().catalog().Pin(); }
-  bool CanGiveUp(const sealed::Description& file) const;
   Result<sealed::ListedFile> Remake(const sealed::Catalog& catalog, const sealed::ListedFile& file);
   Result<bool> Publish(const sealed::CatalogChange& change);
 

@@ -117,6 +117,17 @@ Status SealedFiles::FindLogged(Version version, std::span<const LoggedWrite> wri
 
 void SealedFiles::Suspect(const sealed::Identity& identity) { site_.lost_files.Suspect(identity); }
 
+Result<bool> SealedFiles::CheckSuspect(const sealed::Workshop& workshop) {
+  const std::optional<sealed::Identity> suspect = site_.lost_files.TakeSuspect();
+  if (!suspect) return false;
+  const std::shared_ptr<const sealed::Catalog> catalog = catalog_.Pin();
+  const auto file = std::ranges::find(catalog->listed(), *suspect, &sealed::ListedFile::identity);
+  if (file != catalog->listed().end()) TF_TRY(CheckSealedFile(site_, workshop, *file).status());
+  // The open file remembers that it needed parity.
+  Close(*suspect);
+  return true;
+}
+
 SealedStatistics SealedFiles::Statistics(Version floor) const {
   const std::shared_ptr<const sealed::Catalog> catalog = catalog_.Pin();
   SealedStatistics statistics{

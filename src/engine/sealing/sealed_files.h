@@ -59,6 +59,9 @@ class SealedFiles {
 
   // Asks the sealer to check a file, and to mend or replace it.
   void Suspect(const sealed::Identity& identity);
+  // Checks one of those, through this workshop, and says whether there was any.
+  Result<bool> CheckSuspect(const sealed::Workshop& workshop);
+  Result<bool> CheckSuspect() { return CheckSuspect(workshop_); }
 
   // As in State. For the one thread that scrubs.
   Result<State::ScrubStep> Scrub(std::uint64_t budget_bytes) {

@@ -103,7 +103,8 @@ Status Sealer::SealAll() {
   pace_.EndRest();
   const Version committed = gate_.marker()->version();
   goal_ = committed;
-  for (const auto step : {&Sealer::Seal, &Sealer::SealMarks, &Sealer::Merge, &Sealer::MergeMarks}) {
+  for (const auto step :
+       {&Sealer::Mend, &Sealer::Seal, &Sealer::SealMarks, &Sealer::Merge, &Sealer::MergeMarks}) {
     for (has_more_ = true; has_more_.exchange(false);) {
       TF_TRY(publisher_.Settle());
       TF_TRY((this->*step)());
@@ -113,7 +114,7 @@ Status Sealer::SealAll() {
 }
 
 Status Sealer::Mend() {
-  TF_ASSIGN(const bool has_checked, mender_.CheckSuspect());
+  TF_ASSIGN(const bool has_checked, stores_.sealed().CheckSuspect(workshop_));
   TF_ASSIGN(const bool has_mended, mender_.Mend());
   has_more_ = has_more_ || has_checked || has_mended;
   return {};

@@ -545,6 +545,10 @@ class PagedState final : public State {
     shard_turns_.emplace(*options_.runtime, kShardCount, Next(version));
     crown_turns_.emplace(*options_.runtime, 1, Next(version));
     checkpointer_ = std::make_unique<Checkpointer>(options_, shards_, version);
+    for (std::size_t index = 0; index < kShardCount; ++index) {
+      shards_[index]->MendPagesAsMet(
+          std::bind_front(&Checkpointer::RequestAnother, checkpointer_.get(), index));
+    }
     warmer_.emplace(options_, shards_);
   }
 

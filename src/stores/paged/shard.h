@@ -94,6 +94,10 @@ class Shard final : public LogStore {
   Result<Subtree> Apply(Version version, std::span<const Update> updates, Version committed,
                         OldBuckets old_buckets = OldBuckets::kKept);
 
+  // From now on a bad page is made again by whoever meets it, if sealed files keep the log short.
+  // `on_mended` must see to a checkpoint. In repair/page_repair.cc.
+  void MendPagesAsMet(std::function<void()> on_mended);
+
   // Pruning, in history/pruning.cc, on one thread.
 
   // Whether the log that a base at `version` would free is worth writing that base for.
@@ -107,11 +111,13 @@ class Shard final : public LogStore {
   void SetBase(std::shared_ptr<const Base> base);
   // Visits the origin's entries under a place, with their positions as for BucketCutter::Add.
   using OriginVisitor = std::function<Status(const EntryList&, std::span<const std::uint64_t>)>;
-  Status ScanOrigin(const Place& place, const OriginVisitor& visit);
+  Status ScanOrigin(const std::shared_ptr<const Base>& source, const Tip& origin,
+                    const Place& place, const OriginVisitor& visit);
   // Plants the origin's entries, in buckets that follow `outline`. If that is empty they make it,
   // to suit the log up to `version`.
   Status Build(std::string& outline, Version version);
-  Result<HashedBucket> BucketAtOrigin(const Place& place);
+  Result<HashedBucket> BucketAtOrigin(const std::shared_ptr<const Base>& source, const Tip& origin,
+                                      const Place& place);
   // What one step of a replay may hold in memory.
   std::size_t ReplayBatchBytes() const;
   std::size_t AffordableBuckets() const;
@@ -130,6 +136,11 @@ class Shard final : public LogStore {
   // In repair/page_repair.cc. The tree is at its checkpoint.
   Result<std::vector<BucketHandle>> FindDamagedPages();
   Status MendPages();
+  // These two give the handles, which are of one version, their buckets: from the origin, or from
+  // the buckets that they hold, which are as at `from`.
+  Status RemakeBuckets(std::span<BucketHandle> handles);
+  Status AdvanceBuckets(std::span<BucketHandle> handles, const Tip& from);
+  Status MendLivePages(std::span<BucketHandle* const> handles);
 
   const StateOptions& options_;
   const Place place_;
@@ -146,6 +157,8 @@ class Shard final : public LogStore {
 
   mutable std::mutex base_mutex_;
   std::shared_ptr<const Base> base_;  // Guarded by base_mutex_.
+  BlockingMutex mend_mutex_{*options_.runtime};
+  std::size_t live_mends_ = 0;  // Guarded by mend_mutex_.
   BlockingMutex load_mutex_;
   std::unique_ptr<BaseWriter> loader_;  // Guarded by load_mutex_.
 };

@@ -45,6 +45,12 @@ std::vector<BucketHandle*> Admit(std::span<BucketHandle* const> handles) {
   return outdated;
 }
 
+Status Mend(std::vector<BucketHandle*>& bad, const Status& damage) {
+  if (!bad.empty()) TF_TRY(bad[0]->tree->MendPages(bad, damage));
+  bad.clear();
+  return {};
+}
+
 Status LoadFromPages(std::span<BucketHandle* const> handles,
                      std::span<const std::string_view> pages, bool cache) {
   PageDecoder decoder;
@@ -52,13 +58,31 @@ Status LoadFromPages(std::span<BucketHandle* const> handles,
     TF_TRY(decoder.Decode(handles.subspan(begin, count), pages.subspan(begin, count)));
     return decoder.Adopt(handles.subspan(begin, count));
   };
+  std::vector<BucketHandle*> bad;
+  Status damage;
+  const auto load_alone = [&](std::size_t index) {
+    if (const Status loaded = load(index, 1); !loaded.ok()) {
+      bad.push_back(handles[index]);
+      damage = loaded;
+    }
+  };
   for (std::size_t begin = 0; begin < handles.size(); begin += kPagesPerGroup) {
-    TF_TRY(load(begin, std::min(kPagesPerGroup, handles.size() - begin)));
+    const std::size_t count = std::min(kPagesPerGroup, handles.size() - begin);
+    if (load(begin, count).ok()) continue;
+    for (std::size_t index = begin; index < begin + count; ++index) {
+      const BucketHandle& next = *handles[index];
+      if (!bad.empty() && (next.tree != bad[0]->tree || next.version != bad[0]->version)) {
+        TF_TRY(Mend(bad, damage));
+      }
+      load_alone(index);
+    }
   }
+  TF_TRY(Mend(bad, damage));
   if (!cache) return {};
   for (BucketHandle* outdated : Admit(handles)) {
     do {
-      TF_TRY(load(std::ranges::find(handles, outdated) - handles.begin(), 1));
+      load_alone(std::ranges::find(handles, outdated) - handles.begin());
+      TF_TRY(Mend(bad, damage));
     } while (!Admit({&outdated, 1}).empty());
   }
   return {};

@@ -117,6 +117,12 @@ Status Checkpointer::Request(std::size_t shard, Version version) {
   return error_;
 }
 
+void Checkpointer::RequestAnother(std::size_t shard) {
+  const std::lock_guard lock(mutex_);
+  standings_[shard].requested = true;
+  work_offered_->NotifyOne();
+}
+
 Status Checkpointer::WriteDirty(std::size_t shard) {
   Standing& standing = standings_[shard];
   std::unique_lock lock(mutex_);

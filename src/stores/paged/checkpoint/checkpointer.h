@@ -32,6 +32,8 @@ class Checkpointer {
   // Asks for a checkpoint of this committed version or a later one, and waits a little for it.
   // Returns the error that has stopped checkpoints, if any.
   Status Request(std::size_t shard, Version version);
+  // The same even if no version has been applied since the last. It does not wait.
+  void RequestAnother(std::size_t shard);
   // Writes the shard's dirty buckets early, on this thread, unless its checkpoint is waiting for a
   // commit. That one has just written them.
   Status WriteDirty(std::size_t shard);

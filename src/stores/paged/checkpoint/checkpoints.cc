@@ -136,12 +136,13 @@ Status Checkpoints::Clean(std::uint64_t budget_bytes) {
     rest = rest.subspan(round.size());
     TF_ASSIGN(const AlignedBuffer buffer, ReadExtents(family_.disk(), extents, kScanGapBytes));
     std::vector<PageFiles::Page> copies;
-    for (std::size_t i = 0; i < round.size(); ++i) {
-      TF_ASSIGN(const std::string_view body, pages_.Unseal(round[i], extents[i].bytes));
-      copies.push_back({round[i].node, body, round[i].address.packed()});
-    }
+    std::vector<PageHandle> copied;
+    TF_TRY(tree_.UnsealOrMend(round, extents, [&](const PageHandle& page, std::string_view body) {
+      copies.push_back({page.node, body, page.address.packed()});
+      copied.push_back(page);
+    }));
     TF_ASSIGN(const std::vector<PageAddress> addresses, pages_.Write(copies));
-    tree_.Moved(round, addresses);
+    tree_.Moved(copied, addresses);
   }
   return {};
 }

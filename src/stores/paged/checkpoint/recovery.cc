@@ -75,14 +75,15 @@ void Shard::StageOriginFrame() {
 }
 
 Tip Shard::OriginOver(const Base& base) const {
-  const Horizon& horizon = log().options().horizon;
+  // A log that has been cut to nothing will start at the horizon that it was opened with.
+  const Horizon horizon =
+      std::ranges::max(log().horizon(), log().options().horizon, {}, &Horizon::version);
   if (horizon.version > base.version()) return {horizon.version, horizon.position};
   return {base.version(), std::max(base.log_position(), horizon.position)};
 }
 
-Status Shard::ScanOrigin(const Place& place, const OriginVisitor& visit) {
-  const std::shared_ptr<const Base> source = base();
-  const Tip origin = OriginOver(*source);
+Status Shard::ScanOrigin(const std::shared_ptr<const Base>& source, const Tip& origin,
+                         const Place& place, const OriginVisitor& visit) {
   const std::size_t batch_bytes = std::min(kBuildBatchBytes, memory_bytes_ / 4 + 1);
   if (origin.version == source->version()) {
     if (place != place_) {
@@ -162,27 +163,29 @@ Status Shard::Build(std::string& outline, Version version) {
   };
   BucketCutter cutter(place_, std::move(places), options_.tuning.bucket_keys, std::move(shape));
   std::uint64_t key_count = 0;
-  TF_TRY(
-      ScanOrigin(place_, [&](const EntryList& entries, std::span<const std::uint64_t> positions) {
-        // A batch waits for the next, so that the last is written with the buckets that end the
-        // shard.
-        if (key_count > 0) TF_TRY(plant(cutter.Cut(/*no_more_entries=*/false)));
-        key_count += entries.size();
-        cutter.Add(entries, positions);
-        return Status();
-      }));
+  TF_TRY(ScanOrigin(source, origin, place_,
+                    [&](const EntryList& entries, std::span<const std::uint64_t> positions) {
+                      // A batch waits for the next, so that the last is written with the buckets
+                      // that end the shard.
+                      if (key_count > 0) TF_TRY(plant(cutter.Cut(/*no_more_entries=*/false)));
+                      key_count += entries.size();
+                      cutter.Add(entries, positions);
+                      return Status();
+                    }));
   TF_TRY(plant(cutter.Cut(/*no_more_entries=*/true)));
   TF_TRY(tree_.Seal(origin, key_count));
   checkpoints_.StartAt(origin);
   return write_pages ? checkpoints_.WriteWhole() : Status();
 }
 
-Result<HashedBucket> Shard::BucketAtOrigin(const Place& place) {
+Result<HashedBucket> Shard::BucketAtOrigin(const std::shared_ptr<const Base>& source,
+                                           const Tip& origin, const Place& place) {
   BucketCutter cutter(place, {place}, options_.tuning.bucket_keys);
-  TF_TRY(ScanOrigin(place, [&](const EntryList& entries, std::span<const std::uint64_t> positions) {
-    cutter.Add(entries, positions);
-    return Status();
-  }));
+  TF_TRY(ScanOrigin(source, origin, place,
+                    [&](const EntryList& entries, std::span<const std::uint64_t> positions) {
+                      cutter.Add(entries, positions);
+                      return Status();
+                    }));
   TF_ASSIGN(std::vector<HashedBucket> buckets, MakeBuckets(cutter.Cut(/*no_more_entries=*/true)));
   return std::move(buckets.front());
 }

@@ -86,9 +86,7 @@ Result<std::uint64_t> ShardScrubber::CheckPages(std::uint64_t budget_bytes) {
   extents.reserve(pages.size());
   for (const PageHandle& page : pages) extents.push_back(page.extent());
   TF_ASSIGN(const AlignedBuffer buffer, ReadExtents(shard_->disk(), extents, 0));
-  for (std::size_t i = 0; i < pages.size(); ++i) {
-    TF_TRY(shard_->tree().pages().Unseal(pages[i], extents[i].bytes).status());
-  }
+  TF_TRY(shard_->tree().UnsealOrMend(pages, extents, [](const PageHandle&, std::string_view) {}));
   return buffer.size();
 }
 

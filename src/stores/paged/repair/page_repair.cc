@@ -1,6 +1,10 @@
 // Mends damaged pages without touching the rest. A bucket is what the origin holds for its place,
 // with the log's changes to those keys. So the log is read through once, and only the damaged
 // buckets are rewritten and hashed.
+//
+// A running shard does that on the thread that meets the page, so only a block that needs the
+// bucket waits. The new bucket is dirty, like any that has changed, and a crash before its
+// checkpoint leaves the bad page to be met again.
 
 #include <algorithm>
 #include <utility>
@@ -14,10 +18,13 @@ namespace tallyfold::paged {
 namespace {
 
 constexpr std::size_t kBucketsPerRead = 256;
+// Past any of these, it is quicker to stop and search all the pages at once.
+constexpr std::uint64_t kMostLiveLogBytes = 512 << 20;
+constexpr std::size_t kMostLivePages = 256;
+constexpr std::size_t kMostLiveMends = 64;
 
 // Gives the handle's bucket its own part of the batch.
-Status Advance(BucketHandle& handle, Subtree& root, const ReplayBatch& batch,
-               std::uint64_t forget_before) {
+Status Advance(BucketHandle& handle, const ReplayBatch& batch, std::uint64_t forget_before) {
   const std::size_t begin =
       std::ranges::lower_bound(batch.tops, handle.place.bits) - batch.tops.begin();
   const std::size_t end =
@@ -32,7 +39,6 @@ Status Advance(BucketHandle& handle, Subtree& root, const ReplayBatch& batch,
                       .updates_end = static_cast<std::uint32_t>(end - begin)};
   TF_ASSIGN(const Rewritten rewritten, RewriteBuckets(job, {&target, 1}));
   handle.bucket = rewritten.PatchOf(0).ApplyToCopy(*handle.bucket);
-  root = rewritten.buckets.front().root;
   return {};
 }
 
@@ -64,32 +70,78 @@ Result<std::vector<BucketHandle>> Shard::FindDamagedPages() {
   }
 }
 
+Status Shard::RemakeBuckets(std::span<BucketHandle> handles) {
+  const std::shared_ptr<const Base> source = base();
+  const Tip origin = OriginOver(*source);
+  for (BucketHandle& handle : handles) {
+    TF_ASSIGN(HashedBucket old, BucketAtOrigin(source, origin, handle.place));
+    handle.bucket = std::move(old.bucket);
+  }
+  return AdvanceBuckets(handles, origin);
+}
+
+Status Shard::AdvanceBuckets(std::span<BucketHandle> handles, const Tip& from) {
+  const auto advance = [&](std::span<const Frame> frames) -> Status {
+    TF_ASSIGN(const ReplayBatch batch, ReplayBatch::Of(frames));
+    for (BucketHandle& handle : handles) TF_TRY(Advance(handle, batch, base()->log_position()));
+    return {};
+  };
+  TF_TRY(ScanFrames(log(), from, handles.front().version, ReplayBatchBytes(), advance));
+  for (const BucketHandle& handle : handles) {
+    const BucketBody body{handle.place, handle.bucket->body()};
+    TF_ASSIGN(const std::vector<HashedBucket> hashed, MakeBuckets({&body, 1}));
+    if (hashed.front().root != handle.root) {
+      return Error(Code::kCorrupt, "its history does not give the pages of its checkpoint");
+    }
+  }
+  return {};
+}
+
 Status Shard::MendPages() {
   TF_ASSIGN(std::vector<BucketHandle> damaged, FindDamagedPages());
   if (damaged.empty()) return {};
-  std::vector<HashedBucket> buckets;
-  for (BucketHandle& handle : damaged) {
-    TF_ASSIGN(buckets.emplace_back(), BucketAtOrigin(handle.place));
-    handle.bucket = std::move(buckets.back().bucket);
-  }
-  const Tree::Summary checkpoint = tree_.summary();
-  const Tip start = OriginOver(*base());
-  const auto advance = [&](std::span<const Frame> frames) -> Status {
-    TF_ASSIGN(const ReplayBatch batch, ReplayBatch::Of(frames));
-    for (std::size_t i = 0; i < damaged.size(); ++i) {
-      TF_TRY(Advance(damaged[i], buckets[i].root, batch, base()->log_position()));
-    }
-    return {};
-  };
-  TF_TRY(ScanFrames(log(), start, checkpoint.tip.version, ReplayBatchBytes(), advance));
-
-  for (std::size_t i = 0; i < damaged.size(); ++i) {
-    if (buckets[i].root != damaged[i].root) {
-      return Error(Code::kCorrupt, "its history does not give the pages of its checkpoint");
-    }
-    tree_.Plant(damaged[i].page.node, {damaged[i].bucket, damaged[i].root});
-  }
+  TF_TRY(RemakeBuckets(damaged));
+  TF_CHECK(tree_.ReplacePages(damaged).empty());
   return WriteCheckpoint();
+}
+
+void Shard::MendPagesAsMet(std::function<void()> on_mended) {
+  tree_.SetPageMender(
+      [this, on_mended = std::move(on_mended)](std::span<BucketHandle* const> handles) {
+        Status mended = MendLivePages(handles);
+        // The horizon may have moved on meanwhile.
+        if (mended.code() == Code::kPruned) mended = MendLivePages(handles);
+        if (mended.ok()) on_mended();
+        return mended;
+      });
+}
+
+Status Shard::MendLivePages(std::span<BucketHandle* const> handles) {
+  const std::lock_guard lock(mend_mutex_);
+  if (log().horizon().version <= base()->version() || log().disk_bytes() > kMostLiveLogBytes ||
+      handles.size() > kMostLivePages || ++live_mends_ > kMostLiveMends) {
+    return Error(Code::kOverloaded, "these pages are for a repair to mend");
+  }
+  const Time began = options_.runtime->Now();
+  std::vector<BucketHandle> mended;
+  mended.reserve(handles.size());
+  for (const BucketHandle* handle : handles) mended.push_back(*handle);
+  TF_TRY(RemakeBuckets(mended));
+  for (std::size_t i = 0; i < handles.size(); ++i) handles[i]->bucket = mended[i].bucket;
+  // A cached part of a bucket may go on changing, until its delta is full.
+  while (true) {
+    const Version reached = mended.front().version;
+    mended = tree_.ReplacePages(mended);
+    if (mended.empty()) break;
+    TF_ASSIGN(const FrameInfo frame, log().Find(reached));
+    TF_TRY(AdvanceBuckets(mended, {reached, frame.progress.end_position}));
+  }
+  options_.runtime->Log(
+      Severity::kWarning,
+      fmt::format("{} bad pages of {} were made again in {} ms", handles.size(),
+                  handles[0]->page.file->path(),
+                  (options_.runtime->Now() - began) / std::chrono::milliseconds(1)));
+  return {};
 }
 
 }  // namespace tallyfold::paged

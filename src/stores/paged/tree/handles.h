@@ -24,7 +24,8 @@ struct BucketHandle {
   // Its address is zero while the bucket is dirty. The rest is set only if the bucket is null.
   PageHandle page;
   std::string delta;
-  Subtree root;  // What the page and the delta must give.
+  Subtree root;       // What the page and the delta must give.
+  Version version{};  // The tip when it was made.
 
   // It is loaded whole if it has at least this many entries, and otherwise holds the wanted spots.
   std::size_t whole_from_entries = 0;

@@ -78,7 +78,8 @@ BucketHandle Tree::UnloadedHandle(NodeId id, const Place& place) {
           .place = place,
           .page = pages_.Hold(id, nodes_.PageOf(node)),
           .delta = std::string(cache_.DeltaOf(node)),
-          .root = nodes_.SubtreeOf(node)};
+          .root = nodes_.SubtreeOf(node),
+          .version = tip_.version};
 }
 
 BucketHandle Tree::ThinHandle(NodeId id, const Place& place, std::size_t& room_bytes) {

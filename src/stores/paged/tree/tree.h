@@ -13,6 +13,7 @@
 #include <atomic>
 #include <cstdint>
 #include <deque>
+#include <functional>
 #include <mutex>
 #include <optional>
 #include <span>
@@ -146,6 +147,22 @@ class Tree {
   std::vector<OldPiece> OldBuckets(std::uint64_t bound, std::uint64_t first, std::uint64_t last,
                                    std::size_t limit);
 
+  // Mending pages while commits go on.
+
+  // It gives each handle its bucket, without the page, and puts that in the tree.
+  using PageMender = std::function<Status(std::span<BucketHandle* const>)>;
+  // Before any other thread has the tree.
+  void SetPageMender(PageMender mender) { page_mender_ = std::move(mender); }
+  // The handles are of one version. It returns `damage` unless all of them have been mended.
+  Status MendPages(std::span<BucketHandle* const> handles, const Status& damage);
+  // Visits the pages whose bytes have the right checksum, and mends the rest.
+  using BodyVisitor = std::function<void(const PageHandle&, std::string_view body)>;
+  Status UnsealOrMend(std::span<const PageHandle> pages, std::span<const Extent> bytes,
+                      const BodyVisitor& visit);
+  // Makes each handle's bucket the dirty one of its node, unless that has another page by now. For
+  // those that have only changed, it returns handles of the tip, with the same buckets.
+  std::vector<BucketHandle> ReplacePages(std::span<const BucketHandle> handles);
+
   // For the writer.
 
   // The hashes are as for Reserve. Returns nothing if one of their buckets must be loaded first.
@@ -259,6 +276,7 @@ class Tree {
   const std::size_t memory_bytes_;
   const std::size_t bucket_keys_;
   const HeatScale heat_scale_;
+  PageMender page_mender_;
 
   std::mutex layout_mutex_;
   mutable std::mutex mutex_;  // The readers'. All below changes under both, unless it says.

@@ -1,0 +1,97 @@
+#!/usr/bin/env python3
+"""Spoils a running validator's files, and times the longest wait for a commit until each is mended.
+
+Run it with build-venv's Python. The scrub finds the damage. A follower has the other copy.
+"""
+
+import argparse
+import json
+import os
+import re
+import time
+from pathlib import Path
+
+from statements import run
+
+from tallyfold import Client
+
+SECTOR = 4096
+# What is spoiled: the largest of these files, how many sectors, and what the log then says.
+HARMS = {
+    "sealed sector": ("state_03/*.sealed", 1, "parity has mended"),
+    "table": ("state_04/*.sealed", 3, "damage in the sealed|made again from the logs"),
+    "records": ("transactions/*.sealed", 3, "damage in the sealed|made again from the logs"),
+    "page": ("state_05/pages_*", 1, "bad pages of|checked and mended"),
+    "log sector": ("state_06/*.log", 1, "checked and mended"),
+}
+
+
+def spoil(data: Path, pattern: str, sectors: int) -> None:
+    paths = sorted(data.glob(pattern), key=lambda path: path.stat().st_mtime)
+    path = max(paths, key=lambda path: path.stat().st_size) if "sealed" in pattern else paths[-1]
+    # The end of the newest file of pages or of the log is sure to be in use.
+    offset = 0 if "sealed" in pattern else max(path.stat().st_size // SECTOR - 2, 0) * SECTOR
+    with path.open("r+b") as file:
+        os.pwrite(file.fileno(), b"\xff" * SECTOR * sectors, offset)
+        os.fsync(file.fileno())
+
+
+def measure(options: argparse.Namespace, harm: str | None) -> dict[str, float]:
+    log = options.dir / "v0/node.log"
+    seen = log.stat().st_size
+
+    def is_mended() -> bool:
+        if harm is None:
+            return time.monotonic() > began + 5
+        if not re.search(HARMS[harm][2].encode(), log.read_bytes()[seen:]):
+            return False
+        status = run(options.program, "status", "--cluster", options.dir, "--node", "v0", "--json")
+        return not json.loads(status)["storage"]["damage"]
+
+    with Client(options.dir) as client:
+        client.transfer("n0000000000", "n0000000001", 1)
+        if harm is not None:
+            spoil(options.dir / "v0/data", *HARMS[harm][:2])
+        began, longest, done = time.monotonic(), 0.0, False
+        while not done:
+            done, sent = is_mended(), time.monotonic()
+            if sent > began + 120:
+                raise SystemExit(f"the {harm} was not mended")
+            client.transfer("n0000000000", "n0000000001", 1)
+            longest = max(longest, time.monotonic() - sent)
+    return {"longest_wait_ms": round(1000 * longest), "seconds": round(sent - began, 1)}
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--dir", type=Path, required=True, help="for the cluster")
+    parser.add_argument("--program", default="build/tallyfold")
+    parser.add_argument("--seconds", type=int, nargs="+", default=[20, 180], help="of each load")
+    parser.add_argument("--rate", type=int, default=50_000)
+    parser.add_argument("--harms", nargs="+", choices=HARMS, default=list(HARMS))
+    options = parser.parse_args()
+
+    def cluster(command: str, *words: object) -> None:
+        run(options.program, "cluster", command, "--dir", options.dir, *words)
+
+    cluster("up", "--validators", 1, "--followers", 1, "--accounts", 1_000_000, "--memory", "1GiB")
+    try:
+        cluster("stop", "v0")
+        config = options.dir / "v0/node.toml"
+        settings = 'scrub_per_second = "256MiB"\nseal_interval = "5s"\ndata_dir ='
+        config.write_text(config.read_text().replace("data_dir =", settings))
+        cluster("start", "v0")
+        for seconds in options.seconds:
+            load = ("--seconds", seconds, "--rate", options.rate, "--quiet")
+            run(options.program, "load", "--cluster", options.dir, *load)
+            measure(options, None)
+            time.sleep(20)  # For sealing to catch up.
+            print(json.dumps({"more_transfers": seconds * options.rate}), flush=True)
+            for harm in [None, *options.harms]:
+                print(json.dumps({"harm": harm} | measure(options, harm)), flush=True)
+    finally:
+        cluster("down")
+
+
+if __name__ == "__main__":
+    main()
