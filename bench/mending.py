@@ -46,7 +46,7 @@ def measure(options: argparse.Namespace, harm: str | None) -> dict[str, float]:
         if not re.search(HARMS[harm][2].encode(), log.read_bytes()[seen:]):
             return False
         status = run(options.program, "status", "--cluster", options.dir, "--node", "v0", "--json")
-        return not json.loads(status)["storage"]["damage"]
+        return bool(json.loads(status).get("storage", {}).get("damage") == [])
 
     with Client(options.dir) as client:
         client.transfer("n0000000000", "n0000000001", 1)

@@ -139,7 +139,8 @@ StackFiles StackAt(const Catalog& catalog, std::size_t shard, Version version) {
   const ListedFile* const snapshot = catalog.SnapshotAt(shard, version);
   if (snapshot == nullptr) return stack;
   const Version taken_at = snapshot->description.last;
-  if (taken_at < version && !stack.Reaches(taken_at)) return stack;
+  if (taken_at == version) return {.snapshot = snapshot};
+  if (!stack.Reaches(taken_at)) return stack;
   stack.snapshot = snapshot;
   while (stack.tables.size() > 1 &&
          stack.tables.front().description.last <= snapshot->description.last) {

@@ -270,7 +270,11 @@ Result<ListedFile> WriteSnapshot(const Workshop& workshop, const StackFiles& fil
                                  const BaseReader& base, const Boundary& end) {
   TF_ASSIGN(const Stack stack,
             OpenStack(files, std::bind_front(&Workshop::Open<Table>, &workshop)));
-  const std::uint8_t shard = stack.description().shard;
+  return WriteSnapshot(workshop, stack.description().shard, &stack, base, end);
+}
+
+Result<ListedFile> WriteSnapshot(const Workshop& workshop, std::uint8_t shard, const Stack* stack,
+                                 const BaseReader& base, const Boundary& end) {
   const Header& header = end.header;
   ListedFile file{Identity::Random(workshop.runtime),
                   {.kind = Kind::kSnapshot,
@@ -285,7 +289,7 @@ Result<ListedFile> WriteSnapshot(const Workshop& workshop, const StackFiles& fil
                                 workshop.compressor, workshop.table_piece_bytes));
   Status added;
   TF_TRY(ScanShard(
-      &stack, base, Prefix::Nth(shard, kShardBits), header.version, [&](const Entry& entry) {
+      stack, base, Prefix::Nth(shard, kShardBits), header.version, [&](const Entry& entry) {
         added = writer.Add({{entry.position.key_hash, header.version}, entry.key, entry.value});
         return added.ok();
       }));

@@ -117,5 +117,8 @@ Result<Stack> OpenStack(const StackFiles& files, const TableOpener& open);
 // reads the whole shard.
 Result<ListedFile> WriteSnapshot(const Workshop& workshop, const StackFiles& files,
                                  const BaseReader& base, const Boundary& end);
+// With no stack, `base` gives the shard as it is at `end`.
+Result<ListedFile> WriteSnapshot(const Workshop& workshop, std::uint8_t shard, const Stack* stack,
+                                 const BaseReader& base, const Boundary& end);
 
 }  // namespace tallyfold::sealed

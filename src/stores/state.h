@@ -78,6 +78,16 @@ enum class StackCheck : std::uint8_t {
   kAll,
 };
 
+// A shard whose sealed files must lead from its base to a version.
+struct StackNeed {
+  std::size_t shard = 0;
+  Version version{};
+  StackCheck check = StackCheck::kSuspects;
+  std::function<BaseScan()> base;  // Each call starts at the shard's first key.
+  // As BaseScan::next, for the shard at that version, from peers.
+  std::function<Result<EntryList>()> fetch_next;
+};
+
 // What a repair of the state may draw on.
 struct StateRepair {
   Version floor{};
@@ -89,11 +99,8 @@ struct StateRepair {
   std::function<Result<Hash>(Version)> root;
   // Proved entries from peers, or kUnavailable.
   std::function<Result<EntryList>(Version, const Prefix&)> fetch;
-  // Checks the sealed files that lead from a shard's base to a version, and makes any that are lost
-  // again. Each call of `base` starts at the shard's first key.
-  std::function<Status(std::size_t shard, Version, const std::function<BaseScan()>& base,
-                       StackCheck)>
-      mend_stack;
+  // Checks those files, and replaces any that are lost.
+  std::function<Status(const StackNeed&)> mend_stack;
   // Where damage was met, if it was. That spares a search of the other large shards.
   std::vector<Location> met_at;
 };

@@ -1,6 +1,5 @@
 """Damage that can be mended is mended, from whoever has what was lost, and within the bounds."""
 
-import json
 import shutil
 import signal
 
@@ -17,7 +16,7 @@ from harness import (
     wait_for,
 )
 from test_history import await_pruning, edit, resync, with_keepers
-from test_sync import data_of, floor_of, open_accounts, pay_bob, wipe
+from test_sync import data_of, floor_of, open_accounts, pay_bob, status_of, wipe
 from test_volumes import add_below, mount  # noqa: F401
 
 
@@ -63,7 +62,7 @@ def test_lost_folders_come_back_once_the_old_logs_are_gone(make_cluster):
     cluster.converge()
 
     def storage(name):
-        return json.loads(cluster.run("status", "--node", name, "--json").stdout)["storage"]
+        return status_of(cluster, name).get("storage", {"log_horizon": 0, "damage": ["unknown"]})
 
     for name in ("v0", "f0"):
         cluster.stop(name)

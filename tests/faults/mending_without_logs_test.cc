@@ -285,6 +285,26 @@ TEST(LostHistory, TablesAndSnapshotsComeBackWhileCommitsGoOn) {
   });
 }
 
+TEST(LostHistory, ALostFolderPausesCommitsOnlyToFetchTheShard) {
+  CrashRig::Run(Options(), [](CrashRig& rig) {
+    ASSERT_OK(Age(rig, 6));
+    Removes(kFolder)(rig);
+    ASSERT_OK(rig.Open());
+    const std::string old = SealedPaths(rig, Kind::kRecords).at(1);
+    rig.disk().Inject({.kind = Fault::Kind::kHold, .operations = Operations::kRead, .path = old});
+    Peer peer(rig);
+    ASSERT_OK(rig.engine().Repair(&peer));
+    ASSERT_OK(Commits(3)(rig));
+    const std::vector<std::string> names = rig.model().Keys();
+    EXPECT_OK((*rig.engine().ReadAt(rig.model().tip()))
+                  ->Get(std::vector<std::string_view>(names.begin(), names.end())));
+    EXPECT_EQ(rig.disk().tally().held, 1);
+    rig.disk().Release();
+    ASSERT_OK(MendWithPeer(rig));
+    ExpectMended(rig);
+  });
+}
+
 TEST(LostHistory, ATableLargerThanMemoryComesBackAsOneFile) {
   CrashRig::Run(Options(1, 16), [](CrashRig& rig) {
     ASSERT_OK(Age(rig, 1));
@@ -425,11 +445,11 @@ TEST(BadPages, AreMadeAgainByWhoeverMeetsThemWithNoRecovery) {
 }
 
 struct MendingSweep : SweepTest {
-  static void Run(Fault::Kind kind, const Harm& harm) {
+  static void Run(Fault::Kind kind, const Harm& harm, bool takes_snapshots = true) {
     RunSweep({.rig = Options(5, 24),
               .fault = {.kind = kind},
               .before = [&](CrashRig& rig) -> Status {
-                TF_TRY(Age(rig, 1));
+                TF_TRY(Age(rig, 1, takes_snapshots));
                 harm(rig);
                 return {};
               },
@@ -456,6 +476,9 @@ struct MendingSweep : SweepTest {
 };
 INSTANTIATE_TEST_SUITE_P(Sweep, MendingSweep, AllSlices());
 TEST_P(MendingSweep, PowerCutInARebuild) { Run(Fault::Kind::kPowerCut, LoseState); }
+TEST_P(MendingSweep, PowerCutInARebuildFromRecords) {
+  Run(Fault::Kind::kPowerCut, Removes(kFolder), false);
+}
 TEST_P(MendingSweep, PowerCutInRemakingFiles) { Run(Fault::Kind::kPowerCut, LoseRecords); }
 TEST_P(MendingSweep, KillInARebuild) { Run(Fault::Kind::kKill, LoseState); }
 TEST_P(MendingSweep, KillInRemakingFiles) { Run(Fault::Kind::kKill, LoseRecords); }

@@ -168,6 +168,7 @@ Lines Detail(const v1::NodeStatus& status, const Activity& activity) {
     add("sealed", fmt::format("through version {}, in place of the logs below {}",
                               storage.sealed_version(), storage.log_horizon()));
   }
+  for (const std::string& damage : storage.damage()) add("damage", Escape(damage));
   const v1::HistoryStatus& history = status.history();
   for (const auto& [holder, version] : std::map(history.leases().begin(), history.leases().end())) {
     add("leased by", fmt::format("{}: from version {}", holder, version));

@@ -117,7 +117,7 @@ Status RecoverArchive(const Site& archive_site, const RecoveryRequest& request) 
                       marker.catalog = catalog;
                       return recovered.marker_files.Write(marker);
                     });
-  Status mended = files.MendAllLost(stores.state(), marker.horizon());
+  Status mended = files.MendAllLost(stores.state(), marker);
   NoteLostArchiveFiles(stores);
   return mended;
 }

@@ -100,6 +100,14 @@ Result<sealed::ShardRoots> OldVersions::Roots(const Header& header) {
   return roots;
 }
 
+Result<sealed::Boundary> OldVersions::StateAt(Version version) {
+  TF_ASSIGN(const VersionRecords records, Records(version, version));
+  loan_.reset();
+  sealed::Boundary end{records.header};
+  TF_ASSIGN(end.shard_roots, Roots(end.header));
+  return end;
+}
+
 Result<ByteList> ReadShardRoots(const View& view, Version first, std::size_t count) {
   if (count > Number(view.marker->version()) - Number(first) + 1) {
     return Error(Code::kNotYetCommitted, "{} versions from {} on are not all committed", count,

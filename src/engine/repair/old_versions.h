@@ -24,6 +24,8 @@ class OldVersions {
   // The caller will go on up to `last`. Any memory that was lent lasts until the next call.
   Result<VersionRecords> Records(Version version, Version last);
   Result<sealed::ShardRoots> Roots(const Header& header);
+  // The header and the roots, with no frontier.
+  Result<sealed::Boundary> StateAt(Version version);
 
  private:
   template <typename Query>

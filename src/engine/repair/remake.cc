@@ -107,6 +107,13 @@ class Runs {
 
 }  // namespace
 
+bool NeedsPrunedRecords(const sealed::Catalog& catalog, const sealed::Description& lost,
+                        Version base) {
+  const std::span<const ListedFile> records = catalog.Series(sealed::Kind::kRecords);
+  return lost.kind == sealed::Kind::kTable && lost.last > base &&
+         (records.empty() || records.front().description.first > std::max(Next(base), lost.first));
+}
+
 Result<ListedFile> RemakeTable(const sealed::Workshop& workshop, const ListedFile& lost,
                                Version base, OldVersions& versions, std::uint64_t memory_bytes) {
   const sealed::Description& whole = lost.description;
@@ -142,13 +149,7 @@ Result<sealed::StackFiles> StackBelow(const sealed::Catalog& catalog, std::size_
 Result<ListedFile> RemakeSnapshot(const sealed::Workshop& workshop, const ListedFile& lost,
                                   const sealed::StackFiles& below, const sealed::BaseReader& base,
                                   OldVersions& versions) {
-  sealed::Boundary end;
-  {
-    const Version version = lost.description.last;
-    TF_ASSIGN(const VersionRecords records, versions.Records(version, version));
-    end.header = records.header;
-  }
-  TF_ASSIGN(end.shard_roots, versions.Roots(end.header));
+  TF_ASSIGN(const sealed::Boundary end, versions.StateAt(lost.description.last));
   TF_ASSIGN(ListedFile remade,
             sealed::WriteSnapshot(workshop, below,
                                   below.snapshot == nullptr ? base : sealed::BaseReader(), end));
@@ -184,11 +185,17 @@ Result<ListedFile> RemakeRecords(const sealed::Workshop& workshop, const ListedF
                               [](const sealed::Slice&) { return Status(); });
 }
 
-sealed::CatalogChange GivingUp(std::span<const LostFiles::Lost> lost, Version horizon) {
+sealed::CatalogChange GivingUp(std::span<const LostFiles::Lost> lost, const OverallMarker& marker,
+                               State& state) {
   sealed::CatalogChange change;
   for (const LostFiles::Lost& one : lost) {
     const sealed::Description& range = one.file.description;
-    if (range.kind == sealed::Kind::kMarks || range.first > horizon)
+    const Horizon& shard = marker.horizons[kStoreCount - kShardCount + range.shard];
+    // Pruning alone has cut these logs.
+    const bool are_logs_whole = marker.horizon() <= marker.floor &&
+                                (range.kind == sealed::Kind::kRecords ||
+                                 shard.version <= state.HistoryOf(range.shard)->base_version());
+    if (range.kind == sealed::Kind::kMarks || range.first > marker.horizon() || are_logs_whole)
       change.given_up.push_back(one.file.identity);
   }
   return change;

@@ -16,6 +16,10 @@
 
 namespace tallyfold {
 
+// Whether pruning has taken records that a lost table would be made from. Only a base at the floor,
+// from peers, can then take their place.
+bool NeedsPrunedRecords(const sealed::Catalog& catalog, const sealed::Description& lost,
+                        Version base);
 // It leaves out the versions up to the shard's base.
 Result<sealed::ListedFile> RemakeTable(const sealed::Workshop& workshop,
                                        const sealed::ListedFile& lost, Version base,
@@ -35,7 +39,8 @@ Result<sealed::ListedFile> RemakeRecords(const sealed::Workshop& workshop,
                                          const sealed::Identity& identity, OldVersions& versions);
 
 // For the marks among them, and the files that the logs can still replace.
-sealed::CatalogChange GivingUp(std::span<const LostFiles::Lost> lost, Version horizon);
+sealed::CatalogChange GivingUp(std::span<const LostFiles::Lost> lost, const OverallMarker& marker,
+                               State& state);
 sealed::CatalogChange Replacing(const sealed::ListedFile& lost, sealed::ListedFile remade);
 
 // Engine::FetchLostHistory. It uses no store, so a rollback may run beside it.

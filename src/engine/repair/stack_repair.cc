@@ -2,11 +2,11 @@
 
 #include <algorithm>
 #include <mutex>
-#include <set>
 #include <utility>
 
 #include "base/check.h"
 #include "disk/files.h"
+#include "engine/repair/frame_source.h"
 #include "engine/repair/remake.h"
 #include "engine/sealing/catalog_files.h"
 
@@ -21,6 +21,21 @@ Result<sealed::StackFiles> StackOver(const sealed::Catalog& catalog, std::size_t
   const sealed::StackFiles stack = sealed::StackAt(catalog, shard, version);
   if (stack.snapshot != nullptr && stack.snapshot->description.last > base) return stack;
   return StackBelow(catalog, shard, version, base);
+}
+
+// The most that must be read to make these files again. A snapshot may need all that came before
+// it.
+std::uint64_t RecordsBytesBehind(const sealed::Catalog& catalog, std::span<const ListedFile> lost) {
+  std::uint64_t bytes = 0;
+  for (const ListedFile& records : catalog.Series(Kind::kRecords)) {
+    const auto needs_it = [&](const ListedFile& file) {
+      const sealed::Description& range = file.description;
+      return records.description.first <= range.last &&
+             (range.kind == Kind::kSnapshot || range.first <= records.description.last);
+    };
+    if (std::ranges::any_of(lost, needs_it)) bytes += records.file_bytes;
+  }
+  return bytes;
 }
 
 }  // namespace
@@ -56,19 +71,60 @@ StackRepair::StackRepair(const Site& site, SealedFiles& files, Version floor, Re
       workshop_(files.WorkshopOn(disk_)),
       mutex_(site.runtime) {}
 
-Status StackRepair::Mend(std::size_t shard, Version version, const std::function<BaseScan()>& base,
-                         StackCheck check) {
+Status StackRepair::Mend(const StackNeed& need) {
   const std::lock_guard lock(mutex_);
   const sealed::Catalog catalog = Current();
-  TF_ASSIGN(const sealed::StackFiles stack, StackOver(catalog, shard, version, base().version));
-  for (const ListedFile& file : stack.All()) TF_TRY(MakeWhole(file, base, check));
+  const BaseScan base = need.base();
+  TF_ASSIGN(const sealed::StackFiles stack,
+            StackOver(catalog, need.shard, need.version, base.version));
+  std::vector<ListedFile> lost;
+  for (const ListedFile& file : stack.All()) {
+    TF_ASSIGN(const bool is_whole, IsWhole(file, need.check));
+    if (!is_whole) lost.push_back(file);
+  }
+  for (const LostFiles::Lost& one : site_.lost_files.List()) {
+    const sealed::Description& range = one.file.description;
+    if (peers_ != nullptr && range.shard == need.shard && base.version < floor_ &&
+        NeedsPrunedRecords(catalog, range, base.version)) {
+      return Error(Code::kCorrupt, "it has lost writes whose records have been pruned");
+    }
+  }
+  const std::uint64_t shard_bytes =
+      stack.snapshot == nullptr ? base.base_bytes : stack.snapshot->file_bytes;
+  if (peers_ != nullptr &&
+      RecordsBytesBehind(catalog, lost) >
+          std::max(shard_bytes, site_.options.tuning.stack_bytes / kShardCount)) {
+    if (Status fetched = FetchSnapshot(need); !LacksSource(fetched)) return fetched;
+  }
+  for (const ListedFile& file : lost) TF_TRY(MakeWhole(file, need.base));
   return {};
 }
 
-Status StackRepair::MendAllLost(State& state, Version horizon) {
+Result<bool> StackRepair::IsWhole(const ListedFile& file, StackCheck check) {
+  const LostFiles& lost = site_.lost_files;
+  const bool is_trusted = check == StackCheck::kSuspects && !lost.Has(file.identity) &&
+                          !lost.IsSuspect(file.identity) && files_.Open<sealed::Table>(file).ok();
+  return is_trusted ? true : CheckSealedFile(site_, workshop_, file);
+}
+
+Status StackRepair::FetchSnapshot(const StackNeed& need) {
+  TF_TRY(RemoveDrafts(workshop_.table_folders[need.shard]));
+  const sealed::Catalog catalog = Current();
+  OldVersions versions(site_, workshop_, catalog.Series(Kind::kRecords), peers_);
+  TF_ASSIGN(const sealed::Boundary end, versions.StateAt(need.version));
+  sealed::CatalogChange change;
+  TF_ASSIGN(change.added.emplace_back(),
+            sealed::WriteSnapshot(workshop_, need.shard, nullptr, need.fetch_next, end));
+  if (const ListedFile* const old = catalog.Find(Kind::kSnapshot, need.shard, need.version)) {
+    change.retired.push_back(old->identity);
+  }
+  return Publish(change);
+}
+
+Status StackRepair::MendAllLost(State& state, const OverallMarker& marker) {
   const std::lock_guard lock(mutex_);
   site_.lost_files.KeepListed(Current());
-  const sealed::CatalogChange spare = GivingUp(site_.lost_files.List(), horizon);
+  const sealed::CatalogChange spare = GivingUp(site_.lost_files.List(), marker, state);
   if (!spare.given_up.empty()) TF_TRY(Publish(spare));
   Status obstacle;
   for (const LostFiles::Lost& lost : site_.lost_files.List()) {
@@ -78,20 +134,14 @@ Status StackRepair::MendAllLost(State& state, Version horizon) {
     const auto base = [&] {
       return state.HistoryOf(shard)->ScanBase(Prefix::Nth(shard, kShardBits));
     };
-    const Status made = MakeWhole(lost.file, base, StackCheck::kAll);
+    const Status made = MakeWhole(lost.file, base);
     if (made.code() != Code::kCorrupt && made.code() != Code::kPruned) TF_TRY(made);
     if (!made.ok()) obstacle = made;
   }
   return obstacle;
 }
 
-Status StackRepair::MakeWhole(const ListedFile& file, const std::function<BaseScan()>& base,
-                              StackCheck check) {
-  LostFiles& lost = site_.lost_files;
-  if (check == StackCheck::kSuspects && !lost.Has(file.identity) &&
-      !lost.IsSuspect(file.identity) && files_.Open<sealed::Table>(file).ok()) {
-    return {};
-  }
+Status StackRepair::MakeWhole(const ListedFile& file, const std::function<BaseScan()>& base) {
   TF_ASSIGN(const bool is_whole, CheckSealedFile(site_, workshop_, file));
   if (is_whole) return {};
   TF_TRY(RemoveDrafts(workshop_.table_folders[file.description.shard]));
@@ -136,7 +186,7 @@ Result<ListedFile> StackRepair::Remake(const ListedFile& file,
     return RemakeTable(workshop_, file, scan.version, versions, SealerBytes(site_.options));
   }
   TF_ASSIGN(sealed::StackFiles below, StackBelow(before, range.shard, range.last, scan.version));
-  for (const ListedFile& input : below.All()) TF_TRY(MakeWhole(input, base, StackCheck::kAll));
+  for (const ListedFile& input : below.All()) TF_TRY(MakeWhole(input, base));
   const sealed::Catalog after = Current();
   TF_ASSIGN(below, StackBelow(after, range.shard, range.last, scan.version));
   return RemakeSnapshot(workshop_, file, below, scan.next, versions);

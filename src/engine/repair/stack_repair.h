@@ -2,6 +2,9 @@
 
 // What a shard is rebuilt from once its log starts at a horizon: its base, and the stack of sealed
 // files that leads from there to that version.
+//
+// Lost files are made from the records. If that would take long, peers give a snapshot at the
+// horizon instead, and the sealer makes the files below it while commits go on.
 
 #include <functional>
 
@@ -24,16 +27,16 @@ class StackRepair {
               MarkerWriter write_marker);
 
   // StateRepair::mend_stack.
-  Status Mend(std::size_t shard, Version version, const std::function<BaseScan()>& base,
-              StackCheck check);
+  Status Mend(const StackNeed& need);
   // For stores that have no sealer to do it, and have been resumed.
-  Status MendAllLost(State& state, Version horizon);
+  Status MendAllLost(State& state, const OverallMarker& marker);
 
  private:
   Status Publish(const sealed::CatalogChange& change);
   sealed::Catalog Current() const { return *files_.catalog().Pin(); }
-  Status MakeWhole(const sealed::ListedFile& file, const std::function<BaseScan()>& base,
-                   StackCheck check);
+  Result<bool> IsWhole(const sealed::ListedFile& file, StackCheck check);
+  Status FetchSnapshot(const StackNeed& need);
+  Status MakeWhole(const sealed::ListedFile& file, const std::function<BaseScan()>& base);
   Result<sealed::ListedFile> Remake(const sealed::ListedFile& file,
                                     const std::function<BaseScan()>& base);
   Status RemoveDrafts(const std::string& folder);

@@ -38,7 +38,7 @@ Result<bool> Mender::Mend() {
   site_.lost_files.KeepListed(*stores_.sealed().catalog().Pin());
   const std::vector<LostFiles::Lost> all = site_.lost_files.List();
   if (all.empty()) return false;
-  const sealed::CatalogChange change = GivingUp(all, gate_.marker()->horizon());
+  const sealed::CatalogChange change = GivingUp(all, *gate_.marker(), stores_.state());
   if (!change.given_up.empty()) return Publish(change);
 
   const sealed::Catalog catalog = Current();
@@ -76,8 +76,8 @@ Result<ListedFile> Mender::Remake(const sealed::Catalog& catalog, const ListedFi
   OldVersions versions(site_, workshop_, catalog.Series(Kind::kRecords), nullptr,
                        std::bind_front(&BackgroundPace::Borrow, &pace_));
   if (range.kind == Kind::kTable) {
-    const Version first = std::clamp(Next(base.version), range.first, range.last);
-    if (catalog.Find(Kind::kRecords, 0, first) != nullptr) {
+    if (base.version >= gate_.marker()->floor ||
+        !NeedsPrunedRecords(catalog, range, base.version)) {
       return RemakeTable(workshop_, file, base.version, versions, SealerBytes(site_.options));
     }
     // A repair fetches a base at the floor, which leaves no need for the pruned versions.

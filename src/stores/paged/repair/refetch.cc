@@ -86,6 +86,21 @@ Status Refetch(Shard& shard, const StateRepair& repair) {
   return shard.FinishLoad();
 }
 
+std::function<Result<EntryList>()> FetchInOrder(const Place& shard, Version version,
+                                                const StateRepair& repair) {
+  std::optional<Place> part = Place::Of(shard.bits, kFirstFetchBits);
+  return [=, &repair]() mutable -> Result<EntryList> {
+    EntryList entries;
+    while (part && entries.size() == 0) {
+      TF_ASSIGN(entries, repair.fetch(version, part->ToPrefix()));
+      const std::size_t bytes = entries.keys.bytes().size() + entries.values.bytes().size();
+      part = part->last() == shard.last() ? std::nullopt
+                                          : std::optional(NextPartToFetch(*part, bytes));
+    }
+    return entries;
+  };
+}
+
 Place NextPartToFetch(const Place& fetched, std::size_t bytes) {
   const std::size_t wanted_depth =
       fetched.depth + std::bit_width(bytes / kFetchBytes) - (bytes < kFetchBytes / 2 ? 1 : 0);

@@ -20,6 +20,10 @@ Status Refetch(Shard& shard, const StateRepair& repair);
 // For a log whose horizon is above the floor. It replaces the base alone, which gets no outline.
 Status RefetchBase(const Shard& shard, const StateRepair& repair);
 
+// For StackNeed::fetch_next.
+std::function<Result<EntryList>()> FetchInOrder(const Place& shard, Version version,
+                                                const StateRepair& repair);
+
 // A shard is fetched from left to right. This is the part after one that held so many bytes.
 Place NextPartToFetch(const Place& fetched, std::size_t bytes);
 

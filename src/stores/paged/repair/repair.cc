@@ -274,7 +274,8 @@ class Repairer {
     const Version version = shard.OriginOver(*opened.base).version;
     if (version == opened.base->version()) return {};
     const auto scan = [&] { return ScanBase(shard, opened.base, shard.place().ToPrefix()); };
-    return repair_.mend_stack(index, version, scan, check);
+    return repair_.mend_stack(
+        {index, version, check, scan, FetchInOrder(shard.place(), version, repair_)});
   }
 
   // The frames after `keep` stay until the shard is known to do without them.
