@@ -47,9 +47,9 @@ struct CatalogChange {
   // the version of the shard's base, since a key's last write may lie far below the floor.
   Version expired_through{};
   // Listed files that are retired with no cover. The licence is that the logs hold every retained
-  // version of theirs.
+  // version of theirs, or that they are marks.
   std::vector<Identity> given_up;
-  // Retired files whose removal is durable.
+  // Retired files whose removal is durable, or that this change lists again.
   std::vector<Identity> deleted;
 };
 

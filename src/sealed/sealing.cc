@@ -14,6 +14,9 @@ namespace {
 // A smaller version is not worth waking a worker for.
 constexpr std::size_t kLeastSharedTransactions = 100;
 
+// Every piece starts with over a kilobyte, so files that are this small together get new pieces.
+constexpr std::uint64_t kMostRepackedBytes = 256 << 10;
+
 // Opens a file that was just written, and notes its size.
 template <typename Opened>
 Result<Opened> ReadBack(const Workshop& workshop, ListedFile& file) {
@@ -40,6 +43,23 @@ Result<ListedFile> MergeFiles(const Workshop& workshop, std::span<const ListedFi
     inputs.push_back(&opened.emplace_back(std::move(input)));
   }
   return Merge(workshop, inputs);
+}
+
+Status Repack(const Workshop& workshop, std::span<const Records* const> files,
+              const Address& address) {
+  TF_ASSIGN(const Boundary start, RecordsCursor(*files.front()).Start());
+  TF_ASSIGN(RecordsWriter writer,
+            RecordsWriter::Create(workshop.disk, address, start, workshop.compressor,
+                                  workshop.records_piece_bytes));
+  for (const Records* file : files) {
+    RecordsCursor cursor(*file);
+    for (Version at = file->description().first; at <= file->description().last; at = Next(at)) {
+      TF_ASSIGN(const VersionRecords version, cursor.Read(at));
+      TF_ASSIGN(const RecordsCursor::Summary summary, cursor.Summarise(at));
+      TF_TRY(writer.Add(version.header, summary.end.shard_roots, version.records));
+    }
+  }
+  return writer.Finish().status();
 }
 
 }  // namespace
@@ -147,6 +167,13 @@ Result<ListedFile> Merge(const Workshop& workshop, std::span<const Records* cons
     if (merged.description.Extend(file->description())) continue;
     return Error(Code::kMismatch, "{} does not follow version {}", file->sectors().path(),
                  Number(merged.description.last));
+  }
+  std::uint64_t bytes = 0;
+  for (const Records* file : files) bytes += file->sectors().file_bytes();
+  if (bytes <= kMostRepackedBytes &&
+      merged.description.largest_version_bytes <= kRecordsPieceBytes) {
+    TF_TRY(Repack(workshop, files, workshop.AddressOf(merged)));
+    return ProveRecords(workshop, merged, [](const Slice&) { return Status(); });
   }
   TF_ASSIGN(SectorWriter sectors, SectorWriter::Create(workshop.disk, workshop.AddressOf(merged)));
   PieceWriter writer(std::move(sectors));

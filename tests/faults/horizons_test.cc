@@ -80,24 +80,27 @@ TEST(Horizons, EveryVersionOutlastsItsLogsAndNewFramesAreThoseOfANodeThatNeverSe
 }
 
 TEST(Horizons, AQuietVersionLastsAsUnderAThousandBytesWithTheDefaultSizes) {
-  constexpr std::uint64_t kVersions = 500;
-  CrashRig::Run({.sector_bytes = 4096, .history = kSmallHistory}, [](CrashRig& rig) {
-    rig.engine_options().tuning = {};
-    ASSERT_OK(rig.Boot());
-    const auto bytes_after_more = [&] {
-      for (std::uint64_t number = 0; number < kVersions; ++number) {
-        BlockBuilder builder;
-        builder.Put("payer", std::to_string(number));
-        builder.AddTransaction("payment");
-        EXPECT_OK(rig.engine().Commit(*rig.engine().Prepare(builder.Build({})), ""));
-      }
-      rig.runtime().Sleep(3min);
-      return BytesTaken(rig);
-    };
-    const std::uint64_t before = bytes_after_more();
-    EXPECT_LT(bytes_after_more(), before + 1000 * kVersions);
-    EXPECT_EQ(HorizonOf(rig), Version{2 * kVersions - Tuning().logged_versions});
-  });
+  // Files merge sixteen at a time, so each round ends with as many of them.
+  constexpr std::uint64_t kVersions = 75;
+  for (const Duration pause : {0s, 61s}) {
+    CrashRig::Run({.sector_bytes = 4096, .history = kSmallHistory}, [&](CrashRig& rig) {
+      rig.engine_options().tuning = {};
+      ASSERT_OK(rig.Boot());
+      const auto bytes_after_more = [&] {
+        for (std::uint64_t number = 0; number < kVersions; ++number) {
+          TestBlock block{.hash = ModelSha256(std::to_string(Number(rig.model().tip())))};
+          block.AddTransaction({{"payer", std::to_string(number)}});
+          EXPECT_OK(rig.Commit(block));
+          rig.runtime().Sleep(pause);
+        }
+        rig.runtime().Sleep(3min);
+        return BytesTaken(rig, ".log") + BytesTaken(rig, ".sealed");
+      };
+      const std::uint64_t before = bytes_after_more();
+      EXPECT_LT(bytes_after_more(), before + 1000 * kVersions);
+      EXPECT_EQ(HorizonOf(rig), Version{2 * kVersions - Tuning().logged_versions});
+    });
+  }
 }
 
 TEST(Horizons, ABacklogShrinksAndAStartThenReadsNoMoreThanItDidForAShortHistory) {
@@ -184,6 +187,31 @@ TEST(Horizons, TheLogsStayWhileAFileFromAnEarlierRunDoesNotReadBack) {
     rig.RecoverAndCheck();
     EXPECT_EQ(HorizonOf(rig), rig.model().tip());
   });
+}
+
+TEST(Horizons, AMergedFileThatIsLostBeforeItsInputsGoGivesWayToThem) {
+  CrashRig::Run(
+      {.history = kSmallHistory, .damages_files = true, .cuts_logs = true}, [](CrashRig& rig) {
+        const auto records = [&] { return PathsWith(rig, ".sealed", PathOf("transactions")); };
+        ASSERT_OK(rig.Boot());
+        while (records().size() < 15) ASSERT_OK(Commits(1)(rig));
+        std::string merged;
+        rig.observe = [&](Operations operation, const std::string& path) {
+          if (operation == Operations::kRename && path.starts_with(PathOf("transactions")))
+            merged = path;
+        };
+        rig.disk().Inject({.kind = Kind::kHold,
+                           .operations = Operations::kRemove,
+                           .path = ".sealed",
+                           .times = Fault::kForever});
+        ASSERT_OK(Commits(1)(rig));
+        rig.CutPower();
+        ASSERT_EQ(records().size(), 17);
+        RemoveEach(rig, {merged});
+        ASSERT_OK(rig.Recover());
+        rig.Settle();
+        rig.RecoverAndCheck();
+      });
 }
 
 TEST(Horizons, ALostCatalogIsMadeAgainFromTheFilesOfThisHistory) {

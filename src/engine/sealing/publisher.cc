@@ -17,9 +17,11 @@ std::set<sealed::Identity> IdentitiesOf(std::span<const sealed::ListedFile> file
 
 }  // namespace
 
-Publisher::Publisher(StoreSet& stores, Committer& committer, const sealed::Workshop& workshop)
+Publisher::Publisher(StoreSet& stores, const Gate& gate, Committer& committer,
+                     const sealed::Workshop& workshop)
     : site_(stores.site()),
       stores_(stores),
+      gate_(gate),
       files_(stores.sealed()),
       committer_(committer),
       workshop_(workshop),
@@ -71,14 +73,42 @@ Status Publisher::Resume() {
       TF_TRY(CheckSealedFile(site_, workshop_, *cover).status());
     }
   }
+  for (const LostFiles::Lost& lost : site_.lost_files.List()) TF_TRY(TakeBackInputsOf(lost.file));
   const Status mended = ScrubCatalog();
   // What follows may free the space.
   return mended.code() == Code::kDiskFull ? Status() : mended;
 }
 
+Status Publisher::TakeBackInputsOf(const sealed::ListedFile& lost) {
+  const sealed::Catalog catalog = *files_.catalog().Pin();
+  sealed::CatalogChange change{.retired = {lost.identity}};
+  for (const sealed::ListedFile& input : catalog.retired()) {
+    const sealed::Description& range = input.description;
+    const sealed::ListedFile* const cover = catalog.Find(range.kind, range.shard, range.last);
+    if (cover == nullptr || cover->identity != lost.identity) continue;
+    const Status whole = ReadBack(input);
+    if (IsSealedDamage(whole) || whole.code() == Code::kUnavailable) continue;
+    TF_TRY(whole);
+    change.added.push_back(input);
+    change.deleted.push_back(input.identity);
+  }
+  return catalog.With(change).ok() ? Publish(change) : Status();
+}
+
+bool Publisher::MayGiveUp(const sealed::Description& file) const {
+  return file.kind == sealed::Kind::kMarks || file.first > gate_.marker()->horizon();
+}
+
 Status Publisher::Publish(sealed::CatalogChange change) {
+  for (const auto catalog = files_.catalog().Pin();
+       const sealed::ListedFile& file : catalog->listed()) {
+    if (std::ranges::count(change.given_up, file.identity) == 0 || MayGiveUp(file.description))
+      continue;
+    return Error(Code::kInternal, "{} has replaced logs, and cannot be given up",
+                 NameOf(file.identity));
+  }
   is_tidy_ = false;
-  change.deleted = deleted_;
+  change.deleted.insert(change.deleted.end(), deleted_.begin(), deleted_.end());
   TF_ASSIGN(sealed::Catalog next, files_.catalog().Pin()->With(change));
   TF_ASSIGN(const Hash hash, WriteCatalog(site_.disk, site_.options.directory, next));
   TF_TRY(committer_.Amend([&](OverallMarker& marker) { marker.catalog = hash; }));
