@@ -65,6 +65,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} keeps an archive that it cannot finish"
 
+      - alert: TallyfoldLogsNotShrinking
+        expr: delta(tallyfold_log_horizon[4h]) == 0 and delta(tallyfold_committed_version[4h]) > 1000
+        for: 4h
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has not replaced its logs with sealed files for hours"
+
       - alert: TallyfoldHistoryAtRisk
         expr: tallyfold_history_fewest_holders < 2 and tallyfold_history_members > 1
         for: 5m

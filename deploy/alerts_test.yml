@@ -87,3 +87,19 @@ tests:
         exp_alerts:
           - exp_labels: {instance: wrong, reason: root_mismatch, severity: page}
             exp_annotations: {summary: "wrong has halted: root_mismatch"}
+  - interval: 1m
+    input_series:
+      - series: tallyfold_committed_version{instance="stuck"}
+        values: 0+100x300
+      - series: tallyfold_log_horizon{instance="stuck"}
+        values: 0x300
+      - series: tallyfold_committed_version{instance="sealing"}
+        values: 0+100x300
+      - series: tallyfold_log_horizon{instance="sealing"}
+        values: 0+99x300
+    alert_rule_test:
+      - eval_time: 280m
+        alertname: TallyfoldLogsNotShrinking
+        exp_alerts:
+          - exp_labels: {instance: stuck, severity: ticket}
+            exp_annotations: {summary: stuck has not replaced its logs with sealed files for hours}

@@ -67,6 +67,7 @@ each design decision, with the options that lost and their figures. Both record 
 - [Only retention and one command delete an archive](decisions/only-one-command-deletes-an-archive.md)
 - [Sealed files](decisions/sealed-files.md)
 - [Sealing in the engine](decisions/sealing.md)
+- [Deleting the logs that sealed files replace](decisions/horizons.md)
 - [Gaps that nothing proves](decisions/unproved-gaps.md)
 - [Restoring over data](decisions/restoring-over-data.md)
 

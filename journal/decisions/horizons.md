@@ -1,0 +1,46 @@
+# Deleting the logs that sealed files replace
+
+## The problem
+
+A version takes a sector in each of 22 logs, which is 90,115 bytes on a disk with 4 KiB sectors. A node at 200 transfers a second grew by 2.2 TB a week, though a quiet ledger of 195 MB was 0.73 MB as a backup.
+[Sealed files](sealing.md) [could answer every read](reading-without-logs.md), and yet only added to the logs.
+
+## What it gives
+
+RESULTS
+
+## Options
+
+| Question | Option | Outcome |
+|---|---|---|
+| What replaces a frame | The same frames, unpadded and compressed | 1,909 bytes a quiet version, but 567 a busy transfer in place of 903 (throwaway prototype) |
+| | Sealed files | Chosen |
+| How the space comes back | Whole segments only, as pruning did | Five segments of 256 MiB and seventeen of 64 MiB leave up to 2.3 GiB, so a quiet node would free nothing in its first 16,000 versions |
+| | Smaller segments | A log keeps the size that it began with, so no upgraded node would gain. Every new segment also costs a commit a sync of its folder |
+| | Copying a segment's live end to a new file | It races the writer, and needs space on a disk that may be full |
+| | Punching a hole in the first segment | Chosen. It is one call, changes no format, and needs no sync. The price is a sparse file |
+| Where horizons are kept | In the catalog, as first designed | A log could not be examined without the catalog, and a lost one would make every log look damaged |
+| | As versions alone | Finding the first frame would mean searching a hole of zeros, and a damaged first frame could not be written again |
+| | Version, position and chained checksum, in the overall marker | Chosen. It takes 220 to 450 bytes |
+| Checkpoints that lag | Waiting for them | A quiet shard is checkpointed about every 4,000 versions, which would leave 360 MB for ever on an idle node |
+| | Weighing each checkpoint against what it frees | Not needed |
+| | Asking at most once a minute, or once in 384 MiB | Chosen. A busy state has taken them by itself by then |
+
+Proofs are quicker from the logs, and most are of recent versions. So short logs keep a sealed version for one more minute, and always keep the last 64 versions, which is 6 MB on a quiet node.
+
+The sealer raises the horizons, so that no file can be given up between its check and the marker's write. The thread that scrubs and prunes does the deleting, so that neither of those races it.
+
+## What the design had missed
+
+- **A restored node's first version was in no file.** Sealing starts after the floor, since a file begins with the shard roots of the version before, which such a node never had. That version now gets a file of its own, which begins with no roots.
+- **A file that was proved long ago may have rotted.** An upgraded node has months of sealed files that nothing has depended on. Each is read back before any frame that it replaces goes.
+- **A merge's inputs were deleted even if a restart found the output lost.** That was harmless while the logs held everything. They are now listed again.
+- **A directory with only sealed files counted as empty,** and its next start would have deleted them.
+- **Merging copied pieces whole.** Each starts with a header, the shard roots and the frontier, so a ledger with one version a minute paid for those in every version. Files of under 256 KiB together now get new pieces.
+
+## A lost catalog
+
+The design said to prove every file again, which would take hours for terabytes, while execution waits for the tables. A file gets its final name only after its proof, and names the headers at both its ends under its checksums. So the catalog is made again by following those headers back from the logs.
+If the files do not reach from the floor to the horizon, the node does not open. A catalog without the missing file would call it a stray when the operator put it back.
+
+Stamps do not record the horizon. A disk image from before a deletion, at the same commit point, finds an outside log too short, and mends it like any other damage. Refusing it would only have led the operator to the same repair.
