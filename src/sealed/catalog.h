@@ -47,7 +47,7 @@ struct CatalogChange {
   // the version of the shard's base, since a key's last write may lie far below the floor.
   Version expired_through{};
   // Listed files that are retired with no cover. The licence is that the logs hold every retained
-  // version of theirs, or that they are marks.
+  // version of theirs, or that they are marks. Only the engine's GivingUp grants it.
   std::vector<Identity> given_up;
   // Retired files whose removal is durable, or that this change lists again.
   std::vector<Identity> deleted;

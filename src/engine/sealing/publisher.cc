@@ -17,11 +17,9 @@ std::set<sealed::Identity> IdentitiesOf(std::span<const sealed::ListedFile> file
 
 }  // namespace
 
-Publisher::Publisher(StoreSet& stores, const Gate& gate, Committer& committer,
-                     const sealed::Workshop& workshop)
+Publisher::Publisher(StoreSet& stores, Committer& committer, const sealed::Workshop& workshop)
     : site_(stores.site()),
       stores_(stores),
-      gate_(gate),
       files_(stores.sealed()),
       committer_(committer),
       workshop_(workshop),
@@ -95,18 +93,7 @@ Status Publisher::TakeBackInputsOf(const sealed::ListedFile& lost) {
   return catalog.With(change).ok() ? Publish(change) : Status();
 }
 
-bool Publisher::MayGiveUp(const sealed::Description& file) const {
-  return file.kind == sealed::Kind::kMarks || file.first > gate_.marker()->horizon();
-}
-
 Status Publisher::Publish(sealed::CatalogChange change) {
-  for (const auto catalog = files_.catalog().Pin();
-       const sealed::ListedFile& file : catalog->listed()) {
-    if (std::ranges::count(change.given_up, file.identity) == 0 || MayGiveUp(file.description))
-      continue;
-    return Error(Code::kInternal, "{} has replaced logs, and cannot be given up",
-                 NameOf(file.identity));
-  }
   is_tidy_ = false;
   change.deleted.insert(change.deleted.end(), deleted_.begin(), deleted_.end());
   TF_ASSIGN(sealed::Catalog next, files_.catalog().Pin()->With(change));

@@ -25,8 +25,7 @@ namespace tallyfold {
 // For the sealer's thread.
 class Publisher {
  public:
-  Publisher(StoreSet& stores, const Gate& gate, Committer& committer,
-            const sealed::Workshop& workshop);
+  Publisher(StoreSet& stores, Committer& committer, const sealed::Workshop& workshop);
 
   // Comes before any other call, and again after each one that fails. It costs nothing if the
   // folders already agree with the catalog.
@@ -34,9 +33,6 @@ class Publisher {
   // Says that ".new" files may be left that no catalog will list.
   void ExpectDrafts() { is_tidy_ = false; }
   Status Publish(sealed::CatalogChange change);
-  // Whether a file may go with nothing in its place: the logs can make it again, or it only makes
-  // proofs quicker. Publish refuses to give up any other.
-  bool MayGiveUp(const sealed::Description& file) const;
   // Succeeds if a listed file is in its place, and has been read whole since the stores were
   // opened. Otherwise the file becomes a suspect.
   Status ReadBack(const sealed::ListedFile& file);
@@ -57,7 +53,6 @@ class Publisher {
 
   const Site& site_;
   StoreSet& stores_;
-  const Gate& gate_;
   SealedFiles& files_;
   Committer& committer_;
   const sealed::Workshop& workshop_;

@@ -53,7 +53,7 @@ Sealer::Sealer(StoreSet& stores, Gate& gate, Committer& committer)
       pace_(site_, gate, [&committer] { return committer.busy_time(); }),
       paced_disk_(site_.disk, [this] { return !pace_.Yield().ok(); }),
       workshop_(stores.sealed().WorkshopOn(paced_disk_)),
-      publisher_(stores, gate, committer, workshop_),
+      publisher_(stores, committer, workshop_),
       seal_at_(site_.runtime.Now() + interval_),
       logged_when_sealed_(LoggedBytes()),
       has_more_(stores.opened_at().catalog != Hash{}),
