@@ -79,7 +79,8 @@ def main() -> None:
         cluster("stop", "v0")
         config = options.dir / "v0/node.toml"
         settings = 'scrub_per_second = "256MiB"\nseal_interval = "5s"\ndata_dir ='
-        config.write_text(config.read_text().replace("data_dir =", settings))
+        text = re.sub(r"(?m)^(scrub_per_second|seal_interval) = .*$", "", config.read_text())
+        config.write_text(text.replace("data_dir =", settings))
         cluster("start", "v0")
         for seconds in options.seconds:
             load = ("--seconds", seconds, "--rate", options.rate, "--quiet")

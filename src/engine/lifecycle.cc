@@ -269,9 +269,9 @@ Result<Archives> Lifecycle::WithNextArchive() {
   const View alone{
       .marker = first ? gate_->marker() : std::make_shared<const OverallMarker>(above.opened_at()),
       .stores = &above};
-  TF_ASSIGN(const VersionSummary floor, SummaryAt(alone, alone.floor()));
-  TF_ASSIGN(std::shared_ptr<StoreSet> next,
-            OpenArchive(ArchiveSite(archives.open.size()), floor.header));
+  const Site& archive_site = ArchiveSite(archives.open.size());
+  TF_ASSIGN(const Header floor, HeaderAtSeam(alone, archive_site));
+  TF_ASSIGN(std::shared_ptr<StoreSet> next, OpenArchive(archive_site, floor));
   archives.lacks_older = next->opened_at().archive == ArchiveState::kAttached;
   archives.open.push_back(std::move(next));
   return archives;

@@ -46,6 +46,7 @@ std::string Harm(Disk& disk, std::mt19937_64& random) {
   for (std::size_t at = random() % std::max<std::size_t>(step, 1); at < bytes.size(); at += step)
     bytes[at] ^= 1;
   EXPECT_OK(WriteRawFile(disk, path, bytes));
+  EXPECT_OK((*disk.Open(path, OpenMode::kWrite))->Sync());
   return "spoiled " + path;
 }
 

@@ -97,6 +97,21 @@ Result<OverallMarker> ReadArchiveMarker(const Site& archive_site, const Header& 
   return *marker;
 }
 
+Result<Header> HeaderAtSeam(const View& above, const Site& archive_site) {
+  const Result<VersionSummary> floor = SummaryAt(above, above.floor());
+  if (floor.ok()) return floor->header;
+  const std::shared_ptr<const sealed::Catalog> catalog = above.stores->sealed().catalog().Pin();
+  const auto files = MarkerFiles::Read(archive_site.disk, archive_site.options.directory);
+  if (!files.ok() || !files->found()) return floor.status();
+  const Header& last = files->found()->committed.header;
+  if (last.version != above.floor()) return floor.status();
+  const auto follows = [hash = HeaderHash(last)](const sealed::ListedFile& file) {
+    return file.description.parent_header == hash;
+  };
+  if (std::ranges::none_of(catalog->listed(), follows)) return floor.status();
+  return last;
+}
+
 Result<std::shared_ptr<StoreSet>> OpenArchive(const Site& archive_site,
                                               const Header& floor_header) {
   TF_ASSIGN(const OverallMarker marker, ReadArchiveMarker(archive_site, floor_header));

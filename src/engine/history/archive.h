@@ -10,6 +10,7 @@
 
 #include <memory>
 
+#include "engine/gate.h"
 #include "engine/recovery.h"
 
 namespace tallyfold {
@@ -49,6 +50,10 @@ inline bool ArchiveMayBeAway(const Site& archive_site) {
 
 // Whether an error from those says that the archive is unusable, and not that it might be retried.
 bool ArchiveIsLost(const Status& status);
+
+// The header of the view's floor. If the records that hold it are lost, the catalog still has its
+// hash, by which the archive's own copy can be believed.
+Result<Header> HeaderAtSeam(const View& above, const Site& archive_site);
 
 // An archive has no sealer, so its lost sealed files count as damage, for a repair to mend.
 void NoteLostArchiveFiles(const StoreSet& archive);
