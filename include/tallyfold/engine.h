@@ -59,6 +59,9 @@ struct EngineOptions {
   std::size_t threads = 4;
   // How many of the newest versions to keep. Empty keeps them all.
   std::optional<std::uint64_t> retained_versions;
+  // How much the logs and sealed files of the kept versions may take, beside the state itself. The
+  // oldest versions go when they pass this or the limit above.
+  std::optional<std::uint64_t> retained_bytes;
   // How fast the background scrub reads. Zero turns it off.
   std::uint64_t scrub_bytes_per_second = std::uint64_t{4} << 20;
   // What happens when a store has lost data that the others cannot rebuild. When false, Open
@@ -76,6 +79,8 @@ struct EngineOptions {
   // Only the restore of a backup sets this, and it holds the directory's lock itself. For anyone
   // else a directory that such a restore has not finished has no commit point, and does not open.
   bool within_restore = false;
+
+  bool prunes() const { return retained_versions || retained_bytes; }
 };
 
 // The options of the second engine that holds the history below a restored engine's floor. Its

@@ -14,6 +14,15 @@
 #include "engine/sealing/sealed_ledger.h"
 
 namespace tallyfold {
+namespace {
+
+// No sealed file goes before two copies of a new catalog are written. This is twice their size.
+std::uint64_t CatalogRoom(StoreSet& stores) {
+  constexpr std::uint64_t kBytesPerFile = 4 * (sealed::kDescriptionBytes + 32);
+  return kBytesPerFile * stores.sealed().catalog().Pin()->listed().size();
+}
+
+}  // namespace
 
 Lifecycle::Lifecycle(std::unique_ptr<Site> site, Access access)
     : site_(std::move(site)),
@@ -59,7 +68,7 @@ Status Lifecycle::Abort() {
   TF_TRY(CheckWritable());
   const std::lock_guard restart_lock(restart_mutex_);
   // While the disk stays full there is nothing to undo, and pruning had better not be interrupted.
-  if (session_ != nullptr && !reserve_.held() && phase() == Phase::kLive &&
+  if (session_ != nullptr && !HoldsReserves() && phase() == Phase::kLive &&
       session_->committer->error().ok() &&
       session_->committer->prepared() == gate_->marker()->commit_point()) {
     return session_->committer->Latch(TakeReserve());
@@ -126,8 +135,7 @@ Status Lifecycle::Restart(const RecoveryRequest& request) {
   if (status.ok()) {
     // The volume that filled may hold no reserve, and then nothing holds the next block back. Its
     // failure would end the pruning that could make room for it.
-    if (was_full_ && reserve_.held() && site_->options.retained_versions &&
-        session_->upkeep != nullptr) {
+    if (was_full_ && HoldsReserves() && site_->options.prunes() && session_->upkeep != nullptr) {
       session_->upkeep->AwaitFirstPrune();
     }
     return {};
@@ -156,6 +164,7 @@ void Lifecycle::EndSession() {
     session->loader.reset();
     session->committer.reset();
   }
+  shard_reserves_.Forget();
   // Readers went on while the writers drained. The stores go last, once both have left.
   gate_->Close();
 }
@@ -197,6 +206,11 @@ Status Lifecycle::BeginSession(const RecoveryRequest& request) {
   const Status resumed = ResumeArchives(request);
   if (!(recovered.repaired || request.repair_archives) || !LacksSource(resumed)) TF_TRY(resumed);
   if (!resumed.ok()) TF_TRY(ResumeArchives({}));
+  if (phase() == Phase::kLive) {
+    if (was_full_ && site_->options.prunes()) TF_TRY(ShardReserves::Lend(stores));
+    TF_TRY(shard_reserves_.Keep(stores, site_->options.prunes()));
+    TF_TRY(reserve_.Grow(CatalogRoom(stores)));
+  }
   TF_TRY(TakeReserve());
   gate_->Open(stores);
   if (phase() == Phase::kLive) StartUpkeep();
@@ -298,7 +312,7 @@ Status Lifecycle::AttachArchive() {
   TF_ASSIGN(const Gate::Pass pass, gate_->Enter());
   const std::size_t depth = pass->archives ? pass->archives->open.size() : 0;
   const Site& archive_site = ArchiveSite(depth);
-  if (depth > 0 && (site_->options.retained_versions || !ArchiveHoldsData(archive_site))) return {};
+  if (depth > 0 && (site_->options.prunes() || !ArchiveHoldsData(archive_site))) return {};
   TF_TRY(RecoverArchive(archive_site, {}));
   TF_ASSIGN(const Archives archives, WithNextArchive());
   if (depth > 0) TF_TRY(MarkOlderArchive(ArchiveSite(depth - 1), ArchiveState::kAttached));
@@ -336,20 +350,26 @@ Status Lifecycle::DropArchive() {
 
 // A full disk is no failure here: it only holds blocks back.
 Status Lifecycle::TakeReserve() {
-  const Status taken = reserve_.Take();
+  Status taken = reserve_.Take();
+  if (taken.ok() && shard_reserves_.lent()) {
+    taken = Error(Code::kDiskFull, "a volume of the state is full: commits resume after pruning");
+  }
   const bool full = taken.code() == Code::kDiskFull;
   const std::lock_guard lock(mutex_);
   disk_full_ = full ? taken : Status();
   return full ? Status() : taken;
 }
 
-Status Lifecycle::KeepReserve() {
+Status Lifecycle::KeepReserves(StoreSet& stores, bool is_pruning) {
+  const bool was_lent = shard_reserves_.lent();
+  TF_TRY(shard_reserves_.Keep(stores, is_pruning && site_->options.prunes()));
+  if (was_lent) TF_TRY(TakeReserve());
   TF_ASSIGN(const bool dropped, reserve_.DropIfHollow());
-  return dropped ? TakeReserve() : Status();
+  return dropped ? TakeReserve() : reserve_.Grow(CatalogRoom(stores));
 }
 
 Status Lifecycle::AdmitBlock() {
-  if (reserve_.held()) return {};
+  if (HoldsReserves()) return {};
   TF_TRY(session_->committer->Latch(TakeReserve()));
   const std::lock_guard lock(mutex_);
   return disk_full_;
@@ -358,7 +378,8 @@ Status Lifecycle::AdmitBlock() {
 void Lifecycle::StartUpkeep() {
   auto upkeep = std::make_unique<Upkeep>(
       *site_, *session_->stores, *gate_, *session_->committer, scrub_counters_, read_backs_,
-      /*disk_full=*/was_full_ || !reserve_.held(), [this] { return KeepReserve(); });
+      /*disk_full=*/was_full_ || !HoldsReserves(),
+      std::bind_front(&Lifecycle::KeepReserves, this, std::ref(*session_->stores)));
   session_->sealer = Sealer::Start(*session_->stores, *gate_, *session_->committer);
   const std::lock_guard lock(mutex_);
   session_->upkeep.swap(upkeep);

@@ -6,6 +6,7 @@
 
 #include "base/blocking_mutex.h"
 #include "engine/directory/reserve.h"
+#include "engine/directory/shard_reserves.h"
 #include "engine/directory/visit.h"
 #include "engine/loader.h"
 #include "engine/recovery.h"
@@ -76,7 +77,8 @@ class Lifecycle {
   // Any thread may call these.
   const Site& ArchiveSite(std::size_t depth);
   Status TakeReserve();
-  Status KeepReserve();
+  Status KeepReserves(StoreSet& stores, bool is_pruning);
+  bool HoldsReserves() const { return reserve_.held() && !shard_reserves_.lent(); }
 
   const std::unique_ptr<Site> site_;
   std::vector<std::unique_ptr<Site>> archive_sites_;  // By depth. It only grows, under mutex_.
@@ -84,6 +86,7 @@ class Lifecycle {
   const std::shared_ptr<Gate> gate_;
   std::unique_ptr<DirectoryLock> directory_lock_;
   Reserve reserve_;
+  ShardReserves shard_reserves_;
   CommitCounters commit_counters_;
   ScrubCounters scrub_counters_;
   ReadBacks read_backs_{site_->runtime};

@@ -106,6 +106,11 @@ struct OverallMarker {
   Version log_floor() const { return std::max(floor, horizon()); }
   Version LogFloorOf(std::size_t store) const { return std::max(floor, horizons[store].version); }
   Horizon HorizonOf(std::string_view store_name) const;
+  void RaiseHorizons(const std::array<Horizon, kStoreCount>& raised) {
+    for (std::size_t store = 0; store < kStoreCount; ++store) {
+      if (raised[store].version > horizons[store].version) horizons[store] = raised[store];
+    }
+  }
   // An archive ends with the old floor, so it goes too.
   void RaiseFloor(Version raised) {
     floor = raised;

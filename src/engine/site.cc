@@ -37,6 +37,7 @@ EngineOptions ArchiveOptions(const EngineOptions& options) {
       std::max(options.memory_bytes / 8, std::min(options.memory_bytes, kLeastMemoryBytes));
   archive.threads = std::max<std::size_t>(options.threads / 2, 1);
   archive.retained_versions.reset();
+  archive.retained_bytes.reset();
   archive.scrub_bytes_per_second = 0;
   archive.await_repair = false;
   return archive;
@@ -73,7 +74,7 @@ std::string Site::DirectoryOf(std::string_view store_name) const {
 Status CheckOptions(const EngineOptions& options) {
   if (options.directory.empty()) return Error(Code::kInvalid, "the engine needs a directory");
   if (options.threads == 0) return Error(Code::kInvalid, "the engine needs at least one thread");
-  if (options.retained_versions == 0) {
+  if (options.retained_versions == 0 || options.retained_bytes == 0) {
     return Error(Code::kInvalid, "at least one version must be retained");
   }
   if (options.tuning.segment_bytes == 0 || options.tuning.segment_bytes % kPageBytes != 0) {

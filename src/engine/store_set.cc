@@ -6,6 +6,7 @@
 #include "engine/repair/stack_repair.h"
 #include "engine/sealing/catalog_files.h"
 #include "engine/sealing/lost_catalog.h"
+#include "engine/sealing/sealed_shard.h"
 #include "stores/built_in_state.h"
 
 namespace tallyfold {
@@ -21,8 +22,8 @@ std::uint64_t LedgerCacheBytes(const EngineOptions& options) {
 // free for it, and for whoever builds it.
 std::uint64_t StateBytes(const EngineOptions& options, const OverallMarker& marker) {
   const Version floor = marker.phase == Phase::kRestoring ? marker.version() : marker.floor;
-  const bool may_have_archive = marker.archive == ArchiveState::kAttached ||
-                                (floor > Version{0} && !options.retained_versions);
+  const bool may_have_archive =
+      marker.archive == ArchiveState::kAttached || (floor > Version{0} && !options.prunes());
   const std::uint64_t archive_bytes =
       may_have_archive ? std::min(ArchiveOptions(options).memory_bytes, options.memory_bytes / 2)
                        : 0;
@@ -65,6 +66,7 @@ Result<std::unique_ptr<StoreSet>> StoreSet::Open(const Site& site, const Overall
                         .read_only = access == Access::kReadOnly,
                         .tuning = options.tuning,
                         .scan_sealed = std::bind_front(&ScanStack, std::ref(set->sealed_)),
+                        .sealed_shard = std::bind_front(SealedShardAt, std::ref(*set)),
                         .committed_roots = std::bind_front(&Ledger::StateRoots, &set->ledger_),
                         .find_sealed = std::bind_front(&SealedFiles::FindLogged, &set->sealed_)}));
   for (const LedgerPart part : kLedgerParts) set->stores_.push_back(&set->ledger_.store(part));

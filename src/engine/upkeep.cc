@@ -59,7 +59,7 @@ Status RemoveArchiveUpTo(const Site& site, Version floor) {
 
 Upkeep::Upkeep(const Site& site, StoreSet& stores, Gate& gate, Committer& committer,
                ScrubCounters& counters, ReadBacks& read_backs, bool disk_full,
-               std::function<Status()> keep_reserve)
+               std::function<Status(bool)> keep_reserve)
     : site_(site),
       stores_(stores),
       gate_(gate),
@@ -84,7 +84,7 @@ Upkeep::~Upkeep() {
 }
 
 void Upkeep::OnCommitted() {
-  if (site_.options.retained_versions) Wake();
+  if (site_.options.prunes()) Wake();
 }
 
 void Upkeep::Wake() {
@@ -157,7 +157,7 @@ void Upkeep::Run() {
     if (runtime.Now() >= scrub_at) scrub_at = Scrub();
 
     std::unique_lock lock(mutex_);
-    if (!std::exchange(has_pruned_, true) && site_.options.retained_versions) woken_->NotifyAll();
+    if (!std::exchange(has_pruned_, true) && site_.options.prunes()) woken_->NotifyAll();
     const auto woken = [this] { return stopping_ || has_news_; };
     if (const Time due = std::min({watch_at, prune_at, scrub_at}); due == kNever) {
       woken_->Wait(lock, woken);
@@ -173,7 +173,7 @@ void Upkeep::Run() {
 Time Upkeep::Watch() {
   if (!committer_.error().ok()) return kNever;
   Status status = stores_.CheckFiles();
-  if (status.ok()) status = keep_reserve_();
+  if (status.ok()) status = keep_reserve_(files_to_drop_ || !has_pruned_);
   if (status.code() == Code::kIo) {
     static_cast<void>(committer_.Latch(status));
   } else {
@@ -198,15 +198,12 @@ Time Upkeep::Prune() {
   floor_rest_until_ = began + kRetryPause;
 
   const std::shared_ptr<const OverallMarker> marker = gate_.marker();
-  const std::uint64_t held = Number(marker->version()) - Number(marker->floor) + 1;
-  const std::uint64_t retained = site_.options.retained_versions.value_or(held);
-  // Each new floor costs the state a new base, so the floor moves in strides.
-  const std::uint64_t stride = in_a_hurry_ ? 1 : std::max<std::uint64_t>(retained / 4, 1);
-  const bool due = held > retained && held - retained >= stride;
+  const Version wanted = retention_.WantedFloor(*marker, in_a_hurry_);
+  const bool due = wanted > marker->floor;
   if (marker->archive == ArchiveState::kDropped) files_to_drop_ = true;
   if (!due && !files_to_drop_) return kNever;
 
-  Status status = due ? RaiseFloor(Version{Number(marker->floor) + held - retained}) : Status();
+  Status status = due ? RaiseFloor(wanted) : Status();
   if (status.ok() && resting) return std::min(rest_until_, floor_rest_until_);
   if (status.ok() && files_to_drop_) status = DropFiles();
   const Time ended = site_.runtime.Now();
@@ -305,20 +302,46 @@ Status Upkeep::DropFiles() {
   // A statement reads headers down to the state's floor, so those calls too must end first.
   stores_.state().OnFloorRaised(marker->floor);
   gate_.WaitForEarlierPasses();
+  stores_.sealed().OnFloorRaised(marker->floor);
   closing = {};
   const Status removed = archive_dropped ? RemoveArchiveUpTo(site_, marker->floor) : Status();
   if (archive_dropped && removed.ok()) {
     TF_TRY(committer_.Amend([](OverallMarker& next) { next.archive = ArchiveState::kNone; }));
   }
   TF_TRY(stores_.ledger().DropBelow(marker->floor));
+  TF_TRY(CutLargeSegments(marker->floor));
   if (unwritten_opening_ && KeepOpeningProof(site_, *unwritten_opening_).ok())
     unwritten_opening_.reset();
   TF_ASSIGN(const bool all_dropped, stores_.Watch(stores_.state().DropBelow(marker->floor)));
+  if (all_dropped) TF_TRY(CutLargeSegments(marker->floor));
   files_to_drop_ = !all_dropped;
   if (all_dropped) freeing_space_ = false;
   // Its volume may be dead or read-only, which must stop neither commits nor pruning.
   if (removed.ok()) return {};
   return Error(Code::kUnavailable, "a dropped archive cannot be deleted: {}", removed.message());
+}
+
+// A log keeps the size of segment that it began with. If that is larger than the configured one,
+// a horizon frees what pruning has passed of its first segment.
+Status Upkeep::CutLargeSegments(Version floor) {
+  std::array<Horizon, kStoreCount> horizons;
+  bool is_any_cut = false;
+  for (std::size_t store = 0; store < kStoreCount; ++store) {
+    const Log* const log = stores_.stores()[store]->commit_log();
+    if (log == nullptr || log->segment_bytes() <= log->options().segment_bytes) continue;
+    constexpr std::size_t kFirstShard = kStoreCount - kShardCount;
+    const Version kept = store < kFirstShard
+                             ? floor
+                             : stores_.state().HistoryOf(store - kFirstShard)->base_version();
+    const Result<FrameInfo> frame = log->Find(kept);
+    if (!frame.ok() || frame->position < log->begin_position() + log->options().segment_bytes)
+      continue;
+    horizons[store] = {kept, frame->position, frame->previous_checksum};
+    is_any_cut = true;
+  }
+  if (!is_any_cut) return {};
+  TF_TRY(committer_.Amend([&](OverallMarker& marker) { marker.RaiseHorizons(horizons); }));
+  return DropBelowHorizons();
 }
 
 // A long pass that always began at the beginning would never reach the end on a node that restarts

@@ -18,6 +18,7 @@
 #include <mutex>
 
 #include "engine/commit.h"
+#include "engine/history/retention.h"
 #include "engine/repair/read_backs.h"
 
 namespace tallyfold {
@@ -34,7 +35,7 @@ class Upkeep {
   // It calls `keep_reserve` with each look at the files.
   Upkeep(const Site& site, StoreSet& stores, Gate& gate, Committer& committer,
          ScrubCounters& counters, ReadBacks& read_backs, bool disk_full,
-         std::function<Status()> keep_reserve);
+         std::function<Status(bool is_pruning)> keep_reserve);
   // Cuts short the step that is under way, and waits for it.
   ~Upkeep();
 
@@ -64,6 +65,7 @@ class Upkeep {
   Status CheckRoomForLeases() const;
   Status KeepOpening();
   Status DropFiles();
+  Status CutLargeSegments(Version floor);
   bool MendArchiveMarkers();  // Whether they are all whole now.
   void Report(std::string_view doing, const Status& status);
 
@@ -73,9 +75,10 @@ class Upkeep {
   Committer& committer_;
   ScrubCounters& counters_;
   ReadBacks& read_backs_;
-  const std::function<Status()> keep_reserve_;
+  const std::function<Status(bool)> keep_reserve_;
 
   // For the thread.
+  Retention retention_{stores_};
   bool in_a_hurry_;             // The disk was full, so even one version is worth pruning at once.
   bool freeing_space_ = false;  // Lack of space has raised the floor, so files go without a rest.
   bool files_to_drop_;

@@ -151,6 +151,8 @@ void Log::Release(Version version) {
 
 std::uint64_t Log::begin_position() const { return logs::PositionOf(parts_->segments.begin()); }
 
+std::uint64_t Log::segment_bytes() const { return parts_->segments.StartOf(1) * kSectorBytes; }
+
 std::uint64_t Log::flushed_position() const { return logs::PositionOf(parts_->FlushedSector()); }
 
 std::uint64_t Log::disk_bytes() const {

@@ -160,10 +160,14 @@ class Log {
 
   // The first position that has not been dropped. It may lie inside a frame.
   std::uint64_t begin_position() const;
+  // The size of its segments, which may not be that of the options.
+  std::uint64_t segment_bytes() const;
   // The end of the flushed frames.
   std::uint64_t flushed_position() const;
   // About how much the segments take, found with no I/O.
   std::uint64_t disk_bytes() const;
+  // About how much the frames of a flushed version and those after it take, of those that are kept.
+  Result<std::uint64_t> BytesFrom(Version version) const;
   // Durably removes the segments that lie wholly below `position`, which is at or before the start
   // of a flushed frame. Needs no free space, and may be repeated.
   Status DropBelow(std::uint64_t position);

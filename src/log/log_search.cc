@@ -109,4 +109,11 @@ Result<FrameInfo> Log::Find(Version version) const {
   return dropped();
 }
 
+Result<std::uint64_t> Log::BytesFrom(Version version) const {
+  const Result<FrameInfo> frame = Find(version);
+  if (frame.status().code() == Code::kPruned) return disk_bytes();
+  TF_TRY(frame.status());
+  return (parts_->FlushedSector() - logs::FirstSector(*frame)) * logs::kSectorBytes;
+}
+
 }  // namespace tallyfold

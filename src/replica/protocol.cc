@@ -143,7 +143,7 @@ HistoryStatus Protocol::DescribeHistory() const {
                         .leases = storage_.lease_holders()};
   history.paused_bytes = storage_.paused_bytes();
   const std::optional<VersionRange>& own = history.own.versions;
-  if (own && own->first > Version{0} && !context_.options.engine.retained_versions) {
+  if (own && own->first > Version{0} && !context_.options.engine.prunes()) {
     history.missing = {Version{0}, Previous(own->first)};
     history.obstacle = storage_.backfill_obstacle();
   }

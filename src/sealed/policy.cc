@@ -22,6 +22,13 @@ bool MayJoin(Files files, const MergeLimits& limits) {
   if (LastRun(files).size() < files.size() || std::ranges::any_of(limits.snapshots, divides)) {
     return false;
   }
+  // Records, tables and marks each take about a third of history.
+  const std::uint64_t shares =
+      files.front().description.kind == Kind::kRecords ? 3 : 3 * kShardCount;
+  if (limits.retained_bytes && files.back().description.last >= limits.floor &&
+      BytesOf(files) > *limits.retained_bytes / shares / 4) {
+    return false;
+  }
   const Version first = std::max(files.front().description.first, limits.floor);
   const Version last = files.back().description.last;
   return !limits.retained_versions || last < first ||
@@ -106,14 +113,25 @@ Version ReplacedThrough(const Catalog& catalog, Version floor,
 }
 
 Files Expired(Files series, Version floor, std::optional<Version> base) {
-  const auto count_below = [&](Version version) -> std::size_t {
-    return std::ranges::count_if(
-        series, [&](const ListedFile& file) { return file.description.last < version; });
+  const Version kept_from = base ? std::min(floor, Next(*base)) : floor;
+  const auto has_expired = [&](const ListedFile& file) {
+    return file.description.last < kept_from;
   };
-  const std::size_t below = count_below(floor);
-  if (!base || below == series.size()) return series.first(below);
-  const std::size_t cut_off = below + 1 - LastRun(series.first(below + 1)).size();
-  return series.first(std::max(cut_off, count_below(Next(*base))));
+  return {series.begin(), std::ranges::partition_point(series, has_expired)};
+}
+
+std::uint64_t BytesFrom(const Catalog& catalog, Version version) {
+  double bytes = 0;
+  for (const ListedFile& file : catalog.listed()) {
+    const Description& range = file.description;
+    if (range.last < version) continue;
+    const auto count_from = [&](Version first) {
+      return static_cast<double>(Number(range.last) - Number(first) + 1);
+    };
+    bytes += static_cast<double>(file.file_bytes) * count_from(std::max(range.first, version)) /
+             count_from(range.first);
+  }
+  return static_cast<std::uint64_t>(bytes);
 }
 
 std::uint64_t MergingBytes(Files files) {
@@ -171,15 +189,6 @@ std::optional<StackFiles> NextSnapshot(const Catalog& catalog, std::size_t shard
   // The records give the root that proves it.
   if (!is_due || catalog.Find(Kind::kRecords, 0, version) == nullptr) return std::nullopt;
   return stack;
-}
-
-Files ExpiredSnapshots(Files series, Version floor, Version base) {
-  const auto count_through = [&](Version version) -> std::size_t {
-    return std::ranges::count_if(
-        series, [&](const ListedFile& file) { return file.description.last <= version; });
-  };
-  return series.first(
-      std::max(count_through(base), std::max<std::size_t>(count_through(floor), 1) - 1));
 }
 
 std::uint64_t BytesOf(Files files) {

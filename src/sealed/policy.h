@@ -52,15 +52,14 @@ Gap FirstGapIn(std::span<const ListedFile> series, Version floor);
 Version ReplacedThrough(const Catalog& catalog, Version floor,
                         std::span<const Version, kShardCount> bases);
 
-// The oldest files of a series, which no read from the floor up can use. Tables lead on from their
-// shard's base, so they may be needed far below the floor. Records and marks have no base.
+// The oldest files of a series, which no read from the floor up can use. A key's last write may lie
+// far below the floor, so tables and snapshots stay until their shard's base has replaced them too.
+// Records and marks have no base.
 std::span<const ListedFile> Expired(std::span<const ListedFile> series, Version floor,
                                     std::optional<Version> base);
 
-// Of the snapshots at or below the floor, only the newest is needed, and none that the base
-// replaces.
-std::span<const ListedFile> ExpiredSnapshots(std::span<const ListedFile> series, Version floor,
-                                             Version base);
+// About what the versions from this one on take. A file's versions count as equal in size.
+std::uint64_t BytesFrom(const Catalog& catalog, Version version);
 
 struct SnapshotLimits {
   Version base_version{};
@@ -77,13 +76,15 @@ struct MergeLimits {
   std::optional<std::uint64_t> retained_versions;
   std::uint64_t memory_bytes = 0;
   std::span<const ListedFile> snapshots;  // For tables, those of their shard.
+  std::optional<std::uint64_t> retained_bytes;
 };
 // About the most memory that merging these files takes.
 std::uint64_t MergingBytes(std::span<const ListedFile> files);
 // The files of a series that should become one, or none. A table absorbs each older neighbour that
 // is at most three times the total so far. No merge crosses a snapshot, and the tables before one
 // all join. Records and marks merge sixteen at a time while under 1 GiB. No result spans over a
-// quarter of the retention window, so that pruning can free it in time.
+// quarter of the retention window, or of its share of the retained size, so that pruning can free
+// it in time.
 std::span<const ListedFile> NextMerge(std::span<const ListedFile> series,
                                       const MergeLimits& limits);
 

@@ -56,7 +56,7 @@ TEST(PolicyTest, NoFileSpansOverAQuarterOfTheWindow) {
   }
 }
 
-TEST(PolicyTest, TablesLastFromTheBaseUnlessAGapCutsThemOff) {
+TEST(PolicyTest, TablesLastUntilABaseReplacesThemEvenBeforeAGap) {
   const std::vector series = {FileOf(Kind::kTable, 1, 4), FileOf(Kind::kTable, 5, 9),
                               FileOf(Kind::kTable, 20, 29)};
   const auto count = [&](std::uint64_t floor, std::optional<Version> base) {
@@ -66,8 +66,10 @@ TEST(PolicyTest, TablesLastFromTheBaseUnlessAGapCutsThemOff) {
   EXPECT_EQ(count(9, std::nullopt), 1);
   EXPECT_EQ(count(9, Version{3}), 0);
   EXPECT_EQ(count(9, Version{4}), 1);
-  EXPECT_EQ(count(10, Version{0}), 2);
-  EXPECT_EQ(count(30, Version{0}), 3);
+  EXPECT_EQ(count(10, Version{0}), 0);
+  EXPECT_EQ(count(30, Version{0}), 0);
+  EXPECT_EQ(count(29, Version{29}), 2);
+  EXPECT_EQ(count(30, Version{29}), 3);
 }
 
 }  // namespace

@@ -50,6 +50,16 @@ using SealedVisitor =
     std::function<bool(const Hash& key_hash, std::string_view key, std::string_view value,
                        std::optional<std::uint64_t> log_position)>;
 
+// What sealed files hold of one shard, for a new base at one version.
+struct SealedShard {
+  std::uint64_t replaced_bytes = 0;  // Of the files that the base would let go.
+  std::uint64_t log_position = 0;    // The version's frame starts no earlier.
+  // Visits the entries in order of hash, and returns the root that they must give. It is null if
+  // the files do not lead up to the version, and trouble with them is kUnavailable.
+  using Visitor = std::function<Status(const Hash&, std::string_view key, std::string_view value)>;
+  std::function<Result<Subtree>(const Visitor&)> read;
+};
+
 struct StateOptions {
   Disk* disk = nullptr;
   Runtime* runtime = nullptr;
@@ -65,6 +75,7 @@ struct StateOptions {
   Tuning tuning;
   // Visits the keys under a prefix at a sealed version above the base, in order of hash.
   std::function<Status(const BaseScan&, const Prefix&, Version, const SealedVisitor&)> scan_sealed;
+  std::function<SealedShard(std::size_t shard, Version)> sealed_shard;  // It may be null.
   // The state roots in the headers of some consecutive committed versions. If set, old versions
   // are checked against them.
   std::function<Result<std::vector<Hash>>(Version first, std::size_t count)> committed_roots;
@@ -118,6 +129,8 @@ class ShardHistory {
 
   // The base holds the shard's keys at one version, which is at or below the floor.
   virtual Version base_version() const = 0;
+  // About the disk space that a checkpoint and a new base would take.
+  virtual std::uint64_t pruning_bytes() const = 0;
   struct BaseValues {
     Version version{};
     std::vector<Value> values;

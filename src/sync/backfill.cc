@@ -242,7 +242,7 @@ Status Backfill(SyncSession& session, Engine& engine, Disk& disk, const EngineOp
                 const RunExecutor& execute, const BackfillLimits& limits) {
   const CommitPoint floor = engine.floor();
   if (!floor) return Error(Code::kNotReady, "the engine has no version to fill in behind");
-  if (options.retained_versions || *floor == Version{0}) return {};
+  if (options.prunes() || *floor == Version{0}) return {};
   if (engine.statistics().archive_unopened) return {};
 
   TF_ASSIGN(const auto lowest, FindEngine(disk, options, *floor));

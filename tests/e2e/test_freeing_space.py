@@ -27,12 +27,16 @@ def serves_soon(cluster, name, version):
     return False
 
 
+def wait_until_serving(cluster, name, version):
+    cluster.wait_for_state(name, "serving")
+    wait_for(lambda: (cluster.nodes()[name]["version"] or 0) >= version, f"{name} to catch up")
+
+
 def rewrite_records(cluster, times, keys, value_bytes):
     blocks = [[puts((f"k{i}" for i in range(keys)), value_bytes)] for _ in range(times)]
     return cluster.submit(blocks, "--node", "v0", "--as-blocks")[-1]["version"]
 
 
-@known_issue("A smaller segment size does not apply to existing logs")
 def test_a_window_and_a_segment_size_that_are_set_later_free_a_full_disk(make_cluster):
     cluster = make_cluster("--allow-faults", "--memory", "256MiB", validators=1, followers=1)
     cluster.forbid_sealing("f0")
@@ -45,12 +49,9 @@ def test_a_window_and_a_segment_size_that_are_set_later_free_a_full_disk(make_cl
     config = cluster.directory / "f0/node.toml"
     add_below(config, "data_dir =", 'retain_versions = 10\nsegment_size = "1MiB"')
     cluster.start("f0")
-    came_back = serves_soon(cluster, "f0", last)
-    with promised():
-        assert came_back
+    wait_until_serving(cluster, "f0", last)
 
 
-@known_issue("A full volume that holds only state shards cannot be pruned")
 def test_a_window_frees_a_full_volume_of_one_shard(mount, make_cluster, tmp_path):  # noqa: F811
     volume = tmp_path / "volume"
     volume.mkdir()
@@ -72,6 +73,4 @@ def test_a_window_frees_a_full_volume_of_one_shard(mount, make_cluster, tmp_path
     cluster.stop("f0")
     add_below(config, "data_dir =", "retain_versions = 5")
     cluster.start("f0")
-    came_back = serves_soon(cluster, "f0", last)
-    with promised():
-        assert came_back
+    wait_until_serving(cluster, "f0", last)

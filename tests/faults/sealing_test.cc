@@ -388,17 +388,21 @@ TEST(Sealing, AMergeThatMemorySpoiltIsNeverPublished) {
   });
 }
 
-TEST(Sealing, GivesItsSpaceToCommits) {
+TEST(Sealing, FreesAFullDiskFromWithinTheReserve) {
   CrashRig::Run({}, [](CrashRig& rig) {
-    ASSERT_OK(SealedAfter(4)(rig));
+    rig.engine_options().memory_bytes = 512 << 20;
+    rig.engine_options().tuning.segment_bytes = 2 << 20;
+    rig.engine_options().tuning.logged_versions = 0;
+    ASSERT_OK(rig.Boot());
+    for (char fill = 'a'; fill < 'm'; ++fill) {
+      ASSERT_OK(rig.Commit(WideBlock(std::string(8000, fill), 20)));
+    }
     ASSERT_OK(rig.disk().SetQuota({.bytes = rig.disk().Usage()->bytes}));
     EXPECT_TRUE(HasCode(rig.CommitBlocks(1), Code::kDiskFull));
     ASSERT_OK(rig.Recover());
-    rig.Settle();
-    EXPECT_EQ(PathsWith(rig, ".sealed"), Paths());
+    rig.runtime().Sleep(3min);
     ASSERT_OK(Commits(1)(rig));
-    ASSERT_OK(rig.disk().SetQuota({}));
-    ExpectWhollySealed(rig);
+    ExpectEngineMatches(rig.engine(), rig.model());
   });
 }
 

@@ -194,7 +194,11 @@ Status RemoveStoreFiles(const EngineOptions& options, Disk& disk) {
 
 Status RemoveStoreFilesIn(Disk& disk, const std::string& folder) {
   TF_ASSIGN(const bool exists, IsDirectory(disk, folder));
-  return exists ? RemoveOwnFiles(disk, folder, IsStoreOrSealedFileName) : Status();
+  if (!exists) return {};
+  TF_ASSIGN(const bool is_own, IsMissingOrAReserve(disk, JoinPath(folder, kReserveName)));
+  return RemoveOwnFiles(disk, folder, [&](std::string_view name) {
+    return IsStoreOrSealedFileName(name) || (is_own && name == kReserveName);
+  });
 }
 
 // The marker is the first file of an archive to be written, and the last to go. So whatever a crash

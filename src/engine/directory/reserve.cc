@@ -1,6 +1,7 @@
 #include "engine/directory/reserve.h"
 
 #include <algorithm>
+#include <bit>
 #include <mutex>
 
 #include "base/aligned_buffer.h"
@@ -26,7 +27,8 @@ Status Reserve::Take() {
   const std::lock_guard lock(mutex_);
   if (held_) return {};
   TF_ASSIGN(owned_bytes_, OwnedBytes());
-  held_ = owned_bytes_ >= size_bytes_;
+  made_bytes_ = owned_bytes_;
+  held_ = owned_bytes_ >= ReserveBytes(site_.options);
   if (held_) return {};
 
   TF_ASSIGN(const std::uint64_t free_bytes, site_.disk.FreeBytes(site_.options.directory));
@@ -34,7 +36,20 @@ Status Reserve::Take() {
     return Error(Code::kDiskFull, "the disk of {} is full: commits resume when {} is free",
                  site_.options.directory, FormatSize(2 * size_bytes_));
   }
+  return Hold();
+}
+
+Status Reserve::Grow(std::uint64_t bytes) {
+  const std::lock_guard lock(mutex_);
+  if (bytes > size_bytes_) size_bytes_ = std::bit_ceil(bytes);
+  if (!held_ || made_bytes_ >= size_bytes_) return {};
+  TF_ASSIGN(const std::uint64_t free_bytes, site_.disk.FreeBytes(site_.options.directory));
+  return free_bytes < 2 * size_bytes_ ? Status() : Hold();
+}
+
+Status Reserve::Hold() {
   Status made = Make();
+  made_bytes_ = size_bytes_;
   held_ = made.ok();
   if (made.code() == Code::kDiskFull) TF_TRY(RemoveFile(site_.disk, path_));
   return made;

@@ -23,6 +23,8 @@ class Reserve {
   bool held() const { return held_; }
   // kDiskFull unless as much again would still be free afterwards.
   Status Take();
+  // Makes it at least this large from now on, as soon as there is room.
+  Status Grow(std::uint64_t bytes);
   // Ceases to hold a reserve whose removal would no longer free its space: one that is gone, or
   // whose blocks a copy or a snapshot has come to share. Says whether it did.
   Result<bool> DropIfHollow();
@@ -31,14 +33,16 @@ class Reserve {
   Status ReleaseIfNeeded();
 
  private:
+  Status Hold();
   Status Make();
   // Zero if there is no file.
   Result<std::uint64_t> OwnedBytes() const;
 
   const Site& site_;
   const std::string path_;
-  const std::uint64_t size_bytes_;
   BlockingMutex mutex_;
+  std::uint64_t size_bytes_;      // Guarded by mutex_.
+  std::uint64_t made_bytes_ = 0;  // Guarded by mutex_. The size of the file that is held.
   // Guarded by mutex_. It is below the size on a file system that only pretends to allocate.
   std::uint64_t owned_bytes_ = 0;
   std::atomic<bool> held_ = false;  // Changes under mutex_.

@@ -99,13 +99,7 @@ Status HorizonRaiser::RaiseTo(Version version) {
     TF_ASSIGN(const FrameInfo frame, stores_.stores()[store]->commit_log()->Find(version));
     horizons[store] = {version, frame.position, frame.previous_checksum};
   }
-  return committer_.Amend([&](OverallMarker& marker) {
-    // Pruning raises them too.
-    for (std::size_t store = 0; store < kStoreCount; ++store) {
-      Horizon& marked = marker.horizons[store];
-      marked = std::ranges::max(marked, horizons[store], {}, &Horizon::version);
-    }
-  });
+  return committer_.Amend([&](OverallMarker& marker) { marker.RaiseHorizons(horizons); });
 }
 
 // Sealing starts after the floor, since it needs the shards' roots of the version before. A floor

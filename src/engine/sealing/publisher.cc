@@ -107,6 +107,19 @@ Status Publisher::Publish(sealed::CatalogChange change) {
   return has_resumed_ ? Tidy() : Status();
 }
 
+Status Publisher::Expire(const sealed::CatalogChange& change) {
+  Status published = Publish(change);
+  if (published.code() != Code::kDiskFull) return published;
+  TF_TRY(Settle());
+  const sealed::Catalog catalog = *files_.catalog().Pin();
+  for (const sealed::ListedFile& file :
+       sealed::Expired(catalog.Series(sealed::Kind::kRecords), change.expired_through, {})) {
+    files_.Close(file.identity);
+    TF_TRY(RemoveFile(site_.disk, workshop_.AddressOf(file).path()));
+  }
+  return Publish(change);
+}
+
 Status Publisher::ReadBack(const sealed::ListedFile& file) {
   const auto sectors = sealed::SectorReader::Open(workshop_.disk, workshop_.AddressOf(file));
   Status status = sectors.status();

@@ -33,6 +33,9 @@ class Publisher {
   // Says that ".new" files may be left that no catalog will list.
   void ExpectDrafts() { is_tidy_ = false; }
   Status Publish(sealed::CatalogChange change);
+  // The same for files that retention has passed, and that no read needs. If the disk is too full
+  // for a catalog, the records among them are deleted first.
+  Status Expire(const sealed::CatalogChange& change);
   // Succeeds if a listed file is in its place, and has been read whole since the stores were
   // opened. Otherwise the file becomes a suspect.
   Status ReadBack(const sealed::ListedFile& file);
@@ -48,7 +51,7 @@ class Publisher {
   Status Resume();
   // Lists the retired files again that a lost one replaced, if they are all still whole.
   Status TakeBackInputsOf(const sealed::ListedFile& lost);
-  // The only place where a live engine deletes sealed files.
+  // But for Expire, the only place where a live engine deletes sealed files.
   Status Tidy();
 
   const Site& site_;

@@ -78,6 +78,10 @@ class SealedFiles {
   // For sealed::RecordsCursor.
   BlockingMutex& large_piece_turn() { return large_piece_turn_; }
 
+  // No read that is under way is of a version below this floor, so its files may go.
+  void OnFloorRaised(Version floor) { unread_below_ = floor; }
+  Version unread_below() const { return unread_below_; }
+
   void CountReads(std::uint64_t count) { reads_ += count; }
   // Returns the count before.
   std::uint64_t SetStrays(std::uint64_t count) { return strays_.exchange(count); }
@@ -97,6 +101,7 @@ class SealedFiles {
   sealed::Workshop workshop_;
   sealed::CurrentCatalog catalog_{sealed::Catalog()};
   SealedScrubber scrubber_;
+  std::atomic<Version> unread_below_{};
   std::atomic<std::uint64_t> reads_ = 0;
   std::atomic<std::uint64_t> strays_ = 0;
   BlockingMutex read_turns_;

@@ -17,6 +17,9 @@ using sealed::ListedFile;
 constexpr Duration kLookInterval = std::chrono::seconds(1);
 constexpr Duration kLongestRetryPause = std::chrono::minutes(10);
 constexpr Duration kPauseBetweenScrubs = std::chrono::minutes(1);
+// The smallest files of a range, marks included, take this much.
+constexpr std::uint64_t kLeastRoomBytes = 400 << 10;
+constexpr std::uint64_t kRoomPerRangeByte = 8;
 constexpr std::uint64_t kMemoryPerUnsealedByte = 16;
 constexpr std::uint64_t kMostThreads = 8;
 // Each takes about a MiB, from the quarter that a range's tables leave.
@@ -124,9 +127,19 @@ std::uint64_t Sealer::LoggedBytes() const {
   return stores_.ledger().store(LedgerPart::kWriteSets).log().flushed_position();
 }
 
-// Commits are left a tenth of what the ledger can use, and room for two more segments. Half of that
-// must exceed what a full disk needs before commits resume.
-Result<bool> Sealer::HasRoom(std::uint64_t more_bytes, double share) const {
+// Sealing frees more than it takes, so it may use all but half of the reserve, which stays for
+// recovery and for catalogs.
+Result<std::uint64_t> Sealer::RoomToSeal() const {
+  TF_ASSIGN(std::uint64_t bytes, site_.disk.FreeBytes(workshop_.records_folder));
+  for (const std::string& folder : workshop_.table_folders) {
+    TF_ASSIGN(const std::uint64_t free_bytes, site_.disk.FreeBytes(folder));
+    bytes = std::min(bytes, free_bytes);
+  }
+  return bytes - std::min(bytes, ReserveBytes(site_.options) / 2);
+}
+
+// Commits are left a tenth of what the ledger can use, and room for two more segments.
+Result<bool> Sealer::HasRoom(std::uint64_t more_bytes) const {
   struct Volume {
     std::string folder;  // One of sealed files, if it has any.
     std::uint64_t used_bytes = 0;
@@ -148,19 +161,14 @@ Result<bool> Sealer::HasRoom(std::uint64_t more_bytes, double share) const {
     const std::uint64_t margin_bytes = volume.used_bytes / 9 +
                                        2 * site_.options.tuning.segment_bytes +
                                        6 * ReserveBytes(site_.options);
-    if (free_bytes <
-        more_bytes + static_cast<std::uint64_t>(share * static_cast<double>(margin_bytes)))
-      return false;
+    if (free_bytes < more_bytes + margin_bytes) return false;
   }
   return true;
 }
 
 Status Sealer::Drop() {
   const sealed::Catalog catalog = Current();
-  if (catalog.listed().empty()) return {};
-  TF_ASSIGN(const bool has_room, HasRoom(0, 0.5));
-  const Version floor = gate_.marker()->floor;
-  sealed::CatalogChange change;
+  sealed::CatalogChange change{.expired_through = stores_.sealed().unread_below()};
   for (const std::span<const ListedFile> series :
        AllSeries(catalog, {Kind::kRecords, Kind::kTable, Kind::kMarks, Kind::kSnapshot})) {
     const sealed::Description& first = series.front().description;
@@ -168,21 +176,11 @@ Status Sealer::Drop() {
     if (FormOf(first.kind) == Kind::kTable) {
       base = stores_.state().HistoryOf(first.shard)->base_version();
     }
-    const std::span<const ListedFile> expired = first.kind == Kind::kSnapshot
-                                                    ? sealed::ExpiredSnapshots(series, floor, *base)
-                                                    : sealed::Expired(series, floor, base);
-    for (const ListedFile& file : has_room ? expired : series) {
-      change.given_up.push_back(file.identity);
+    for (const ListedFile& file : sealed::Expired(series, change.expired_through, base)) {
+      change.retired.push_back(file.identity);
     }
   }
-  if (change.given_up.empty()) return {};
-  TF_TRY(publisher_.Publish(change));
-  if (!has_room) {
-    site_.runtime.Log(Severity::kWarning,
-                      "the disk is nearly full, so the sealed copies of history were deleted: "
-                      "every version is still in the logs");
-  }
-  return {};
+  return change.retired.empty() ? Status() : publisher_.Expire(change);
 }
 
 Status Sealer::Seal() {
@@ -208,12 +206,13 @@ Status Sealer::Seal() {
   const sealed::Catalog catalog = Current();
   const sealed::Gap gap = sealed::FirstGap(catalog, marker->log_floor());
   if (gap.first > *goal || gap.first == unsealable_) return {};
-  TF_ASSIGN(const bool has_room, HasRoom(memory_bytes_, 1));
-  if (!has_room) return {};
+  TF_ASSIGN(const std::uint64_t room_bytes, RoomToSeal());
+  if (room_bytes < kLeastRoomBytes) return {};
+  const std::uint64_t range_bytes = std::min(memory_bytes_, room_bytes / kRoomPerRangeByte);
 
   publisher_.ExpectDrafts();
   TF_ASSIGN(SealedRange range, SealRange(gate_, workshop_, pace_, gap.first,
-                                         gap.last.value_or(marker->version()), memory_bytes_));
+                                         gap.last.value_or(marker->version()), range_bytes));
   const Version next = range.files.empty() ? gap.first : Next(range.files[0].description.last);
   // A file that was lost leaves a gap in its own series alone.
   std::erase_if(range.files, [&](const ListedFile& file) {
@@ -268,8 +267,8 @@ Status Sealer::SealMarks() {
     if (wanted.empty()) return {};
     // Marks are about as large as their records.
     const ListedFile* const records = catalog.Find(Kind::kRecords, 0, wanted.front().last);
-    TF_ASSIGN(const bool has_room, HasRoom(memory_bytes_ + 2 * records->file_bytes, 1));
-    if (!has_room) return {};
+    TF_ASSIGN(const std::uint64_t room_bytes, RoomToSeal());
+    if (room_bytes < kLeastRoomBytes / 2 + records->file_bytes) return {};
     publisher_.ExpectDrafts();
     TF_ASSIGN(std::vector<ListedFile> files,
               sealed::WriteMarks(workshop_, wanted, std::bind_front(&MarksSealer::Fill, &marks_),
@@ -281,7 +280,10 @@ Status Sealer::SealMarks() {
 }
 
 sealed::MergeLimits Sealer::Limits() const {
-  return {gate_.marker()->floor, site_.options.retained_versions, memory_bytes_};
+  return {.floor = gate_.marker()->floor,
+          .retained_versions = site_.options.retained_versions,
+          .memory_bytes = memory_bytes_,
+          .retained_bytes = site_.options.retained_bytes};
 }
 
 Status Sealer::Merge() {
@@ -298,7 +300,7 @@ Status Sealer::Merge() {
         sealed::NextMerge(site_.lost_files.AfterLast(series), limits);
     if (inputs.empty() || (goal_ && series.size() < kBacklogTables)) continue;
     const std::uint64_t bytes = sealed::BytesOf(inputs);
-    TF_ASSIGN(const bool has_room, HasRoom(merged_bytes + bytes, 1));
+    TF_ASSIGN(const bool has_room, HasRoom(merged_bytes + bytes));
     if (!has_room) continue;
     merges.push_back(inputs);
     threads = std::clamp<std::uint64_t>(memory_bytes_ / sealed::MergingBytes(inputs), 1, threads);
@@ -349,7 +351,7 @@ Status Sealer::MergeMarks() {
   for (const std::span<const ListedFile> series : AllSeries(catalog, {Kind::kMarks})) {
     const std::span<const ListedFile> group = sealed::NextMerge(series, limits);
     if (group.empty()) continue;
-    TF_ASSIGN(const bool has_room, HasRoom(sealed::BytesOf(inputs) + sealed::BytesOf(group), 1));
+    TF_ASSIGN(const bool has_room, HasRoom(sealed::BytesOf(inputs) + sealed::BytesOf(group)));
     if (!has_room) continue;
     groups.push_back(group);
     inputs.insert(inputs.end(), group.begin(), group.end());
@@ -375,7 +377,7 @@ Status Sealer::TakeSnapshot() {
   if (!stack) return {};
   const std::uint64_t last_bytes =
       stack->snapshot != nullptr ? stack->snapshot->file_bytes : base.base_bytes;
-  TF_ASSIGN(const bool has_room, HasRoom(last_bytes + sealed::BytesOf(stack->tables), 1));
+  TF_ASSIGN(const bool has_room, HasRoom(last_bytes + sealed::BytesOf(stack->tables)));
   if (!has_room) return {};
 
   sealed::BaseReader read_base;

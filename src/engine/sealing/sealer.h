@@ -46,8 +46,9 @@ class Sealer {
   Result<sealed::LogSpan> LogSpanOf(const sealed::Description& table);
   // If the status speaks of damage, has these files checked, and the one that it names. Returns it.
   Status Doubt(const Status& status, std::span<const sealed::ListedFile> files);
-  // Whether every folder of sealed files would keep this share of the space left to commits.
-  Result<bool> HasRoom(std::uint64_t more_bytes, double share) const;
+  Result<std::uint64_t> RoomToSeal() const;
+  // For work that frees nothing: whether every folder would keep the space that is left to commits.
+  Result<bool> HasRoom(std::uint64_t more_bytes) const;
 
   const Site& site_;
   StoreSet& stores_;
@@ -62,7 +63,7 @@ class Sealer {
   sealed::Workshop workshop_;
   Publisher publisher_;
   Mender mender_{stores_,    gate_, workshop_,
-                 publisher_, pace_, [this](std::uint64_t bytes) { return HasRoom(bytes, 1); }};
+                 publisher_, pace_, [this](std::uint64_t bytes) { return HasRoom(bytes); }};
   MarksSealer marks_{gate_, workshop_, pace_};
   HorizonRaiser horizons_{stores_, gate_, committer_, workshop_, pace_, publisher_, marks_};
   std::size_t snapshot_shard_ = 0;  // Shards take turns.

@@ -92,6 +92,13 @@ void ReadStorage(TomlTable table, NodeConfig& config) {
   if (config.retained_versions == 0) {
     table.Check("retain_versions", Error(Code::kInvalid, "leave it out to keep every version"));
   }
+  if (table.Has("retain_size")) {
+    table.ReadSize("retain_size", config.retained_bytes.emplace());
+    // A number whose unit was forgotten would delete nearly all history.
+    if (config.retained_bytes < 1 << 20) {
+      table.Check("retain_size", Error(Code::kInvalid, "it must be at least 1MiB"));
+    }
+  }
   table.ReadSize("segment_size", config.segment_bytes);
   table.Check("segment_size", CheckSegmentSize(config.segment_bytes));
   table.ReadSize("scrub_per_second", config.scrub_bytes_per_second);
@@ -165,6 +172,8 @@ data_dir = {}
 {}
 # How many of the newest versions to keep. Without it, every version is kept.
 {}
+# How much disk the kept versions may take, beside the state itself.
+{}
 # The size of log files, which retention frees whole. Without it, the window and the memory set it.
 {}
 # How fast cold data is read back and checked. Zero turns that off.
@@ -180,6 +189,8 @@ replay_limit_versions = {}
       Line("volume", !config.volume.empty(), Text(config.volume), "\"/mnt/ledger\""),
       Line("retain_versions", config.retained_versions.has_value(),
            std::to_string(config.retained_versions.value_or(0)), "10000000"),
+      Line("retain_size", config.retained_bytes.has_value(),
+           SizeText(config.retained_bytes.value_or(0)), "\"500GiB\""),
       Line("segment_size", config.segment_bytes != 0, SizeText(config.segment_bytes), "\"256MiB\""),
       SizeText(config.scrub_bytes_per_second), config.replay_limit_versions, StoreNames().back());
 }

@@ -46,6 +46,7 @@ struct NodeConfig {
   Path volume;    // If set, the mount point that `data_dir` must be on.
   std::map<std::string, Path> store_paths;
   std::optional<std::uint64_t> retained_versions;
+  std::optional<std::uint64_t> retained_bytes;
   std::uint64_t segment_bytes = 0;  // Zero leaves it to the node.
   std::uint64_t scrub_bytes_per_second = EngineOptions().scrub_bytes_per_second;
   Duration seal_interval = std::chrono::milliseconds(Tuning().seal_interval_ms);

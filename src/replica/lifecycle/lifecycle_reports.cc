@@ -89,7 +89,7 @@ Census::Own Lifecycle::inventory() const {
     custody = Custody::kHalted;
   } else if (IsOpen(state_) && !storage_.engine()->statistics().is_whole()) {
     custody = Custody::kDamaged;
-  } else if (context_.options.engine.retained_versions) {
+  } else if (context_.options.engine.prunes()) {
     custody = Custody::kPrunes;
   }
   own.holding.serving = standing().state == ReplicaState::kServing;

@@ -241,7 +241,7 @@ void Storage::Settle(std::vector<NodeId> peers) {
   // All that a node with a window keeps from below its floor is the proof of version 0.
   const bool lacks_older =
       !backfilling && engine()->floor() > Version{0} &&
-      (!options_.retained_versions || OpeningProofIsDamaged(context_.disk, options_.directory));
+      (!options_.prunes() || OpeningProofIsDamaged(context_.disk, options_.directory));
   if (backfilling || !(lacks_older || HasLostRecords())) return;
 
   StopBackfill();
@@ -345,8 +345,7 @@ void Storage::RunBackfill() {
     const std::vector<NodeId> peers = backfill_peers_;
     lock.unlock();
     const Status status = TryBackfill(peers);
-    const bool falls_short =
-        status.ok() && !options_.retained_versions && engine()->floor() > Version{0};
+    const bool falls_short = status.ok() && !options_.prunes() && engine()->floor() > Version{0};
     const std::string obstacle(falls_short ? kNoSource : status.message());
     const bool cancelled = status.code() == Code::kCancelled;
     if (!status.ok() && !cancelled && obstacle != backfill_obstacle()) {
@@ -374,7 +373,7 @@ Status Storage::TryBackfill(const std::vector<NodeId>& peers) {
     if (mended.ok()) mended = fetched;
     session->pool().Reconsider();
   }
-  if (options_.retained_versions || engine()->floor() <= Version{0}) return mended;
+  if (options_.prunes() || engine()->floor() <= Version{0}) return mended;
 
   bool fetched = false;
   const auto make_room = [&](std::span<const HistoryVersion> versions) {

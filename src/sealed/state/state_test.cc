@@ -267,11 +267,10 @@ TEST_F(StateTest, SnapshotsComeWhenTheirTablesHaveGrownAndDivideMerges) {
   List(*Seal(6, 6));
   EXPECT_FALSE(NextSnapshot(catalog, kShard, {}));
   const auto expired = [&](std::uint64_t floor, std::uint64_t base) {
-    return ExpiredSnapshots(catalog.Series(Kind::kSnapshot, kShard), Version{floor}, Version{base})
-        .size();
+    return Expired(catalog.Series(Kind::kSnapshot, kShard), Version{floor}, Version{base}).size();
   };
   EXPECT_EQ(expired(3, 0), 0);
-  EXPECT_EQ(expired(6, 0), 1);
+  EXPECT_EQ(expired(6, 0), 0);
   EXPECT_EQ(expired(6, 4), 2);
 }
 

@@ -185,6 +185,7 @@ Status Ledger::ReadRecordFrame(LedgerPart part, Version version, BlockRecords& r
 Status Ledger::DropBelow(Version floor) {
   for (const LedgerPart part : kLedgerParts) {
     Log& log = store(part).log();
+    if (floor < log.horizon().version) continue;
     TF_ASSIGN(const FrameInfo first, Blame(part, floor, log.Find(floor)));
     floor_positions_[IndexOf(part)] = first.position;
     TF_TRY(log.DropBelow(first.position));

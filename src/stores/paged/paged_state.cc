@@ -345,14 +345,15 @@ class PagedState final : public State {
   // The shards take turns, and a call writes one new base at most.
   Result<bool> DropBelow(Version floor) override {
     OnFloorRaised(floor);
-    TF_ASSIGN(const FrameInfo frame, merkle_.log().Find(floor_));
+    TF_ASSIGN(const FrameInfo frame,
+              merkle_.log().Find(std::max(floor_.load(), merkle_.log().horizon().version)));
     TF_TRY(merkle_.log().DropBelow(frame.position));
     if (std::exchange(pruned_for_, floor_) != floor_) shards_to_prune_ = kShardCount;
     for (bool worked = false; !worked && shards_to_prune_ > 0;) {
       const Result<bool> pruned = Prune(next_to_prune_);
       const Status status = shards_[next_to_prune_]->Blame(pruned.status());
-      // Damage may be there to stay, so its shard loses its turn.
-      if (status.code() != Code::kCorrupt) TF_TRY(status);
+      // Damage or an absent volume may be there to stay, so its shard loses its turn.
+      if (status.code() != Code::kCorrupt && status.code() != Code::kUnavailable) TF_TRY(status);
       next_to_prune_ = (next_to_prune_ + 1) % kShardCount;
       --shards_to_prune_;
       TF_TRY(status);

@@ -54,6 +54,7 @@ class Shard final : public LogStore {
   Tree& tree() { return tree_; }
   Checkpoints& checkpoints() { return checkpoints_; }
   std::shared_ptr<const Base> base() const;
+  std::uint64_t page_bytes() const { return pages_.total_bytes(); }
   std::uint64_t replayed_versions() const { return replayed_versions_; }
 
   struct Pressure {

@@ -66,6 +66,7 @@ class Restorer {
     engine_options_.within_restore = true;
     // The read-back must find every version that was restored.
     engine_options_.retained_versions.reset();
+    engine_options_.retained_bytes.reset();
   }
 
   Result<Restored> Run(Restored restored) {

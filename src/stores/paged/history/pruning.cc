@@ -1,5 +1,7 @@
-// Pruning a shard: a new base at a later version takes the place of the log before it. No page or
-// chain is touched, because a position before the base simply means "look in the base".
+// Pruning a shard: a new base at a later version takes the place of the log and the sealed
+// tables before it. No page or chain is touched, because a position before the base simply means
+// "look in the base". The entries come from sealed files, in one sequential pass, or from the pages
+// and the log if the floor has overtaken sealing.
 // The old base and log go only after the new base has been read back and has given its root (H6).
 //
 //   crash during        recovery
@@ -24,6 +26,8 @@ constexpr std::uint64_t kBaseBytesPerFreedByte = 2;
 constexpr std::uint64_t kFreedBytesPerKey = 40;
 constexpr std::uint64_t kBasesOfRoom = 4;
 constexpr std::size_t kReadBackBytes = 256 << 10;
+constexpr std::size_t kChunkBytes = 512 << 10;
+constexpr std::size_t kBucketsPerLook = 256;
 
 Status Interrupted() { return Error(Code::kCancelled, "pruning was interrupted"); }
 
@@ -63,9 +67,7 @@ Result<Subtree> RootOnDisk(const Base& base, std::span<const Place> places,
 
 // A new base that is wrong is a write that failed, and no damage: nothing depends on it yet.
 Status CheckReadsBack(const Shard& shard, const Base& fresh, std::string_view outline,
-                      const std::atomic<bool>& interrupted) {
-  TF_ASSIGN(const Frame frame, shard.log().ReadFrame(fresh.log_position()));
-  TF_ASSIGN(const Subtree wanted, RootIn(frame));
+                      const Subtree& wanted, const std::atomic<bool>& interrupted) {
   TF_ASSIGN(const std::vector<Place> places, PlacesOf(shard.place(), outline));
   const Result<Subtree> root = RootOnDisk(fresh, places, interrupted);
   if (root.status().code() != Code::kCorrupt) TF_TRY(root.status());
@@ -74,18 +76,87 @@ Status CheckReadsBack(const Shard& shard, const Base& fresh, std::string_view ou
                Number(fresh.version()));
 }
 
+SealedShard SealedAt(const Shard& shard, Version version) {
+  const auto& find = shard.options().sealed_shard;
+  return find ? find(shard.place().bits >> (64 - kShardBits), version) : SealedShard();
+}
+
+// The shape of the tree when the log ended at `bound`.
+std::string OutlineAt(Shard& shard, std::uint64_t bound) {
+  std::string outline;
+  const std::uint64_t last = shard.place().last();
+  for (std::uint64_t first = shard.place().bits;;) {
+    const std::vector<OldPiece> pieces =
+        shard.tree().OldBuckets(bound, first, last, kBucketsPerLook);
+    for (const OldPiece& piece : pieces) PutByte(outline, piece.place.depth);
+    if (pieces.back().place.last() == last) return outline;
+    first = pieces.back().place.last() + 1;
+  }
+}
+
+Status AppendChunk(BaseWriter& writer, const EntryList& entries) {
+  if (entries.size() == 0) return {};
+  // These chunks are never taken up again, so a prefix only has to put them in order.
+  return writer.Append(Prefix::Of(entries.key_hashes[0], kMaxTreeDepth), entries, /*sync=*/false);
+}
+
+// These two write the entries, and return the root that they must give.
+
+Result<Subtree> CopyFromFiles(const SealedShard& sealed, BaseWriter& writer,
+                              const std::atomic<bool>& interrupted) {
+  EntryList entries;
+  std::size_t bytes = 0;
+  const auto add = [&](const Hash& key_hash, std::string_view key, std::string_view value) {
+    entries.Add(key_hash, key, value);
+    bytes += sizeof(Hash) + key.size() + value.size();
+    if (bytes < kChunkBytes) return Status();
+    bytes = 0;
+    return interrupted ? Interrupted() : AppendChunk(writer, std::exchange(entries, {}));
+  };
+  TF_ASSIGN(const Subtree root, sealed.read(add));
+  TF_TRY(AppendChunk(writer, entries));
+  return root;
+}
+
+Result<Subtree> CopyFromPages(Shard& shard, const FrameInfo& frame, BaseWriter& writer,
+                              const std::atomic<bool>& interrupted) {
+  const auto append = [&](std::span<const Entry> part) {
+    EntryList entries;
+    for (const Entry& entry : part) entries.Add(entry.key_hash, entry.key, entry.value);
+    return AppendChunk(writer, entries);
+  };
+  ShardView view(shard, frame.version());
+  const Place& place = shard.place();
+  const Status scanned =
+      view.Scan(place.bits, place.last(), [&](ShardView::Buckets& buckets) -> Result<bool> {
+        if (interrupted) return Interrupted();
+        TF_TRY(view.FetchInParts(buckets.entries, append));
+        return true;
+      });
+  if (!scanned.ok() && view.stale()) return Interrupted();
+  TF_TRY(scanned);
+  TF_ASSIGN(const Frame whole, shard.log().ReadFrame(frame.position));
+  return RootIn(whole);
+}
+
 }  // namespace
 
 Result<bool> Shard::WorthRebasing(Version version) const {
   const std::shared_ptr<const Base> current = base();
   if (version <= current->version()) return false;
-  const std::uint64_t segment_bytes = log().options().segment_bytes;
-  if (log().flushed_position() < log().begin_position() + segment_bytes) return false;
-  TF_ASSIGN(const FrameInfo frame, log().Find(version));
-  if (frame.position < log().begin_position() + segment_bytes) return false;
-  const std::uint64_t freed_bytes = frame.position - current->log_position();
+  const SealedShard sealed = SealedAt(*this, version);
+  std::uint64_t freed_bytes = sealed.replaced_bytes;
+  const std::uint64_t first_end = log().begin_position() + log().options().segment_bytes;
+  if (log().flushed_position() >= first_end) {
+    const Result<FrameInfo> frame = log().Find(version);
+    if (frame.status().code() != Code::kPruned) TF_TRY(frame.status());
+    if (frame.ok() && frame->position >= first_end) {
+      freed_bytes += frame->position - std::max(current->log_position(), log().begin_position());
+    }
+  }
+  if (freed_bytes == 0) return false;
   if (freed_bytes >= current->data_bytes() / kBaseBytesPerFreedByte &&
-      freed_bytes >= tree_.summary().key_count * kFreedBytesPerKey) {
+      (sealed.read || freed_bytes >= tree_.summary().key_count * kFreedBytesPerKey)) {
     return true;
   }
   TF_ASSIGN(const std::uint64_t free_bytes, disk().FreeBytes(log().options().directory));
@@ -93,31 +164,31 @@ Result<bool> Shard::WorthRebasing(Version version) const {
 }
 
 Status Shard::Rebase(Version version, const std::atomic<bool>& interrupted) {
-  // Whatever an earlier try left goes first.
-  TF_TRY(DropBelowBase());
-  dropped_below_base_ = false;
-  TF_ASSIGN(const FrameInfo frame, log().Find(version));
-  TF_ASSIGN(const std::unique_ptr<BaseWriter> writer, BaseWriter::Open(base_files_, version));
+  const SealedShard sealed = SealedAt(*this, version);
+  const Result<FrameInfo> frame = log().Find(version);
+  if (!sealed.read || frame.status().code() != Code::kPruned) TF_TRY(frame.status());
+  // Nothing is replayed over a base whose frame has gone, so any shape will do, and chains may
+  // forget less than they could.
+  const std::string outline =
+      OutlineAt(*this, frame.ok() ? frame->progress.end_position : UINT64_MAX);
+  const std::uint64_t position =
+      frame.ok() ? frame->position : std::max(sealed.log_position, base()->log_position());
 
-  const auto append = [&](std::span<const Entry> part) {
-    EntryList entries;
-    for (const Entry& entry : part) entries.Add(entry.key_hash, entry.key, entry.value);
-    // These chunks are never taken up again, so a prefix only has to put them in order.
-    return writer->Append(Prefix::Of(part[0].key_hash, kMaxTreeDepth), entries, /*sync=*/false);
+  const auto write = [&](bool from_files) -> Status {
+    // Whatever an earlier try left goes first.
+    TF_TRY(DropBelowBase());
+    dropped_below_base_ = false;
+    TF_ASSIGN(const std::unique_ptr<BaseWriter> writer, BaseWriter::Open(base_files_, version));
+    TF_ASSIGN(const Subtree root, from_files ? CopyFromFiles(sealed, *writer, interrupted)
+                                             : CopyFromPages(*this, *frame, *writer, interrupted));
+    TF_ASSIGN(std::shared_ptr<const Base> fresh, writer->Finish(position));
+    TF_TRY(CheckReadsBack(*this, *fresh, outline, root, interrupted));
+    TF_TRY(fresh->Publish(outline));
+    SetBase(std::move(fresh));
+    return {};
   };
-  std::string outline;
-  ShardView view(*this, version);
-  TF_TRY(view.Scan(place_.bits, place_.last(), [&](ShardView::Buckets& buckets) -> Result<bool> {
-    if (interrupted) return Interrupted();
-    for (const Place& place : buckets.places) PutByte(outline, place.depth);
-    TF_TRY(view.FetchInParts(buckets.entries, append));
-    return true;
-  }));
-  TF_ASSIGN(std::shared_ptr<const Base> fresh, writer->Finish(frame.position));
-  TF_TRY(CheckReadsBack(*this, *fresh, outline, interrupted));
-  TF_TRY(fresh->Publish(outline));
-  SetBase(std::move(fresh));
-  return {};
+  const Status written = write(/*from_files=*/sealed.read != nullptr);
+  return written.code() == Code::kUnavailable && frame.ok() ? write(/*from_files=*/false) : written;
 }
 
 Status Shard::DropBelowBase() {

@@ -1,0 +1,63 @@
+#include "engine/history/retention.h"
+
+#include <algorithm>
+
+#include "sealed/policy.h"
+
+namespace tallyfold {
+namespace {
+
+// Measuring reads the logs, so it waits until the files have changed by this share of the limit.
+constexpr std::uint64_t kMeasuresPerLimit = 64;
+
+}  // namespace
+
+Version Retention::WantedFloor(const OverallMarker& marker, bool in_a_hurry) {
+  const EngineOptions& options = stores_.site().options;
+  const std::uint64_t held = Number(marker.version()) - Number(marker.floor) + 1;
+  const std::uint64_t retained = options.retained_versions.value_or(held);
+  const std::uint64_t stride = in_a_hurry ? 1 : std::max<std::uint64_t>(retained / 4, 1);
+  const bool is_due = held > retained && held - retained >= stride;
+  const Version floor{Number(marker.floor) + (is_due ? held - retained : 0)};
+  if (!options.retained_bytes) return floor;
+  return std::max(floor, FloorForSize(marker, *options.retained_bytes));
+}
+
+// Only what lies above the floor counts. Files go some time after the floor has passed them, and
+// counting those would raise it again and again for the same bytes.
+Version Retention::FloorForSize(const OverallMarker& marker, std::uint64_t limit_bytes) {
+  const std::shared_ptr<const sealed::Catalog> catalog = stores_.sealed().catalog().Pin();
+  std::uint64_t total_bytes = sealed::BytesOf(catalog->listed());
+  for (const Store* store : stores_.stores()) total_bytes += store->disk_bytes();
+  const auto [less, more] = std::minmax(total_bytes, measured_at_bytes_);
+  if (total_bytes <= limit_bytes || more - less <= limit_bytes / kMeasuresPerLimit) {
+    return floor_for_size_;
+  }
+  measured_at_bytes_ = total_bytes;
+  std::uint64_t low = Number(marker.floor);
+  if (HistoryBytesFrom(*catalog, marker.floor) > limit_bytes) {
+    for (std::uint64_t high = Number(marker.version()); low < high;) {
+      const std::uint64_t middle = low + (high - low) / 2;
+      if (HistoryBytesFrom(*catalog, Version{middle}) <= limit_bytes / 5 * 4) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+  }
+  return floor_for_size_ = Version{low};
+}
+
+// What cannot be measured counts as nothing, which errs towards keeping history.
+std::uint64_t Retention::HistoryBytesFrom(const sealed::Catalog& catalog, Version version) const {
+  std::uint64_t bytes = sealed::BytesFrom(catalog, version);
+  for (Store* store : stores_.stores()) {
+    if (store->commit_log() == nullptr) continue;
+    if (const Result<std::uint64_t> logged = store->commit_log()->BytesFrom(version); logged.ok()) {
+      bytes += *logged;
+    }
+  }
+  return bytes;
+}
+
+}  // namespace tallyfold

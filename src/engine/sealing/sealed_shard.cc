@@ -1,0 +1,64 @@
+#include "engine/sealing/sealed_shard.h"
+
+#include "base/check.h"
+#include "sealed/policy.h"
+
+namespace tallyfold {
+namespace {
+
+using sealed::Kind;
+
+Result<Subtree> ReadShard(StoreSet& stores, const sealed::Catalog& catalog, std::size_t shard,
+                          Version version, const SealedShard::Visitor& visit) {
+  SealedFiles& files = stores.sealed();
+  TF_ASSIGN(const auto records,
+            files.Open<sealed::Records>(*catalog.Find(Kind::kRecords, 0, version)));
+  TF_ASSIGN(const auto summary, sealed::RecordsCursor(*records).Summarise(version));
+  TF_ASSIGN(const sealed::Stack stack,
+            sealed::OpenStack(sealed::StackAt(catalog, shard, version),
+                              std::bind_front(&SealedFiles::Open<sealed::Table>, &files)));
+  const Prefix prefix = Prefix::Nth(shard, kShardBits);
+  const ShardHistory::BaseScan base = stores.state().HistoryOf(shard)->ScanBase(prefix);
+  sealed::BaseReader read_base;
+  if (!stack.has_snapshot()) read_base = [&] { return stores.Watch(base.next()); };
+  Status visited;
+  TF_TRY(sealed::ScanShard(&stack, read_base, prefix, version, [&](const sealed::Entry& entry) {
+    visited = visit(entry.position.key_hash, entry.key, *entry.value);
+    return visited.ok();
+  }));
+  TF_TRY(visited);
+  return summary.end.shard_roots[shard];
+}
+
+}  // namespace
+
+SealedShard SealedShardAt(StoreSet& stores, std::size_t shard, Version version) {
+  const std::shared_ptr<const sealed::Catalog> catalog = stores.sealed().catalog().Pin();
+  const Version base = stores.state().HistoryOf(shard)->base_version();
+  SealedShard found;
+  for (const Kind kind : {Kind::kTable, Kind::kSnapshot}) {
+    const std::span<const sealed::ListedFile> series = catalog->Series(kind, shard);
+    for (const sealed::ListedFile& file : sealed::Expired(series, version, version)) {
+      if (file.description.last > base) found.replaced_bytes += file.file_bytes;
+    }
+  }
+  const sealed::StackFiles stack = sealed::StackAt(*catalog, shard, version);
+  if (stack.tables.empty() || (stack.snapshot == nullptr && !stack.Reaches(base)) ||
+      catalog->Find(Kind::kRecords, 0, version) == nullptr) {
+    return found;
+  }
+  found.log_position = stack.tables.back().log_span.begin;
+  found.read = [&stores, catalog, shard, version](const auto& visit) -> Result<Subtree> {
+    Result<Subtree> root = ReadShard(stores, *catalog, shard, version, visit);
+    if (!IsSealedDamage(root.status())) return root;
+    const std::string& path = root.status().location().file;
+    if (const auto identity = sealed::IdentityOf(path.substr(path.rfind('/') + 1))) {
+      stores.sealed().Suspect(*identity);
+    }
+    // It is no damage to the shard's own files.
+    return Status(Code::kUnavailable, root.status().message());
+  };
+  return found;
+}
+
+}  // namespace tallyfold

@@ -1,0 +1,173 @@
+// Retention on a node whose old versions are only in sealed files.
+
+#include "disk/files.h"
+#include "faults/scenarios.h"
+
+namespace tallyfold {
+namespace {
+
+using namespace std::chrono_literals;
+
+const HistoryOptions kSmallHistory{
+    .key_count = 24, .genesis_keys = 12, .max_transactions = 4, .large_value_bytes = 6000};
+
+// Each round is four versions.
+Status SealInRounds(CrashRig& rig, std::size_t rounds) {
+  rig.engine_options().tuning.logged_versions = 0;
+  if (!rig.is_open()) TF_TRY(rig.Boot());
+  for (std::size_t round = 0; round < rounds; ++round) {
+    TF_TRY(rig.CommitBlocks(4));
+    TF_TRY(rig.engine().Compact());
+    rig.Settle();
+  }
+  return {};
+}
+
+std::uint64_t BytesUnder(CrashRig& rig, const std::string& folder) {
+  std::uint64_t bytes = 0;
+  const std::vector<std::string> paths = *ListFiles(rig.files(), folder);
+  for (const std::string& path : paths)
+    bytes += *(*rig.files().Open(path, OpenMode::kRead))->OwnedBytes();
+  return bytes;
+}
+
+TestBlock NoisyBlock(CrashRig& rig) {
+  TestBlock block{.hash = ModelSha256(std::to_string(rig.runtime().Random()))};
+  for (std::size_t i = 0; i < 24; ++i) {
+    std::string value(4000, '\0');
+    for (char& byte : value) byte = static_cast<char>(rig.runtime().Random());
+    const std::string key = RandomHistory::Key(i);
+    block.AddTransaction({{key, value}}, key);
+  }
+  return block;
+}
+
+TEST(Retention, FilesGoAndEveryKeptVersionStaysThoughTheLogsEndFarAboveTheFloor) {
+  CrashRig::Run({.history = kSmallHistory, .retained_versions = 13}, [](CrashRig& rig) {
+    rig.engine_options().tuning.stack_bytes = 24 << 10;
+    ASSERT_OK(SealInRounds(rig, 6));
+    const std::uint64_t files = rig.engine().statistics().sealed.files;
+    ASSERT_OK(SealInRounds(rig, 12));
+    EXPECT_GE(rig.engine().floor(), Version{57});
+    EXPECT_LT(rig.engine().statistics().sealed.files, files * 3 / 2);
+    rig.CutPower();
+    rig.RecoverAndCheck();
+  });
+}
+
+TEST(Retention, AFloorThatOvertakesSealingLosesNoKeyThatOnlyATableHolds) {
+  CrashRig::Run({.history = kSmallHistory, .retained_versions = 13}, [](CrashRig& rig) {
+    ASSERT_OK(SealInRounds(rig, 3));
+    Inject(rig, "fail error=full path=/base_ op=write times=forever");
+    ASSERT_OK(Commits(20)(rig));
+    rig.runtime().Sleep(3min);
+    ExpectEngineMatches(rig.engine(), rig.model());
+    rig.RecoverAndCheck();
+    ASSERT_OK(SealInRounds(rig, 2));
+    rig.CheckContents();
+  });
+}
+
+TEST(Retention, ALeaseHoldsASealedVersion) {
+  CrashRig::Run({.history = kSmallHistory, .retained_versions = 9}, [](CrashRig& rig) {
+    ASSERT_OK(SealInRounds(rig, 2));
+    auto lease = (*rig.engine().ReadAt(Version{3}))->Lease();
+    ASSERT_OK(lease);
+    ASSERT_OK(SealInRounds(rig, 3));
+    EXPECT_EQ(rig.engine().floor(), Version{3});
+    rig.CheckContents();
+    lease->reset();
+    rig.Settle();
+    EXPECT_EQ(rig.engine().floor(), Version{12});
+  });
+}
+
+TEST(Retention, ASizeKeepsAboutThatMuchHistory) {
+  CrashRig::Run({.history = kSmallHistory}, [](CrashRig& rig) {
+    constexpr std::uint64_t kLimitBytes = 6 << 20;
+    rig.engine_options().retained_bytes = kLimitBytes;
+    ASSERT_OK(SealInRounds(rig, 0));
+    for (int version = 1; version <= 64; ++version) {
+      ASSERT_OK(rig.Commit(NoisyBlock(rig)));
+      if (version % 2 == 0) ASSERT_OK(rig.engine().Compact());
+      rig.Settle();
+      const std::uint64_t bytes = BytesUnder(rig, CrashRig::kDirectory);
+      EXPECT_LT(bytes, kLimitBytes * 4 / 3) << version;
+      EXPECT_TRUE(rig.engine().floor() == Version{0} || bytes > kLimitBytes * 2 / 3) << version;
+    }
+    EXPECT_GT(rig.engine().floor(), Version{32});
+    rig.CheckContents();
+  });
+}
+
+TEST(Retention, ASizeThatIsSetLaterFreesAFullDiskOfSealedFilesOrOfOneLargeSegment) {
+  for (const bool is_sealed : {true, false}) {
+    CrashRig::Run({.history = kSmallHistory}, [&](CrashRig& rig) {
+      Tuning& tuning = rig.engine_options().tuning;
+      tuning.segment_bytes = 256 << 20;
+      tuning.seal_interval_ms = UINT32_MAX;
+      ASSERT_OK(SealInRounds(rig, 0));
+      for (int version = 1; version <= 18; ++version) {
+        ASSERT_OK(rig.Commit(NoisyBlock(rig)));
+        if (is_sealed && version % 2 == 0) ASSERT_OK(rig.engine().Compact());
+      }
+      rig.Settle();
+      Inject(rig, "full");
+      ASSERT_TRUE(HasCode(rig.Commit(NoisyBlock(rig)), Code::kDiskFull));
+      const std::uint64_t full_bytes = BytesUnder(rig, CrashRig::kDirectory);
+      rig.Kill();
+      Inject(rig, "full");
+      tuning.segment_bytes = 64 << 10;
+      rig.engine_options().retained_bytes = 2 << 20;
+      ASSERT_OK(rig.Recover());
+      for (int tries = 0; !rig.Commit(NoisyBlock(rig)).ok(); ++tries) {
+        ASSERT_LT(tries, 3);
+        ASSERT_OK(rig.Recover());
+        rig.runtime().Sleep(20s);
+      }
+      rig.Settle();
+      EXPECT_LT(BytesUnder(rig, CrashRig::kDirectory), full_bytes * 3 / 4);
+      rig.RecoverAndCheck();
+    });
+  }
+}
+
+class RetentionSweep : public SweepTest {
+ protected:
+  // One stride of the floor into the second of two sealed ranges.
+  static void Run(Fault fault) {
+    RunSweep({.rig = {.history = {.key_count = 8,
+                                  .genesis_keys = 4,
+                                  .max_transactions = 2,
+                                  .large_value_bytes = 6000},
+                      .retained_versions = 9},
+              .fault = std::move(fault),
+              .before = [](CrashRig& rig) -> Status {
+                TF_TRY(SealInRounds(rig, 2));
+                rig.Stop();
+                rig.engine_options().retained_versions = 3;
+                return {};
+              },
+              .during = [](CrashRig& rig) -> Status {
+                TF_TRY(rig.Open());
+                rig.Settle();
+                return {};
+              },
+              .after =
+                  [](CrashRig& rig) {
+                    if (!rig.disk().down()) rig.disk().ClearFaults();
+                    ASSERT_OK(rig.Recover());
+                    rig.CheckContents();
+                    EXPECT_EQ(rig.engine().floor(), Version{6});
+                    EXPECT_LE(rig.engine().statistics().sealed.files, 1 + 2 * kShardCount);
+                  }});
+  }
+};
+
+TEST_P(RetentionSweep, PowerCuts) { Run({.kind = Fault::Kind::kPowerCut}); }
+TEST_P(RetentionSweep, Failures) { Run({.kind = Fault::Kind::kFail}); }
+
+INSTANTIATE_TEST_SUITE_P(, RetentionSweep, AllSlices());
+
+}  // namespace
+}  // namespace tallyfold
