@@ -62,6 +62,10 @@ struct EngineOptions {
   // How much the logs and sealed files of the kept versions may take, beside the state itself. The
   // oldest versions go when they pass this or the limit above.
   std::optional<std::uint64_t> retained_bytes;
+  // A directory, which must exist, for the sealed files of old versions. It may be slow. While it
+  // is away, reads of those versions are kUnavailable, and all else goes on.
+  std::string cold_directory;
+  std::uint64_t hot_versions = 10'000'000;  // This many of the newest are not old.
   // How fast the background scrub reads. Zero turns it off.
   std::uint64_t scrub_bytes_per_second = std::uint64_t{4} << 20;
   // What happens when a store has lost data that the others cannot rebuild. When false, Open

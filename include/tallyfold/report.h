@@ -73,6 +73,7 @@ struct SealedStatistics {
   Version horizon{};  // The logs no longer hold the versions below this one.
   std::uint64_t files = 0;
   std::uint64_t disk_bytes = 0;
+  std::uint64_t cold_bytes = 0;   // Those of them that are in the cold directory.
   std::uint64_t stray_files = 0;  // No catalog names them, so they are neither read nor deleted.
   std::uint64_t reads = 0;        // The answers that they have given since the last recovery.
 };

@@ -472,7 +472,7 @@ EngineStatistics Lifecycle::statistics() const {
   for (const StoreStatistics& store : statistics.stores) statistics.disk_bytes += store.disk_bytes;
   statistics.sealed =
       session_->stores->sealed().Statistics(statistics.own_floor.value_or(Version{0}));
-  statistics.disk_bytes += statistics.sealed.disk_bytes;
+  statistics.disk_bytes += statistics.sealed.disk_bytes - statistics.sealed.cold_bytes;
   statistics.sealed.horizon = gate_->marker()->horizon();
   statistics.lost_history = site_->lost_files.Ranges();
   if (seen.committed) statistics.key_count = session_->stores->state().key_count();

@@ -38,6 +38,7 @@ EngineOptions ArchiveOptions(const EngineOptions& options) {
   archive.threads = std::max<std::size_t>(options.threads / 2, 1);
   archive.retained_versions.reset();
   archive.retained_bytes.reset();
+  archive.cold_directory.clear();
   archive.scrub_bytes_per_second = 0;
   archive.await_repair = false;
   return archive;

@@ -9,6 +9,7 @@
 #include "disk/guarded_disk.h"
 #include "disk/salvaging_disk.h"
 #include "disk/watched_disk.h"
+#include "engine/cold/cold_volume.h"
 #include "engine/repair/damage_log.h"
 #include "engine/repair/lost_files.h"
 #include "tallyfold/directory.h"
@@ -28,6 +29,7 @@ struct Site {
   EngineOptions options;
   mutable GuardedDisk disk;
   Runtime& runtime;
+  mutable ColdVolume cold{disk, runtime};
   // The marker's files go through the first of these, and the stores' files through both.
   mutable WatchedDisk watched_disk;
   mutable SalvagingDisk store_disk;

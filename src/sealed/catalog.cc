@@ -14,6 +14,7 @@ constexpr std::string_view kMagic = "TFCATLOG";
 constexpr std::uint32_t kFormat = 1;
 constexpr std::uint64_t kEndOfNotes = 0;
 constexpr std::uint64_t kLogSpanNote = 1;
+constexpr std::uint64_t kColdNote = 2;
 
 std::pair<Kind, std::size_t> SeriesOf(const ListedFile& file) {
   return {file.description.kind, file.description.shard};
@@ -44,13 +45,24 @@ bool NamesOneHistory(std::span<const ListedFile> some, std::span<const ListedFil
   return true;
 }
 
-// The catalog's own notes have no file.
-Status ReadNotes(Reader& reader, ListedFile* file = nullptr) {
+// The catalog's own notes have no file. Until they are read, `cold` only has to have some path.
+Status ReadNotes(Reader& reader, ColdFolder& cold, ListedFile* file = nullptr) {
   std::uint64_t tag = reader.ReadVarint();
   if (tag == kLogSpanNote && file != nullptr) {
     Reader note(reader.ReadBytes());
     file->log_span = {note.ReadVarint(), note.ReadVarint()};
     if (!note.ok() || !note.done() || file->log_span.empty()) reader.Fail();
+    tag = reader.ReadVarint();
+  }
+  if (file == nullptr) cold = {};
+  if (tag == kColdNote) {
+    Reader note(reader.ReadBytes());
+    if (file != nullptr) {
+      file->cold_folder = cold.path;
+    } else {
+      cold = {std::string(note.ReadBytes()), note.ReadVarint(), note.ReadVarint()};
+    }
+    if (!note.ok() || !note.done() || cold.path.empty()) reader.Fail();
     tag = reader.ReadVarint();
   }
   if (tag == kEndOfNotes) return {};
@@ -76,8 +88,20 @@ std::string Catalog::Encode() const {
         PutVarint(out, kLogSpanNote);
         PutBytes(out, note);
       }
+      if (file.is_cold()) {
+        PutVarint(out, kColdNote);
+        PutBytes(out, "");
+      }
       PutVarint(out, kEndOfNotes);
     }
+  }
+  if (!cold_.path.empty()) {
+    std::string note;
+    PutBytes(note, cold_.path);
+    PutVarint(note, cold_.moves);
+    PutVarint(note, cold_.last_move);
+    PutVarint(out, kColdNote);
+    PutBytes(out, note);
   }
   PutVarint(out, kEndOfNotes);
   return out;
@@ -92,20 +116,32 @@ Result<Catalog> Catalog::Decode(std::string_view bytes) {
   }
   if (format != kFormat) reader.Fail();
   Catalog catalog;
+  ColdFolder cold{"unknown"};
   catalog.sequence_ = reader.ReadFixed64();
   for (std::vector<ListedFile>* files : {&catalog.listed_, &catalog.retired_}) {
     files->resize(reader.ReadCount(sizeof(Identity) + kDescriptionBytes));
     for (ListedFile& file : *files) {
       file = {ReadIdentity(reader), ReadDescription(reader), reader.ReadVarint()};
-      TF_TRY(ReadNotes(reader, &file));
+      TF_TRY(ReadNotes(reader, cold, &file));
     }
   }
-  TF_TRY(ReadNotes(reader));
+  TF_TRY(ReadNotes(reader, cold));
+  catalog.SetColdFolder(cold);
   TF_TRY(reader.Finish("the catalog"));
   if (const auto rule = catalog.BrokenRule()) {
     return Error(Code::kCorrupt, "the catalog has {}", *rule);
   }
   return catalog;
+}
+
+void Catalog::SetColdFolder(const ColdFolder& cold) {
+  if (cold.path.empty()) return;
+  cold_ = cold;
+  for (std::vector<ListedFile>* files : {&listed_, &retired_}) {
+    for (ListedFile& file : *files) {
+      if (file.is_cold()) file.cold_folder = cold.path;
+    }
+  }
 }
 
 std::optional<std::string_view> Catalog::BrokenRule() const {
@@ -115,6 +151,7 @@ std::optional<std::string_view> Catalog::BrokenRule() const {
       const ListedFile& first = listed_.empty() ? retired_.front() : listed_.front();
       if (!file.description.IsValid()) return "a file that no writer makes";
       if (file.description.ledger != first.description.ledger) return "files of two ledgers";
+      if (file.is_cold() && file.cold_folder != cold_.path) return "a file in an unknown folder";
       if (!identities.insert(file.identity).second) return "one file twice";
     }
   }
@@ -152,6 +189,7 @@ Result<Catalog> Catalog::With(const CatalogChange& change) const {
     }
   }
   next.listed_.insert(next.listed_.end(), change.added.begin(), change.added.end());
+  if (change.cold) next.SetColdFolder(*change.cold);
   std::ranges::sort(next.listed_, {}, OrderOf);
   if (const auto rule = next.BrokenRule()) return refuse(*rule);
   if (!NamesOneHistory(listed_, change.added)) return refuse("files of two histories");

@@ -8,8 +8,9 @@
 //   files   = a varint count, and for each its identity, description, size (varint) and notes
 //   notes   = for each a tag (varint, not zero) and its bytes; then a zero
 //
-// Notes hold what only this node knows. A file's tag 1 is its span of the log, as two varints. An
-// unknown tag is kNewerFormat.
+// Notes hold what only this node knows. A file's tag 1 is its span of the log, as two varints, and
+// its empty tag 2 says that it is cold. The catalog's tag 2 is the cold folder: its path, and its
+// moves and the last of them as varints. An unknown tag is kNewerFormat.
 //
 // The files of one kind and shard form a series. These rules hold in every catalog:
 //
@@ -34,9 +35,20 @@ struct ListedFile {
   Identity identity;
   Description description;
   std::uint64_t file_bytes = 0;
-  LogSpan log_span;  // Only for a table.
+  LogSpan log_span;         // Only for a table.
+  std::string cold_folder;  // The catalog's, if the file lies there and not with its store.
 
+  bool is_cold() const { return !cold_folder.empty(); }
   friend bool operator==(const ListedFile&, const ListedFile&) = default;
+};
+
+// See engine/cold/cold_folder.h.
+struct ColdFolder {
+  std::string path;  // Empty if there is none.
+  std::uint64_t moves = 0;
+  std::uint64_t last_move = 0;
+
+  friend bool operator==(const ColdFolder&, const ColdFolder&) = default;
 };
 
 struct CatalogChange {
@@ -51,6 +63,7 @@ struct CatalogChange {
   std::vector<Identity> given_up;
   // Retired files whose removal is durable, or that this change lists again.
   std::vector<Identity> deleted;
+  std::optional<ColdFolder> cold;
 };
 
 // Any thread may call its const methods.
@@ -64,6 +77,7 @@ class Catalog {
   Result<Catalog> With(const CatalogChange& change) const;
 
   std::uint64_t sequence() const { return sequence_; }
+  const ColdFolder& cold() const { return cold_; }
   // In order of kind, shard and version.
   std::span<const ListedFile> listed() const { return listed_; }
   // The only files that may be deleted, once this catalog is durable. In order of retirement.
@@ -83,9 +97,11 @@ class Catalog {
  private:
   // The rule that is broken, or nothing.
   std::optional<std::string_view> BrokenRule() const;
+  void SetColdFolder(const ColdFolder& cold);
   bool Covers(const Description& file, Version expired_through) const;
 
   std::uint64_t sequence_ = 0;
+  ColdFolder cold_;
   std::vector<ListedFile> listed_;
   std::vector<ListedFile> retired_;
 };

@@ -22,6 +22,13 @@ bool MayJoin(Files files, const MergeLimits& limits) {
   if (LastRun(files).size() < files.size() || std::ranges::any_of(limits.snapshots, divides)) {
     return false;
   }
+  const auto is_cold_proof = [&](const ListedFile& records) {
+    return records.is_cold() && Next(records.description.last) >= files.front().description.first;
+  };
+  if (std::ranges::any_of(files, &ListedFile::is_cold) ||
+      std::ranges::any_of(limits.records, is_cold_proof)) {
+    return false;
+  }
   // Records, tables and marks each take about a third of history.
   const std::uint64_t shares =
       files.front().description.kind == Kind::kRecords ? 3 : 3 * kShardCount;
@@ -132,6 +139,29 @@ std::uint64_t BytesFrom(const Catalog& catalog, Version version) {
              count_from(range.first);
   }
   return static_cast<std::uint64_t>(bytes);
+}
+
+std::vector<ListedFile> NextCold(const Catalog& catalog, const ColdLimits& limits) {
+  const auto should_move = [&](const ListedFile& file) {
+    const Description& range = file.description;
+    if (file.is_cold() || range.last > limits.old_through || range.last >= limits.horizon ||
+        range.last < limits.floor) {
+      return false;
+    }
+    if (range.kind == Kind::kRecords) return range.first > Next(limits.floor);
+    if (range.kind == Kind::kMarks) return true;
+    const ListedFile* const snapshot = catalog.SnapshotAt(range.shard, Previous(limits.horizon));
+    return snapshot != nullptr && snapshot != &file && range.last <= snapshot->description.last;
+  };
+  std::vector<ListedFile> files;
+  std::ranges::copy_if(catalog.listed(), std::back_inserter(files), should_move);
+  return files;
+}
+
+const ListedFile* ColdCopyOf(const Catalog& catalog, const ListedFile& retired) {
+  const Description& range = retired.description;
+  const ListedFile* const cover = catalog.Find(range.kind, range.shard, range.last);
+  return cover != nullptr && cover->is_cold() ? cover : nullptr;
 }
 
 std::uint64_t MergingBytes(Files files) {

@@ -71,12 +71,24 @@ struct SnapshotLimits {
 std::optional<StackFiles> NextSnapshot(const Catalog& catalog, std::size_t shard,
                                        const SnapshotLimits& limits);
 
+struct ColdLimits {
+  Version floor{};
+  Version horizon{};  // The lowest.
+  Version old_through{};
+};
+// The old files that should move to the cold folder. Execution reads the stack at the horizon, and
+// a start reads the floor's header, so the files that hold those stay.
+std::vector<ListedFile> NextCold(const Catalog& catalog, const ColdLimits& limits);
+// The cold file that a retired one was moved to, or null.
+const ListedFile* ColdCopyOf(const Catalog& catalog, const ListedFile& retired);
+
 struct MergeLimits {
   Version floor{};
   std::optional<std::uint64_t> retained_versions;
   std::uint64_t memory_bytes = 0;
   std::span<const ListedFile> snapshots;  // For tables, those of their shard.
   std::optional<std::uint64_t> retained_bytes;
+  std::span<const ListedFile> records;  // For marks, which are proved by them.
 };
 // About the most memory that merging these files takes.
 std::uint64_t MergingBytes(std::span<const ListedFile> files);
@@ -84,7 +96,7 @@ std::uint64_t MergingBytes(std::span<const ListedFile> files);
 // is at most three times the total so far. No merge crosses a snapshot, and the tables before one
 // all join. Records and marks merge sixteen at a time while under 1 GiB. No result spans over a
 // quarter of the retention window, or of its share of the retained size, so that pruning can free
-// it in time.
+// it in time. No merge reads a cold file.
 std::span<const ListedFile> NextMerge(std::span<const ListedFile> series,
                                       const MergeLimits& limits);
 

@@ -95,6 +95,7 @@ Status CheckSectors(const SectorReader& sectors) {
 }
 
 Address Workshop::AddressOf(const ListedFile& file) const {
+  if (file.is_cold()) return {file.cold_folder, file.identity};
   const bool is_of_shard = file.description.kind != Kind::kRecords;
   return {is_of_shard ? table_folders.at(file.description.shard) : records_folder, file.identity};
 }

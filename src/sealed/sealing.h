@@ -38,13 +38,15 @@ struct Workshop {
   std::size_t marks_piece_bytes = kMarksPieceBytes;
   WorkerPool* workers = nullptr;  // Each takes about a MiB.
   ListCache* lists = nullptr;     // For the files that Open gives.
+  Disk* cold_disk = &disk;
 
+  Disk& DiskOf(const ListedFile& file) const { return file.is_cold() ? *cold_disk : disk; }
   Address AddressOf(const ListedFile& file) const;
   // None if the file's pieces may be large, since each worker would hold one.
   WorkerPool* WorkersFor(const Description& description) const;
   template <typename Opened>
   Result<std::shared_ptr<const Opened>> Open(const ListedFile& file) const {
-    TF_ASSIGN(Opened opened, Opened::Open(disk, AddressOf(file), compressor));
+    TF_ASSIGN(Opened opened, Opened::Open(DiskOf(file), AddressOf(file), compressor));
     opened.KeepListsIn(lists);
     return std::make_shared<const Opened>(std::move(opened));
   }

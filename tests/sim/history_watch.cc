@@ -18,7 +18,7 @@ void HistoryWatch::Look(NodeId id) {
   const EngineStatistics now = replica->engine()->statistics();
   const EngineOptions options = cluster_.OptionsOf(id).engine;
   seen.own_floor = now.own_floor.value_or(Version{0});
-  if (!options.retained_versions && now.floor < now.own_floor) seen.had_archive = true;
+  if (!options.prunes() && now.floor < now.own_floor) seen.had_archive = true;
   if (seen.had_archive && !ArchiveHoldsData(ArchiveOptions(options), cluster_.files(id))) {
     cluster_.oracle().Report("H1: {} deleted its archive", cluster_.genesis().Describe(id));
   }
@@ -38,7 +38,7 @@ void HistoryWatch::Look(NodeId id) {
     const VersionRange lost{seen.held->first, replaced ? seen.held->last : Previous(held->first)};
     const std::optional<std::uint64_t> window = options.retained_versions;
     const bool expired =
-        window && Number(lost.last) + *window <= Number(cluster_.oracle().certified());
+        (window && Number(lost.last) + *window <= Number(cluster_.oracle().certified())) || (options.retained_bytes && !replaced);
     if (!expired && seen.discards_due > 0) {
       --seen.discards_due;
     } else if (!expired) {
@@ -64,7 +64,7 @@ Status HistoryWatch::Resync(NodeId id, ResyncRequest request) {
 
 void HistoryWatch::CheckKeptElsewhere(NodeId id, const VersionRange& deleted) {
   for (const NodeId peer : cluster_.replicas()) {
-    if (peer == id || cluster_.OptionsOf(peer).engine.retained_versions) continue;
+    if (peer == id || cluster_.OptionsOf(peer).engine.prunes()) continue;
     Look(peer);
     const std::optional<VersionRange>& held = replicas_[peer].held;
     if (held && held->first <= deleted.first && held->last >= deleted.last) return;

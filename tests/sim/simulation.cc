@@ -5,6 +5,7 @@
 #include <memory>
 #include <random>
 
+#include "disk/files.h"
 #include "sim/banks.h"
 #include "sim/clients.h"
 #include "support/sim_runtime.h"
@@ -36,13 +37,18 @@ ClusterOptions ShapeOf(const SimulationOptions& simulation, std::mt19937_64& ran
   options.adjust_replica = [retained = random() % 4 == 0 ? 5 + random() % 40 : 0,
                             replay_limit = random() % 3 == 0 ? 8 + random() % 30 : 0,
                             scrubs = random() % 2 == 0, cramped = random() % 4 == 0,
-                            wide = simulation.seed % 4 == 0,
+                            wide = simulation.seed % 4 == 0, has_cold = simulation.seed % 5 < 2,
                             keepers = simulation.seed / 4 % 4](ReplicaOptions& replica) {
     if (wide) replica.engine.threads = 3;  // So each store has a writer, as on most real nodes.
     if (cramped) replica.engine.memory_bytes = 64 << 10;
     // In most runs that prune, some members keep everything.
     const bool keeps = keepers != 0 && Number(replica.self) % 3 + 1 == keepers;
     if (retained != 0 && !keeps) replica.engine.retained_versions = retained;
+    if (has_cold) {
+      // It outlasts the data directory, so old images meet stamps that are ahead of them.
+      replica.engine.cold_directory = ParentOf(kPinPath);
+      replica.engine.hot_versions = 8;
+    }
     if (replay_limit != 0) replica.replay_limit_versions = replay_limit;
     if (scrubs) replica.engine.scrub_bytes_per_second = 256 << 10;
   };

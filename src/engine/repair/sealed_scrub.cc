@@ -16,7 +16,7 @@ using sealed::ListedFile;
 Result<bool> CheckGroups(const Site& site, const sealed::Workshop& workshop, const ListedFile& file,
                          std::uint64_t first, std::uint64_t count) {
   const Status checked = [&]() -> Status {
-    Disk& disk = workshop.disk;
+    Disk& disk = workshop.DiskOf(file);
     TF_ASSIGN(const auto sectors, sealed::SectorReader::Open(disk, workshop.AddressOf(file)));
     for (auto group = first; group < sectors->group_count() && group - first < count; ++group) {
       TF_ASSIGN(const bool is_bad, sectors->Scrub(group));

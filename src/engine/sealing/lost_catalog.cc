@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "base/check.h"
+#include "engine/cold/cold_folder.h"
 
 namespace tallyfold {
 namespace {
@@ -21,26 +22,31 @@ class CatalogRebuilder {
   Result<sealed::Catalog> Run() {
     TF_TRY(Search(workshop_.records_folder));
     for (const std::string& folder : workshop_.table_folders) TF_TRY(Search(folder));
+    TF_ASSIGN(const sealed::ColdFolder cold,
+              FindColdFolder(*workshop_.cold_disk, stores_.site().options.cold_directory));
+    if (!cold.path.empty()) TF_TRY(Search(cold.path, /*is_cold=*/true));
     // The records come first, and vouch for the rest.
     for (auto& [series, files] : found_) {
       TF_ASSIGN(std::vector<ListedFile> own, KeepOwn(std::move(files)));
       std::ranges::copy(Choose(std::move(own)), std::back_inserter(taken_));
     }
-    return sealed::Catalog().With({.added = taken_});
+    return sealed::Catalog().With({.added = taken_, .cold = cold});
   }
 
  private:
-  Status Search(const std::string& folder) {
-    const Result<std::vector<std::string>> names = workshop_.disk.List(folder);
+  Status Search(const std::string& folder, bool is_cold = false) {
+    Disk& disk = is_cold ? *workshop_.cold_disk : workshop_.disk;
+    const Result<std::vector<std::string>> names = disk.List(folder);
     if (names.status().code() == Code::kNotFound) return {};
     TF_TRY(names.status());
     for (const std::string& name : *names) {
       const std::optional<sealed::Identity> identity = sealed::IdentityOf(name);
       if (!identity || name != NameOf(*identity)) continue;
-      const auto sectors = sealed::SectorReader::Open(workshop_.disk, {folder, *identity});
+      const auto sectors = sealed::SectorReader::Open(disk, {folder, *identity});
       if (IsSealedDamage(sectors.status())) continue;
       TF_TRY(sectors.status());
-      const ListedFile file{*identity, (*sectors)->description(), (*sectors)->file_bytes()};
+      ListedFile file{*identity, (*sectors)->description(), (*sectors)->file_bytes()};
+      if (is_cold) file.cold_folder = folder;
       if (file.description.ledger == marker_.identity.ledger &&
           workshop_.AddressOf(file).folder == folder) {
         found_[{file.description.kind, file.description.shard}].push_back(file);

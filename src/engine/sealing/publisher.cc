@@ -61,13 +61,14 @@ Status Publisher::Resume() {
   for (const Found& file : found) present.insert(file.address.identity);
 
   for (const sealed::ListedFile& file : catalog.listed()) {
-    if (present.contains(file.identity)) continue;
+    if (file.is_cold() || present.contains(file.identity)) continue;
     site_.lost_files.Add(file,
                          Error(Code::kCorrupt, "{} is missing", workshop_.AddressOf(file).path()));
   }
-  for (const auto& [identity, range, file_bytes, log_span] : catalog.retired()) {
+  for (const sealed::ListedFile& file : catalog.retired()) {
+    const sealed::Description& range = file.description;
     const sealed::ListedFile* const cover = catalog.Find(range.kind, range.shard, range.last);
-    if (cover != nullptr && present.contains(identity) && present.erase(cover->identity) > 0) {
+    if (cover != nullptr && present.contains(file.identity) && present.erase(cover->identity) > 0) {
       TF_TRY(CheckSealedFile(site_, workshop_, *cover).status());
     }
   }
@@ -100,7 +101,10 @@ Status Publisher::Publish(sealed::CatalogChange change) {
   TF_ASSIGN(const Hash hash, WriteCatalog(site_.disk, site_.options.directory, next));
   TF_TRY(committer_.Amend([&](OverallMarker& marker) { marker.catalog = hash; }));
   published_ = hash;
-  for (const sealed::Identity& identity : std::exchange(deleted_, {})) read_back_.erase(identity);
+  for (const sealed::Identity& identity : std::exchange(deleted_, {})) {
+    read_back_.erase(identity);
+    released_.erase(identity);
+  }
   read_back_.merge(IdentitiesOf(change.added));
   files_.catalog().Publish(std::move(next));
   site_.lost_files.KeepListed(*files_.catalog().Pin());
@@ -120,8 +124,14 @@ Status Publisher::Expire(const sealed::CatalogChange& change) {
   return Publish(change);
 }
 
+void Publisher::Release(const sealed::Identity& retired) {
+  released_.insert(retired);
+  is_tidy_ = false;
+}
+
 Status Publisher::ReadBack(const sealed::ListedFile& file) {
-  const auto sectors = sealed::SectorReader::Open(workshop_.disk, workshop_.AddressOf(file));
+  const auto sectors =
+      sealed::SectorReader::Open(workshop_.DiskOf(file), workshop_.AddressOf(file));
   Status status = sectors.status();
   if (status.ok() && (!read_back_.contains(file.identity) || site_.lost_files.Has(file.identity)))
     status = CheckSectors(**sectors);
@@ -149,7 +159,11 @@ Status Publisher::Tidy() {
   }
   TF_TRY(sync_changed());
 
-  const std::vector<sealed::ListedFile> unpinned = files_.catalog().Deletable();
+  std::vector<sealed::ListedFile> unpinned = files_.catalog().Deletable();
+  const std::size_t awaiting_mover = std::erase_if(unpinned, [&](const sealed::ListedFile& file) {
+    return (file.is_cold() || sealed::ColdCopyOf(*catalog, file) != nullptr) &&
+           !IsReleased(file.identity);
+  });
   const std::set<sealed::Identity> deletable = IdentitiesOf(unpinned);
   std::vector<std::string> strays;
   for (const auto& [address, path] : found) {
@@ -165,7 +179,7 @@ Status Publisher::Tidy() {
   for (const sealed::ListedFile& file : unpinned) {
     files_.Close(file.identity);
     // An earlier try may have removed it, and failed before the sync.
-    changed.insert(workshop_.AddressOf(file).folder);
+    if (!file.is_cold()) changed.insert(workshop_.AddressOf(file).folder);
   }
   TF_TRY(sync_changed());
   deleted_.assign(deletable.begin(), deletable.end());
@@ -175,7 +189,7 @@ Status Publisher::Tidy() {
                                   strays.size(), strays.front()));
   }
   TF_TRY(RemoveOtherCatalogs(disk, site_.options.directory, published_));
-  is_tidy_ = deletable.size() == retired.size();
+  is_tidy_ = deletable.size() + awaiting_mover == retired.size();
   return {};
 }
 

@@ -40,6 +40,11 @@ class Publisher {
   // opened. Otherwise the file becomes a suspect.
   Status ReadBack(const sealed::ListedFile& file);
 
+  // A retired file that is cold, or was moved to a cold one, waits for the mover to say that the
+  // cold folder's part is done.
+  void Release(const sealed::Identity& retired);
+  bool IsReleased(const sealed::Identity& retired) const { return released_.contains(retired); }
+
   Status ScrubCatalog();
 
  private:
@@ -63,6 +68,7 @@ class Publisher {
   bool has_resumed_ = false;
   bool is_tidy_ = false;
   std::set<sealed::Identity> read_back_;
+  std::set<sealed::Identity> released_;
   std::vector<sealed::Identity> deleted_;  // The catalog still has them as retired.
 };
 

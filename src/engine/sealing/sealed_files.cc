@@ -38,7 +38,7 @@ SealedFiles::SealedFiles(const Site& site)
   workshop_.lists = &lists_;
 }
 
-sealed::Workshop SealedFiles::WorkshopOn(Disk& disk) {
+sealed::Workshop SealedFiles::WorkshopOn(Disk& disk, Disk* cold_disk) {
   sealed::Workshop workshop{disk, site_.runtime, compressor_,
                             site_.DirectoryOf(StoreNames().front())};
   for (std::size_t shard = 0; shard < kShardCount; ++shard) {
@@ -48,6 +48,7 @@ sealed::Workshop SealedFiles::WorkshopOn(Disk& disk) {
   // One piece is being read, while the last is held both plain and encoded.
   workshop.marks_piece_bytes = std::clamp<std::uint64_t>(
       SealingBytes(site_.options) / 4, sealed::kMarksPieceBytes / 8, sealed::kMarksPieceBytes);
+  workshop.cold_disk = cold_disk != nullptr ? cold_disk : &site_.cold.disk();
   return workshop;
 }
 
@@ -134,7 +135,10 @@ SealedStatistics SealedFiles::Statistics(Version floor) const {
       .files = catalog->listed().size(), .stray_files = strays_, .reads = reads_};
   const Version point = Previous(sealed::FirstGap(*catalog, floor).first);
   if (point > floor) statistics.point = point;
-  for (const sealed::ListedFile& file : catalog->listed()) statistics.disk_bytes += file.file_bytes;
+  for (const sealed::ListedFile& file : catalog->listed()) {
+    statistics.disk_bytes += file.file_bytes;
+    if (file.is_cold()) statistics.cold_bytes += file.file_bytes;
+  }
   return statistics;
 }
 

@@ -45,7 +45,7 @@ class SealedFiles {
 
   sealed::CurrentCatalog& catalog() { return catalog_; }
   // For work that reaches the site's files through another layer of disk.
-  sealed::Workshop WorkshopOn(Disk& disk);
+  sealed::Workshop WorkshopOn(Disk& disk, Disk* cold_disk = nullptr);
 
   // `Opened` is Table, Records or Marks. The caller has pinned a catalog that lists the file.
   template <typename Opened>

@@ -1,6 +1,7 @@
 #include "engine/sealing/sealed_shard.h"
 
 #include "base/check.h"
+#include "engine/repair/stack_repair.h"
 #include "sealed/policy.h"
 
 namespace tallyfold {
@@ -14,18 +15,15 @@ Result<Subtree> ReadShard(StoreSet& stores, const sealed::Catalog& catalog, std:
   TF_ASSIGN(const auto records,
             files.Open<sealed::Records>(*catalog.Find(Kind::kRecords, 0, version)));
   TF_ASSIGN(const auto summary, sealed::RecordsCursor(*records).Summarise(version));
-  TF_ASSIGN(const sealed::Stack stack,
-            sealed::OpenStack(sealed::StackAt(catalog, shard, version),
-                              std::bind_front(&SealedFiles::Open<sealed::Table>, &files)));
   const Prefix prefix = Prefix::Nth(shard, kShardBits);
-  const ShardHistory::BaseScan base = stores.state().HistoryOf(shard)->ScanBase(prefix);
-  sealed::BaseReader read_base;
-  if (!stack.has_snapshot()) read_base = [&] { return stores.Watch(base.next()); };
   Status visited;
-  TF_TRY(sealed::ScanShard(&stack, read_base, prefix, version, [&](const sealed::Entry& entry) {
-    visited = visit(entry.position.key_hash, entry.key, *entry.value);
+  const auto pass_on = [&](const Hash& key_hash, std::string_view key, std::string_view value, std::optional<std::uint64_t>) {
+    visited = visit(key_hash, key, value);
     return visited.ok();
-  }));
+  };
+  BaseScan base = stores.state().HistoryOf(shard)->ScanBase(prefix);
+  base.next = [&stores, next = base.next] { return stores.Watch(next()); };
+  TF_TRY(ScanStack(files, base, prefix, version, pass_on));
   TF_TRY(visited);
   return summary.end.shard_roots[shard];
 }

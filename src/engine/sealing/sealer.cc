@@ -55,7 +55,7 @@ Sealer::Sealer(StoreSet& stores, Gate& gate, Committer& committer)
       interval_(std::chrono::milliseconds(std::max(site_.options.tuning.seal_interval_ms, 1U))),
       pace_(site_, gate, [&committer] { return committer.busy_time(); }),
       paced_disk_(site_.disk, [this] { return !pace_.Yield().ok(); }),
-      workshop_(stores.sealed().WorkshopOn(paced_disk_)),
+      workshop_(stores.sealed().WorkshopOn(paced_disk_, &cold_disk_)),
       publisher_(stores, committer, workshop_),
       seal_at_(site_.runtime.Now() + interval_),
       logged_when_sealed_(LoggedBytes()),
@@ -83,6 +83,7 @@ void Sealer::Run() {
                                     {&Sealer::Merge},
                                     {&Sealer::MergeMarks},
                                     {&Sealer::TakeSnapshot},
+                                    {&Sealer::MoveCold},
                                     {&Sealer::ScrubCatalog}});
   while (has_more_.exchange(false) || pace_.Rest(std::min(interval_, kLookInterval))) {
     for (Step& step : steps) {
@@ -345,7 +346,8 @@ Status Sealer::Merge() {
 
 Status Sealer::MergeMarks() {
   const sealed::Catalog catalog = Current();
-  const sealed::MergeLimits limits = Limits();
+  sealed::MergeLimits limits = Limits();
+  limits.records = catalog.Series(Kind::kRecords);
   std::vector<std::span<const ListedFile>> groups;
   std::vector<ListedFile> inputs;
   for (const std::span<const ListedFile> series : AllSeries(catalog, {Kind::kMarks})) {

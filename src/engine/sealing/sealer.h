@@ -10,6 +10,7 @@
 #include <optional>
 
 #include "disk/stoppable_disk.h"
+#include "engine/cold/cold_mover.h"
 #include "engine/sealing/horizons.h"
 #include "engine/sealing/mender.h"
 
@@ -37,6 +38,7 @@ class Sealer {
   Status Merge();
   Status MergeMarks();
   Status TakeSnapshot();
+  Status MoveCold() { return cold_.Step(); }
   Status ScrubCatalog();
 
   // A copy, since a pin would keep the files that a step retires from being deleted.
@@ -58,10 +60,12 @@ class Sealer {
   const Duration interval_;
   BackgroundPace pace_;
   StoppableDisk paced_disk_;
+  StoppableDisk cold_disk_{site_.cold.disk(), [this] { return pace_.stopping(); }};
 
   BlockingMutex step_mutex_{site_.runtime};  // Guards the rest, but for the thread.
   sealed::Workshop workshop_;
   Publisher publisher_;
+  ColdMover cold_{stores_, gate_, publisher_};
   Mender mender_{stores_,    gate_, workshop_,
                  publisher_, pace_, [this](std::uint64_t bytes) { return HasRoom(bytes); }};
   MarksSealer marks_{gate_, workshop_, pace_};

@@ -126,6 +126,7 @@ Result<EngineOptions> EngineOptionsOf(const NodeConfig& config) {
   TF_ASSIGN(options.memory_bytes, EngineMemory(config.memory_bytes));
   options.threads = config.threads.value_or(DefaultThreads(config.memory_bytes));
   options.retained_versions = config.retained_versions;
+  options.hot_versions = config.hot_versions;
   options.retained_bytes = config.retained_bytes;
   options.tuning.segment_bytes = SegmentBytesOf(config);
   options.tuning.seal_interval_ms = config.seal_interval / std::chrono::milliseconds(1);

@@ -99,6 +99,8 @@ void ReadStorage(TomlTable table, NodeConfig& config) {
       table.Check("retain_size", Error(Code::kInvalid, "it must be at least 1MiB"));
     }
   }
+  table.Read("cold_path", config.cold_path);
+  table.Read("hot_versions", config.hot_versions);
   table.ReadSize("segment_size", config.segment_bytes);
   table.Check("segment_size", CheckSegmentSize(config.segment_bytes));
   table.ReadSize("scrub_per_second", config.scrub_bytes_per_second);
@@ -174,6 +176,9 @@ data_dir = {}
 {}
 # How much disk the kept versions may take, beside the state itself.
 {}
+# A directory on a cheaper volume, to which all but the newest hot_versions move.
+{}
+{}
 # The size of log files, which retention frees whole. Without it, the window and the memory set it.
 {}
 # How fast cold data is read back and checked. Zero turns that off.
@@ -191,6 +196,9 @@ replay_limit_versions = {}
            std::to_string(config.retained_versions.value_or(0)), "10000000"),
       Line("retain_size", config.retained_bytes.has_value(),
            SizeText(config.retained_bytes.value_or(0)), "\"500GiB\""),
+      Line("cold_path", !config.cold_path.empty(), Text(config.cold_path),
+           "\"/mnt/cold/tallyfold\""),
+Line("hot_versions", config.hot_versions != NodeConfig().hot_versions, std::to_string(config.hot_versions), "10000000"),
       Line("segment_size", config.segment_bytes != 0, SizeText(config.segment_bytes), "\"256MiB\""),
       SizeText(config.scrub_bytes_per_second), config.replay_limit_versions, StoreNames().back());
 }

@@ -47,6 +47,8 @@ struct NodeConfig {
   std::map<std::string, Path> store_paths;
   std::optional<std::uint64_t> retained_versions;
   std::optional<std::uint64_t> retained_bytes;
+  Path cold_path;
+  std::uint64_t hot_versions = EngineOptions().hot_versions;
   std::uint64_t segment_bytes = 0;  // Zero leaves it to the node.
   std::uint64_t scrub_bytes_per_second = EngineOptions().scrub_bytes_per_second;
   Duration seal_interval = std::chrono::milliseconds(Tuning().seal_interval_ms);

@@ -76,6 +76,7 @@ Status CheckStorageOf(const NodeConfig& config, const Network* network) {
 EngineOptions StorePlacesOf(const NodeConfig& config) {
   EngineOptions options{.directory = config.data_dir.string(), .create_directory = false};
   for (const auto& [store, path] : config.store_paths) options.store_directories[store] = path;
+  options.cold_directory = config.cold_path;
   return options;
 }
 

@@ -221,6 +221,7 @@ void SectorReader::ReadTogether(std::span<Wanted> wanted) {
     const std::uint64_t first = one.extent.offset / kSectorPayloadBytes;
     const std::size_t count = SectorsUnder(one.extent);
     if (count > kGroupDataSectors) continue;
+    if (!asked.empty() && &asked.front()->file->disk_ != &one.file->disk_) continue;
     asked.push_back(&one);
     requests.push_back(
         {one.file->file_.get(), OffsetOf(first),

@@ -105,7 +105,7 @@ class SectorReader {
     Extent extent;
     std::string bytes;
   };
-  // Reads from files of one disk in parallel. It leaves empty what is long or
+  // Reads in parallel. It leaves empty what is long, is on another disk than the first, or
   // meets any trouble, for Read to deal with.
   static void ReadTogether(std::span<Wanted> wanted);
 

@@ -1,0 +1,180 @@
+#include "engine/cold/cold_mover.h"
+
+#include "base/check.h"
+#include "disk/files.h"
+#include "engine/cold/cold_folder.h"
+#include "sealed/file/copy.h"
+#include "sealed/policy.h"
+
+namespace tallyfold {
+namespace {
+
+using sealed::ListedFile;
+
+constexpr Duration kRetryPause = std::chrono::seconds(5);
+// A round's files share a write of the marker, and none frees its space before that.
+constexpr std::uint64_t kRoundBytes = 256 << 20;
+// A full volume must still take a stamp, which comes before the deletions that free it.
+constexpr std::uint64_t kSpareBytes = 64 << 10;
+
+}  // namespace
+
+ColdMover::ColdMover(StoreSet& stores, Gate& gate, Publisher& publisher)
+    : site_(stores.site()),
+      stores_(stores),
+      files_(stores.sealed()),
+      gate_(gate),
+      publisher_(publisher),
+      disk_(site_.cold.DiskUntil([this](Duration) { return stopping_.load(); })) {}
+
+ColdMover::~ColdMover() {
+  stopping_ = true;
+  thread_.reset();
+}
+
+Status ColdMover::Step() {
+  if (thread_ != nullptr) {
+    if (!has_ended_.exchange(false)) return {};
+    thread_.reset();
+    TF_TRY(Conclude(std::exchange(round_, {})));
+  }
+  const bool has_folder = !files_.catalog().Pin()->cold().path.empty();
+  if (site_.runtime.Now() < retry_at_ || (!has_folder && site_.options.cold_directory.empty()))
+    return {};
+  Round round = Plan();
+  if (is_tidy_ && round.to_delete.empty() && round.to_confirm.empty() && round.to_copy.empty())
+    return {};
+  round_ = std::move(round);
+  thread_ = site_.runtime.Spawn("mover", [this] {
+    round_.status = Work(round_);
+    has_ended_ = true;
+  });
+  return {};
+}
+
+bool ColdMover::NeedsFolder(const sealed::Catalog& catalog) const {
+  const std::string& directory = site_.options.cold_directory;
+  const std::string& path = catalog.cold().path;
+  return !directory.empty() &&
+         (path.empty() || path != JoinPath(directory, path.substr(path.rfind('/') + 1)));
+}
+
+ColdMover::Round ColdMover::Plan() const {
+  Round round{.catalog = *files_.catalog().Pin()};
+  for (const ListedFile& file : files_.catalog().Deletable()) {
+    if (publisher_.IsReleased(file.identity)) continue;
+    if (file.is_cold()) {
+      round.to_delete.insert(file.identity);
+    } else if (const ListedFile* const cold = sealed::ColdCopyOf(round.catalog, file)) {
+      round.to_confirm.push_back({file, *cold});
+    }
+  }
+  if (site_.options.cold_directory.empty()) return round;
+  const std::shared_ptr<const OverallMarker> marker = gate_.marker();
+  const std::uint64_t newest = Number(marker->version());
+  // Execution follows the logs' own horizons, which trail the marker's.
+  Version horizon = marker->version();
+  for (Store* store : stores_.stores()) horizon = std::min(horizon, store->commit_log()->horizon().version);
+  round.to_copy = sealed::NextCold(
+      round.catalog,
+      {.floor = marker->floor,
+       .horizon = horizon,
+       .old_through = Version{newest - std::min(newest, site_.options.hot_versions)}});
+  return round;
+}
+
+Status ColdMover::Work(Round& round) {
+  if (NeedsFolder(round.catalog)) {
+    TF_ASSIGN(round.new_folder, FindFolder(round.catalog.cold()));
+    return {};
+  }
+  TF_TRY(TidyColdFolder(*disk_, round.catalog, round.to_delete));
+  round.released.assign(round.to_delete.begin(), round.to_delete.end());
+
+  // One bad file holds no other back.
+  Status damage;
+  const auto pass_over = [&](const Status& status, const ListedFile& file) {
+    if (!IsSealedDamage(status)) return status;
+    files_.Suspect(file.identity);
+    damage = status;
+    return Status();
+  };
+  for (const auto& [hot, cold] : round.to_confirm) {
+    if (site_.lost_files.Has(cold.identity)) continue;
+    const auto sectors = sealed::SectorReader::Open(*disk_, {cold.cold_folder, cold.identity});
+    const Status read = !sectors.ok() || compared_.contains(cold.identity)
+                            ? sectors.status()
+                            : CheckSectors(**sectors);
+    if (read.ok()) round.released.push_back(hot.identity);
+    TF_TRY(pass_over(read, cold));
+  }
+  // Their space is freed before more is copied.
+  if (!round.released.empty()) return damage;
+
+  std::uint64_t bytes = 0;
+  for (const ListedFile& hot : round.to_copy) {
+    if (bytes >= kRoundBytes || site_.lost_files.Has(hot.identity)) continue;
+    const Result<ListedFile> cold = Copy(hot, round.catalog.cold().path);
+    TF_TRY(pass_over(cold.status(), hot));
+    if (cold.ok()) round.copied.push_back({hot, *cold});
+    bytes += hot.file_bytes;
+  }
+  return damage;
+}
+
+// A folder that the catalog names is never made again, since only the operator can say that its
+// files are lost.
+Result<sealed::ColdFolder> ColdMover::FindFolder(sealed::ColdFolder folder) {
+  const std::string& directory = site_.options.cold_directory;
+  if (folder.path.empty()) {
+    folder.path =
+        JoinPath(directory, fmt::format("{}{:016x}", kColdFolderStem, site_.runtime.Random()));
+    TF_TRY(disk_->CreateDirectory(folder.path));
+  } else {
+    const std::string old_path = folder.path;
+    folder.path = JoinPath(directory, old_path.substr(old_path.rfind('/') + 1));
+    TF_TRY(disk_->List(folder.path).status().During("looking for the folder that was " + old_path));
+  }
+  TF_TRY(disk_->SyncDirectory(directory));
+  return folder;
+}
+
+Result<ListedFile> ColdMover::Copy(const ListedFile& hot, const std::string& folder) {
+  TF_ASSIGN(const std::uint64_t free_bytes, disk_->FreeBytes(folder));
+  if (free_bytes < hot.file_bytes + kSpareBytes)
+    return Error(Code::kDiskFull, "{} is full", folder);
+  ListedFile cold = hot;
+  cold.identity = sealed::Identity::Random(site_.runtime);
+  cold.cold_folder = folder;
+  const sealed::Address from = files_.WorkshopOn(site_.disk).AddressOf(hot);
+  TF_ASSIGN(const auto source, sealed::SectorReader::Open(site_.disk, from));
+  TF_TRY(sealed::CopyFile(*source, *disk_, {folder, cold.identity}));
+  return cold;
+}
+
+Status ColdMover::Conclude(const Round& round) {
+  for (const sealed::Identity& identity : round.released) publisher_.Release(identity);
+  is_tidy_ = round.status.ok() && round.copied.empty() && !round.new_folder;
+  if (!round.status.ok()) retry_at_ = site_.runtime.Now() + kRetryPause;
+  if (std::exchange(reported_, round.status.message()) != round.status.message() &&
+      !round.status.ok()) {
+    site_.runtime.Log(Severity::kWarning, round.status.During("moving old history").ToString());
+  }
+
+  compared_.clear();
+  sealed::CatalogChange change{.cold = round.new_folder};
+  for (const auto& [hot, cold] : round.copied) {
+    // A merge or pruning may have retired it meanwhile.
+    const std::shared_ptr<const sealed::Catalog> catalog = files_.catalog().Pin();
+    const sealed::Description& range = hot.description;
+    const ListedFile* const listed = catalog->Find(range.kind, range.shard, range.last);
+    if (listed == nullptr || *listed != hot) continue;
+    change.retired.push_back(hot.identity);
+    change.added.push_back(cold);
+    change.cold = {cold.cold_folder, catalog->cold().moves + 1, cold.identity.low};
+    compared_.insert(cold.identity);
+  }
+  return change.cold ? publisher_.Publish(change) : Status();
+}
+
+}  // namespace tallyfold

@@ -1,0 +1,73 @@
+#pragma once
+
+// Moves old sealed files to the cold folder, by the four steps of every change (publisher.h). The
+// sealer's thread plans a round and publishes its outcome. The round itself has a thread of its
+// own, so sealing never waits for the cold volume.
+//
+//   crash during                  the next round
+//   copying or comparing          removes the draft, and the hot file is still listed
+//   the marker's write            takes either catalog
+//   stamping or renaming          finishes them, and reads the cold file back again
+//   deleting the hot file         reads the cold file back again, and deletes the hot one
+
+#include <atomic>
+#include <memory>
+#include <set>
+
+#include "engine/sealing/publisher.h"
+
+namespace tallyfold {
+
+// For the sealer's thread.
+class ColdMover {
+ public:
+  ColdMover(StoreSet& stores, Gate& gate, Publisher& publisher);
+  // Cuts short the round that is under way, even if the volume hangs.
+  ~ColdMover();
+
+  // Publishes a round that has ended, and starts another if there is work for it.
+  Status Step();
+
+ private:
+  struct Move {
+    sealed::ListedFile hot;
+    sealed::ListedFile cold;
+  };
+  struct Round {
+    sealed::Catalog catalog;  // A copy, since a pin would keep retired files from being deleted.
+    std::set<sealed::Identity> to_delete;
+    std::vector<Move> to_confirm;  // Published, with the hot file still there.
+    std::vector<sealed::ListedFile> to_copy;
+
+    std::optional<sealed::ColdFolder> new_folder;
+    std::vector<sealed::Identity> released;  // For Publisher::Release.
+    std::vector<Move> copied;
+    Status status;
+  };
+
+  bool NeedsFolder(const sealed::Catalog& catalog) const;
+  Round Plan() const;
+  Status Conclude(const Round& round);
+  // These run on the round's thread.
+  Status Work(Round& round);
+  Result<sealed::ColdFolder> FindFolder(sealed::ColdFolder folder);
+  Result<sealed::ListedFile> Copy(const sealed::ListedFile& hot, const std::string& folder);
+
+  const Site& site_;
+  StoreSet& stores_;
+  SealedFiles& files_;
+  Gate& gate_;
+  Publisher& publisher_;
+  std::atomic<bool> stopping_ = false;
+  const std::unique_ptr<Disk> disk_;
+  bool is_tidy_ = false;
+  Time retry_at_{};
+  std::string reported_;
+  std::set<sealed::Identity> compared_;  // The cold files that the last round copied.
+
+  Round round_;  // The thread's, until it has ended.
+  std::atomic<bool> has_ended_ = false;
+  std::unique_ptr<Thread> thread_;
+};
+
+}  // namespace tallyfold

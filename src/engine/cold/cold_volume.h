@@ -1,0 +1,64 @@
+#pragma once
+
+// The only way to the cold volume, which may be slow, hang or vanish. Each call runs on a helper
+// thread and owns its buffers, so its caller can leave without it. Until such a call has ended, all
+// others fail at once, so it cannot be overtaken and few callers ever wait for a hung volume.
+//
+// A missing file or a failed read is passed on only if the file's folder is there and answers. Any
+// other trouble is kUnavailable, which nothing takes for damage. A file that is being read holds no
+// descriptor between calls, so its volume can be unmounted and mounted again.
+
+#include <deque>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <string_view>
+#include <vector>
+
+#include "tallyfold/disk.h"
+
+namespace tallyfold {
+
+inline constexpr std::string_view kColdStampName = "stamp";
+
+// Any thread may call it.
+class ColdVolume {
+ public:
+  ColdVolume(Disk& below, Runtime& runtime);
+  // Waits for the calls that are under way.
+  ~ColdVolume();
+
+  // Its calls give up after a few seconds.
+  Disk& disk() { return *disk_; }
+  // Its calls wait until `gives_up`, which is asked often, is true of the time since they began.
+  using Patience = std::function<bool(Duration)>;
+  std::unique_ptr<Disk> DiskUntil(Patience gives_up);
+
+ private:
+  class DetachedDisk;
+  class DetachedFile;
+  struct Call {
+    std::function<void()> run;
+    bool has_ended = false;
+    bool is_abandoned = false;
+  };
+
+  // Whether it ran to its end. With no patience, the caller does not wait.
+  bool Run(std::function<void()> run, const Patience& gives_up);
+  void Work();
+
+  Disk& below_;
+  Runtime& runtime_;
+  const std::unique_ptr<Disk> disk_;
+
+  std::mutex mutex_;  // Guards the rest.
+  const std::unique_ptr<Condition> changed_;
+  std::deque<std::shared_ptr<Call>> queue_;
+  std::size_t unfinished_calls_ = 0;
+  std::size_t abandoned_calls_ = 0;
+  std::size_t thread_count_ = 0;
+  bool stopping_ = false;
+  std::vector<std::unique_ptr<Thread>> threads_;
+};
+
+}  // namespace tallyfold

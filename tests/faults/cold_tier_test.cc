@@ -1,0 +1,241 @@
+// Old sealed files move to a second volume, whose troubles cost only the reads that need it.
+
+#include <gmock/gmock.h>
+
+#include "disk/files.h"
+#include "faults/scenarios.h"
+
+namespace tallyfold {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr const char* kCold = "/cold";
+
+RigOptions FewKeys(std::size_t count = 16) {
+  return {.history = {.key_count = count,
+                      .genesis_keys = count / 2,
+                      .max_transactions = 4,
+                      .large_value_bytes = 6000},
+          .cuts_logs = true};
+}
+
+SealedStatistics SealedOf(CrashRig& rig) { return rig.engine().statistics().sealed; }
+
+Status SealInRounds(CrashRig& rig, std::size_t rounds) {
+  for (std::size_t round = 0; round < rounds; ++round) {
+    TF_TRY(rig.CommitBlocks(2));
+    TF_TRY(rig.engine().Compact());
+    rig.runtime().Sleep(20s);  // Each shard has a turn at a snapshot.
+    rig.Settle();
+  }
+  return {};
+}
+
+Status SetColdDirectory(CrashRig& rig) {
+  rig.engine_options().cold_directory = kCold;
+  rig.engine_options().hot_versions = 2;
+  return rig.files().CreateDirectory(kCold);
+}
+
+// Of twelve versions, files of every kind are cold from the third to the tenth.
+void RunWithColdFiles(const std::function<void(CrashRig&)>& body) {
+  CrashRig::Run(FewKeys(), [&](CrashRig& rig) {
+    rig.engine_options().tuning.stack_bytes = 1;
+    ASSERT_OK(SetColdDirectory(rig));
+    ASSERT_OK(rig.Boot());
+    ASSERT_OK(SealInRounds(rig, 6));
+    ASSERT_GT(SealedOf(rig).cold_bytes, SealedOf(rig).disk_bytes / 2);
+    body(rig);
+  });
+}
+
+void ExpectWholeAndTidy(CrashRig& rig) {
+  rig.CheckContents();
+  EXPECT_EQ(PathsWith(rig, ".sealed").size(), SealedOf(rig).files);
+  EXPECT_THAT(PathsWith(rig, ".sealed.new"), testing::IsEmpty());
+  EXPECT_THAT(rig.engine().statistics().damage, testing::IsEmpty());
+}
+
+void ExpectOnlyOldReadsToFail(CrashRig& rig) {
+  ASSERT_OK(SealInRounds(rig, 1));
+  EXPECT_EQ(SealedOf(rig).horizon, rig.model().tip());
+  EXPECT_EQ(rig.engine().floor(), Version{0});
+  EXPECT_TRUE(HasCode(rig.engine().ReadAt(Version{5}), Code::kUnavailable));
+  const std::vector<std::string> names = rig.model().Keys();
+  const std::vector<std::string_view> keys(names.begin(), names.end());
+  const auto old = *rig.engine().ReadAt(Version{1});
+  EXPECT_TRUE(HasCode(old->Get(keys), Code::kUnavailable));
+  EXPECT_TRUE(HasCode(old->Changes(keys[0], 9), Code::kUnavailable));
+
+  ASSERT_OK(rig.Commit(WideBlock("recent", 16)));
+  const Version written = rig.model().tip();
+  ASSERT_OK(SealInRounds(rig, 1));
+  const auto recent = *rig.engine().ReadAt(written);
+  const std::string key = RandomHistory::Key(0);
+  EXPECT_OK(recent->Get(keys));
+  EXPECT_EQ(recent->Changes(key, 1)->front().value, "recent");
+  EXPECT_TRUE(HasCode(recent->Changes(key, 1000), Code::kUnavailable));
+  EXPECT_THAT(rig.engine().statistics().damage, testing::IsEmpty());
+}
+
+void MoveAll(CrashRig& rig, const std::string& from, const std::string& to) {
+  rig.Stop();
+  Transplant(rig.files(), from, rig, to);
+  ASSERT_OK(RemoveAll(rig.files(), from));
+}
+
+TEST(ColdTier, EveryVersionReadsTheSameWhereverTheSettingPoints) {
+  RunWithColdFiles([](CrashRig& rig) {
+    ExpectWholeAndTidy(rig);
+    MoveAll(rig, kCold, "/other");
+    for (const char* const directory : {"/other", ""}) {
+      rig.engine_options().cold_directory = directory;
+      ASSERT_OK(rig.Recover());
+      ASSERT_OK(SealInRounds(rig, 1));
+      ExpectWholeAndTidy(rig);
+      rig.Stop();
+    }
+  });
+}
+
+TEST(ColdTier, AVolumeThatHangsOrFailsStopsNoStartCommitSealingOrRollback) {
+  for (const std::string fault : {"hold", "fail times=forever"}) {
+    RunWithColdFiles([&](CrashRig& rig) {
+      const std::vector<std::string> before = PathsWith(rig, ".sealed", kCold);
+      rig.Stop();
+      rig.engine_options().scrub_bytes_per_second = 8 << 20;
+      Inject(rig, fault + " op=all path=/cold");
+      ASSERT_OK(rig.Recover());
+      ExpectOnlyOldReadsToFail(rig);
+      EXPECT_OK(rig.Recover());
+      EXPECT_OK(rig.CommitBlocks(1));
+      rig.disk().ClearFaults();
+      rig.disk().Release();
+      rig.Settle();
+      ExpectWholeAndTidy(rig);
+      EXPECT_THAT(PathsWith(rig, ".sealed", kCold), testing::IsSupersetOf(before));
+    });
+  }
+}
+
+TEST(ColdTier, NothingIsWrittenUnderABareMountPointOrFetchedAgain) {
+  RunWithColdFiles([](CrashRig& rig) {
+    const std::vector<std::string> before = PathsWith(rig, ".sealed", kCold);
+    MoveAll(rig, kCold, "/away");
+    ASSERT_OK(SetColdDirectory(rig));
+    rig.engine_options().scrub_bytes_per_second = 8 << 20;
+    ASSERT_OK(rig.Recover());
+    ExpectOnlyOldReadsToFail(rig);
+    EXPECT_THAT(*rig.files().List(kCold), testing::IsEmpty());
+    EXPECT_TRUE(HasCode(VerifyDirectory(rig.engine_options(), rig.files(), rig.runtime()),
+                        Code::kUnavailable));
+    MoveAll(rig, "/away", kCold);
+    ASSERT_OK(rig.Recover());
+    ExpectWholeAndTidy(rig);
+    EXPECT_THAT(PathsWith(rig, ".sealed", kCold), testing::IsSupersetOf(before));
+  });
+}
+
+TEST(ColdTier, MakingTheFolderAgainDeclaresItsFilesLostAndTheyComeBack) {
+  RunWithColdFiles([](CrashRig& rig) {
+    CrashRig peer(rig.runtime(), rig.options());
+    ASSERT_OK(Follow(peer, rig.model(), rig.model().tip()));
+    HealthyPeer source(peer);
+    const std::string folder = ParentOf(PathsWith(rig, ".sealed", kCold).front());
+    MoveAll(rig, kCold, "/away");
+    ASSERT_OK(RemoveAll(rig.files(), "/away"));
+    ASSERT_OK(CreateDirectories(rig.files(), folder));
+    rig.engine_options().scrub_bytes_per_second = 8 << 20;
+    ASSERT_OK(rig.Recover());
+    rig.runtime().Sleep(1min);
+    ASSERT_OK(rig.engine().FetchLostHistory(source));
+    rig.runtime().Sleep(2min);
+    ExpectWholeAndTidy(rig);
+  });
+}
+
+TEST(ColdTier, AnOlderImageChangesNothingThere) {
+  RunWithColdFiles([](CrashRig& rig) {
+    const DiskImage old = rig.Image();
+    const Model model = rig.model();
+    ASSERT_OK(SealInRounds(rig, 2));
+    const DiskImage newer = rig.Image(kCold);
+    RestoreImage(rig, old);
+    rig.Expect(model, model.tip(), /*acknowledged=*/true);
+    rig.engine_options().retained_versions = 9;
+    ASSERT_OK(rig.Recover());
+    ASSERT_OK(SealInRounds(rig, 4));
+    rig.CheckContents();
+    EXPECT_TRUE(rig.Image(kCold) == newer);
+  });
+}
+
+TEST(ColdTier, RetentionFreesIt) {
+  RunWithColdFiles([](CrashRig& rig) {
+    for (const std::uint64_t window : {6, 1}) {
+      const std::uint64_t bytes = SealedOf(rig).cold_bytes;
+      rig.Stop();
+      rig.engine_options().retained_versions = window;
+      ASSERT_OK(rig.Recover());
+      rig.Settle();
+      ExpectWholeAndTidy(rig);
+      EXPECT_LT(SealedOf(rig).cold_bytes, bytes);
+    }
+    EXPECT_EQ(SealedOf(rig).cold_bytes, 0);
+  });
+}
+
+TEST(ColdTier, ParityMendsItAndALostCatalogFindsIt) {
+  RunWithColdFiles([](CrashRig& rig) {
+    rig.Stop();
+    const DiskImage whole = rig.Image(kCold);
+    auto [path, bytes] = *whole.begin();
+    bytes[0] ^= 1;
+    ASSERT_OK(WriteRawFile(rig.files(), path, bytes));
+    for (const std::string& copy : PathsWith(rig, "catalog-")) ASSERT_OK(rig.files().Remove(copy));
+    rig.engine_options().scrub_bytes_per_second = 8 << 20;
+    ASSERT_OK(rig.Recover());
+    rig.runtime().Sleep(1min);
+    ExpectWholeAndTidy(rig);
+    EXPECT_TRUE(rig.Image(kCold) == whole);
+  });
+}
+
+class ColdSweep : public SweepTest {
+ protected:
+  // The folder is made, and two files of records move there.
+  static void Run(Fault fault) {
+    RunSweep({.rig = FewKeys(6),
+              .fault = std::move(fault),
+              .before = [](CrashRig& rig) -> Status {
+                TF_TRY(rig.Boot());
+                TF_TRY(SealInRounds(rig, 4));
+                rig.Stop();
+                return SetColdDirectory(rig);
+              },
+              .during = [](CrashRig& rig) -> Status {
+                TF_TRY(rig.Open());
+                rig.Settle();
+                return {};
+              },
+              .after =
+                  [](CrashRig& rig) {
+                    rig.CutPower();
+                    ASSERT_OK(rig.Recover());
+                    ExpectWholeAndTidy(rig);
+                    EXPECT_EQ(PathsWith(rig, ".sealed", kCold).size(), 2);
+                  }});
+  }
+};
+
+TEST_P(ColdSweep, PowerCuts) { Run({.kind = Fault::Kind::kPowerCut}); }
+TEST_P(ColdSweep, Failures) { Run({.kind = Fault::Kind::kFail}); }
+TEST_P(ColdSweep, FlippedBits) {
+  Run({.kind = Fault::Kind::kFlipBit, .operations = Operations::kAll, .path = kCold});
+}
+
+INSTANTIATE_TEST_SUITE_P(, ColdSweep, AllSlices());
+
+}  // namespace
+}  // namespace tallyfold

@@ -1,0 +1,63 @@
+// Clusters whose history is limited by size, or lies on a cold volume.
+
+#include "disk/fault_command.h"
+#include "disk/files.h"
+#include "sim/scenario.h"
+#include "support/expect.h"
+
+namespace tallyfold::sim {
+namespace {
+
+using std::chrono::seconds;
+
+constexpr NodeId kSource{0};
+constexpr NodeId kJoiner{2};
+
+TEST(Tiers, ANodeWithASizeNeverFetchesWhatItHasPruned) {
+  const auto adjust = [](ReplicaOptions& options) {
+    if (options.self == kJoiner) options.engine.retained_bytes = 1 << 20;
+  };
+  Scenario::Run({.validators = 1, .followers = 1, .adjust_replica = adjust}, [](Scenario& s) {
+    s.BringAll();
+    for (int round = 0; round < 4; ++round) {
+      s.AwaitServing({kJoiner}, s.Pay(kSource, 30));
+      s.Sleep(seconds(8));
+      s.Stop(kJoiner, Cluster::Ending::kKill);
+      s.Bring({kJoiner});
+    }
+    s.Sleep(seconds(20));
+    const EngineStatistics held = s.replica(kJoiner)->engine()->statistics();
+    EXPECT_GT(held.floor, Version{0});
+    EXPECT_LT(held.floor, Version{100});
+    EXPECT_EQ(held.floor, held.own_floor);
+  });
+}
+
+TEST(Tiers, AJoinerGetsColdHistoryOnceTheVolumeIsBack) {
+  const auto adjust = [](ReplicaOptions& options) {
+    if (options.self != kSource) return;
+    options.engine.cold_directory = ParentOf(kPinPath);
+    options.engine.hot_versions = 8;
+  };
+  Scenario::Run({.validators = 1, .followers = 1, .adjust_replica = adjust}, [](Scenario& s) {
+    s.BringAll();
+    for (int round = 0; round < 5; ++round) {
+      s.Pay(kSource, 10);
+      s.Sleep(seconds(20));
+    }
+    ASSERT_GT(s.replica(kSource)->engine()->statistics().sealed.cold_bytes, 0);
+    ASSERT_OK(RunFaultCommand(s.disk(kSource), "fail op=all path=/history- times=forever"));
+    s.Stop(kJoiner, Cluster::Ending::kKill);
+    s.Wipe(kJoiner);
+    s.Bring({kJoiner});
+    s.AwaitServing({kSource, kJoiner}, s.Pay(kSource, 10));
+    s.Sleep(seconds(20));
+    EXPECT_GT(s.replica(kJoiner)->engine()->floor(), Version{0});
+    EXPECT_TRUE(s.replica(kSource)->engine()->statistics().damage.empty());
+    s.disk(kSource).ClearFaults();
+    s.Await([&] { return s.replica(kJoiner)->engine()->floor() == Version{0}; });
+  });
+}
+
+}  // namespace
+}  // namespace tallyfold::sim
