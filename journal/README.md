@@ -68,6 +68,8 @@ each design decision, with the options that lost and their figures. Both record 
 - [Sealed files](decisions/sealed-files.md)
 - [Sealing in the engine](decisions/sealing.md)
 - [Deleting the logs that sealed files replace](decisions/horizons.md)
+- [Pruning without old logs](decisions/pruning-without-logs.md)
+- [The cold tier](decisions/cold-tier.md)
 - [Gaps that nothing proves](decisions/unproved-gaps.md)
 - [Restoring over data](decisions/restoring-over-data.md)
 

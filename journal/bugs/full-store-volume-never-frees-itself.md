@@ -1,4 +1,4 @@
-# A full volume that holds only state shards cannot be pruned (open)
+# A full volume that holds only state shards cannot be pruned
 
 **Found by** an independent model tester of limits.
 
@@ -6,9 +6,8 @@
 
 **Cause.** A shard drops its log only after it has written a new base. The only reserve is on the data directory's volume, where pruning the ledger stores also makes room.
 
-**Why it is open.** No fix was tried. It needs a reserve on each such volume that is as large as the next base. The shard does not know that size, since large values
-lie only in its log, and such a reserve would take a large part of every existing volume.
+**Fix.** Such a volume has [a reserve of its own](../decisions/pruning-without-logs.md#a-full-disk), which is lent only to pruning.
 
-**Test.** `test_freeing_space.py::test_a_window_frees_a_full_volume_of_one_shard`, which is expected to fail.
+**Test.** `test_freeing_space.py::test_a_window_frees_a_full_volume_of_one_shard`.
 
 That the floor sometimes never rose was [another bug](retried-commits-starve-pruning.md).

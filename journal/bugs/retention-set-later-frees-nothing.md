@@ -1,4 +1,4 @@
-# Setting retention on a small, full node frees nothing (open)
+# Setting retention on a small, full node frees nothing
 
 **Found by** an independent model tester of state and sync.
 
@@ -6,8 +6,6 @@
 
 **Cause.** A log keeps the segment size that it began with, and retention frees only whole segments. Each log's one large segment also holds the newest version.
 
-**Why it is open.** No fix was tried. Starting new segments at the new size is not enough, since nothing commits on a full disk to move the floor past the old
-one. A fix must free part of a file. Punching holes needs a new disk call in every layer, and a durable record of where the log begins. Splitting the file needs
-logs with segments of mixed sizes.
+**Fix.** Where a log's segments are larger than the configured size, pruning raises its horizon, which punches a hole in the first.
 
-**Test.** `test_freeing_space.py::test_a_window_and_a_segment_size_that_are_set_later_free_a_full_disk`, which is expected to fail.
+**Test.** `test_freeing_space.py::test_a_window_and_a_segment_size_that_are_set_later_free_a_full_disk`.

@@ -41,7 +41,7 @@ def test_old_versions_are_unavailable_only_while_their_volume_is_away(make_clust
     cold.rename(away)
     node = restart()
     pay()
-    refused = cluster.run("get", "--version", 2, "--timeout", "2s", "account", PAYER, check=False)
+    refused = cluster.run("get", "--version", 2, "--timeout", "2s", "account", PAYER, code=None)
     assert "unavailable" in refused.stderr
     assert floor_of(cluster, "v0") == 0
     away.rename(cold)

@@ -38,7 +38,8 @@ void HistoryWatch::Look(NodeId id) {
     const VersionRange lost{seen.held->first, replaced ? seen.held->last : Previous(held->first)};
     const std::optional<std::uint64_t> window = options.retained_versions;
     const bool expired =
-        (window && Number(lost.last) + *window <= Number(cluster_.oracle().certified())) || (options.retained_bytes && !replaced);
+        (window && Number(lost.last) + *window <= Number(cluster_.oracle().certified())) ||
+        (options.retained_bytes && !replaced);
     if (!expired && seen.discards_due > 0) {
       --seen.discards_due;
     } else if (!expired) {

@@ -1,5 +1,7 @@
 #include "engine/cold/cold_folder.h"
 
+#include <algorithm>
+
 #include "base/check.h"
 #include "disk/files.h"
 #include "engine/cold/cold_volume.h"

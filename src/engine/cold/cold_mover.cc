@@ -74,7 +74,8 @@ ColdMover::Round ColdMover::Plan() const {
   const std::uint64_t newest = Number(marker->version());
   // Execution follows the logs' own horizons, which trail the marker's.
   Version horizon = marker->version();
-  for (Store* store : stores_.stores()) horizon = std::min(horizon, store->commit_log()->horizon().version);
+  for (Store* store : stores_.stores())
+    horizon = std::min(horizon, store->commit_log()->horizon().version);
   round.to_copy = sealed::NextCold(
       round.catalog,
       {.floor = marker->floor,

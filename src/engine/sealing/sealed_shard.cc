@@ -17,7 +17,8 @@ Result<Subtree> ReadShard(StoreSet& stores, const sealed::Catalog& catalog, std:
   TF_ASSIGN(const auto summary, sealed::RecordsCursor(*records).Summarise(version));
   const Prefix prefix = Prefix::Nth(shard, kShardBits);
   Status visited;
-  const auto pass_on = [&](const Hash& key_hash, std::string_view key, std::string_view value, std::optional<std::uint64_t>) {
+  const auto pass_on = [&](const Hash& key_hash, std::string_view key, std::string_view value,
+                           std::optional<std::uint64_t>) {
     visited = visit(key_hash, key, value);
     return visited.ok();
   };

@@ -35,7 +35,8 @@ std::uint64_t SegmentBytesOf(const NodeConfig& config) {
   if (config.segment_bytes != 0) return config.segment_bytes;
   const std::uint64_t usual = Tuning().segment_bytes;
   const std::uint64_t window =
-      std::min(config.retained_versions.value_or(usual), usual) * kPageBytes;
+      std::min(std::min(config.retained_versions.value_or(usual), usual) * kPageBytes,
+               config.retained_bytes.value_or(UINT64_MAX) / 64);
   return std::min(std::bit_floor(std::max(window, config.memory_bytes / 64)), usual);
 }
 

@@ -181,7 +181,7 @@ data_dir = {}
 {}
 # The size of log files, which retention frees whole. Without it, the window and the memory set it.
 {}
-# How fast cold data is read back and checked. Zero turns that off.
+# How fast stored data is read back and checked. Zero turns that off.
 scrub_per_second = {}
 # With retain_versions, a node that is further behind than both fetches a snapshot.
 replay_limit_versions = {}
@@ -198,7 +198,8 @@ replay_limit_versions = {}
            SizeText(config.retained_bytes.value_or(0)), "\"500GiB\""),
       Line("cold_path", !config.cold_path.empty(), Text(config.cold_path),
            "\"/mnt/cold/tallyfold\""),
-Line("hot_versions", config.hot_versions != NodeConfig().hot_versions, std::to_string(config.hot_versions), "10000000"),
+      Line("hot_versions", config.hot_versions != NodeConfig().hot_versions,
+           std::to_string(config.hot_versions), "10000000"),
       Line("segment_size", config.segment_bytes != 0, SizeText(config.segment_bytes), "\"256MiB\""),
       SizeText(config.scrub_bytes_per_second), config.replay_limit_versions, StoreNames().back());
 }
