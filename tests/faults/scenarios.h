@@ -58,6 +58,9 @@ class HealthyPeer final : public RepairSource {
 
   Result<VersionRecords> FetchRecords(Version version) override;
   Result<EntryList> FetchEntries(const Header& header, const Prefix& prefix) override;
+  Result<ByteList> FetchShardRoots(std::span<const Header> headers) override {
+    return peer_.engine().ShardRoots(headers.front().version, headers.size());
+  }
 
  private:
   CrashRig& peer_;

@@ -46,6 +46,9 @@ TEST(Tiers, AJoinerGetsColdHistoryOnceTheVolumeIsBack) {
       s.Sleep(seconds(20));
     }
     ASSERT_GT(s.replica(kSource)->engine()->statistics().sealed.cold_bytes, 0);
+    // A restart takes the blocks out of its memory.
+    s.Stop(kSource, Cluster::Ending::kKill);
+    s.Bring({kSource});
     ASSERT_OK(RunFaultCommand(s.disk(kSource), "fail op=all path=/history- times=forever"));
     s.Stop(kJoiner, Cluster::Ending::kKill);
     s.Wipe(kJoiner);
