@@ -43,7 +43,7 @@ Version HorizonRaiser::Replaced() const {
                   ReplacedThrough(*stores_.sealed().catalog().Pin(), marker->floor, bases));
 }
 
-Status HorizonRaiser::RaiseIfDue() {
+Status HorizonRaiser::RaiseIfDue(bool lacks_room) {
   const Version replaced = Replaced();
   if (replaced <= Lowest()) return {};
   const Time now = site_.runtime.Now();
@@ -52,7 +52,7 @@ Status HorizonRaiser::RaiseIfDue() {
   }
   const StoreSet::LogBytes logs = stores_.MeasureLogs();
   const bool are_long = logs.kept_bytes >= kLongLogsBytes;
-  const bool has_waited = now >= waiting_->until;
+  const bool has_waited = lacks_room || now >= waiting_->until;
   if (!are_long && !has_waited) return {};
   const Version wanted = are_long ? replaced : std::min(replaced, waiting_->version);
 

@@ -34,8 +34,8 @@ class HorizonRaiser {
                 MarksSealer& marks);
 
   // Proofs are quicker from the logs, so a sealed version stays in short ones for one more interval
-  // of sealing.
-  Status RaiseIfDue();
+  // of sealing, unless the disk is nearly full.
+  Status RaiseIfDue(bool lacks_room);
   // kNotReady if it falls short of the versions that the logs always keep before `committed`.
   Status RaiseNow(Version committed);
 

@@ -19,7 +19,7 @@ constexpr Duration kLongestRetryPause = std::chrono::minutes(10);
 constexpr Duration kPauseBetweenScrubs = std::chrono::minutes(1);
 // The smallest files of a range, marks included, take this much.
 constexpr std::uint64_t kLeastRoomBytes = 400 << 10;
-constexpr std::uint64_t kRoomPerRangeByte = 8;
+constexpr std::uint64_t kRoomPerRangeByte = 3;
 constexpr std::uint64_t kMemoryPerUnsealedByte = 16;
 constexpr std::uint64_t kMostThreads = 8;
 // Each takes about a MiB, from the quarter that a range's tables leave.
@@ -208,7 +208,10 @@ Status Sealer::Seal() {
   const sealed::Gap gap = sealed::FirstGap(catalog, marker->log_floor());
   if (gap.first > *goal || gap.first == unsealable_) return {};
   TF_ASSIGN(const std::uint64_t room_bytes, RoomToSeal());
-  if (room_bytes < kLeastRoomBytes) return {};
+  if (room_bytes < kLeastRoomBytes) {
+    goal_ = goal;
+    return {};
+  }
   const std::uint64_t range_bytes = std::min(memory_bytes_, room_bytes / kRoomPerRangeByte);
 
   publisher_.ExpectDrafts();
@@ -260,16 +263,19 @@ Status Sealer::Doubt(const Status& status, std::span<const ListedFile> files) {
   return status;
 }
 
+Status Sealer::RaiseHorizons() {
+  TF_ASSIGN(const std::uint64_t room_bytes, RoomToSeal());
+  return horizons_.RaiseIfDue(room_bytes < kRoomPerRangeByte * memory_bytes_);
+}
+
 Status Sealer::SealMarks() {
   const sealed::Catalog catalog = Current();
   const Version floor = gate_.marker()->floor;
   const Status status = [&]() -> Status {
     TF_ASSIGN(const std::vector<sealed::Description> wanted, marks_.Wanted(catalog));
     if (wanted.empty()) return {};
-    // Marks are about as large as their records.
-    const ListedFile* const records = catalog.Find(Kind::kRecords, 0, wanted.front().last);
     TF_ASSIGN(const std::uint64_t room_bytes, RoomToSeal());
-    if (room_bytes < kLeastRoomBytes / 2 + records->file_bytes) return {};
+    if (room_bytes == 0) return {};
     publisher_.ExpectDrafts();
     TF_ASSIGN(std::vector<ListedFile> files,
               sealed::WriteMarks(workshop_, wanted, std::bind_front(&MarksSealer::Fill, &marks_),

@@ -34,7 +34,7 @@ class Sealer {
   Status Drop();
   Status Seal();
   Status SealMarks();
-  Status RaiseHorizons() { return horizons_.RaiseIfDue(); }
+  Status RaiseHorizons();
   Status Merge();
   Status MergeMarks();
   Status TakeSnapshot();
