@@ -394,8 +394,8 @@ TEST(Sealing, FreesAFullDiskFromWithinTheReserve) {
     rig.engine_options().tuning.segment_bytes = 2 << 20;
     rig.engine_options().tuning.logged_versions = 0;
     ASSERT_OK(rig.Boot());
-    for (char fill = 'a'; fill < 'm'; ++fill) {
-      ASSERT_OK(rig.Commit(WideBlock(std::string(8000, fill), 20)));
+    for (char fill = 'a'; fill <= 'z'; ++fill) {
+      ASSERT_OK(rig.Commit(WideBlock(std::string(8000, fill), 30)));
     }
     ASSERT_OK(rig.disk().SetQuota({.bytes = rig.disk().Usage()->bytes}));
     EXPECT_TRUE(HasCode(rig.CommitBlocks(1), Code::kDiskFull));

@@ -52,13 +52,15 @@ TEST(Tiers, AJoinerGetsColdHistoryOnceTheVolumeIsBack) {
     ASSERT_OK(RunFaultCommand(s.disk(kSource), "fail op=all path=/history- times=forever"));
     s.Stop(kJoiner, Cluster::Ending::kKill);
     s.Wipe(kJoiner);
-    s.Bring({kJoiner});
-    s.AwaitServing({kSource, kJoiner}, s.Pay(kSource, 10));
+    s.Start(kJoiner);
+    const Version last = s.Pay(kSource, 10);
     s.Sleep(seconds(20));
-    EXPECT_GT(s.replica(kJoiner)->engine()->floor(), Version{0});
+    EXPECT_LT(s.CommittedAt(kJoiner), last);
+    EXPECT_NE(s.replica(kJoiner)->status().state, ReplicaState::kStranded);
     EXPECT_TRUE(s.replica(kSource)->engine()->statistics().damage.empty());
     s.disk(kSource).ClearFaults();
-    s.Await([&] { return s.replica(kJoiner)->engine()->floor() == Version{0}; });
+    s.AwaitServing({kJoiner}, last);
+    EXPECT_EQ(s.replica(kJoiner)->engine()->floor(), Version{0});
   });
 }
 

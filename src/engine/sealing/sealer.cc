@@ -17,7 +17,7 @@ using sealed::ListedFile;
 constexpr Duration kLookInterval = std::chrono::seconds(1);
 constexpr Duration kLongestRetryPause = std::chrono::minutes(10);
 constexpr Duration kPauseBetweenScrubs = std::chrono::minutes(1);
-// The smallest files of a range, marks included, take this much.
+// The smallest files of a range, marks included, take this much. A range must free more.
 constexpr std::uint64_t kLeastRoomBytes = 400 << 10;
 constexpr std::uint64_t kRoomPerRangeByte = 3;
 constexpr std::uint64_t kMemoryPerUnsealedByte = 16;
@@ -212,7 +212,8 @@ Status Sealer::Seal() {
     goal_ = goal;
     return {};
   }
-  const std::uint64_t range_bytes = std::min(memory_bytes_, room_bytes / kRoomPerRangeByte);
+  const std::uint64_t range_bytes =
+      std::min(memory_bytes_, std::max(room_bytes / kRoomPerRangeByte, 2 * kLeastRoomBytes));
 
   publisher_.ExpectDrafts();
   TF_ASSIGN(SealedRange range, SealRange(gate_, workshop_, pace_, gap.first,
