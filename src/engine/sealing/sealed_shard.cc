@@ -42,11 +42,11 @@ SealedShard SealedShardAt(StoreSet& stores, std::size_t shard, Version version) 
     }
   }
   const sealed::StackFiles stack = sealed::StackAt(*catalog, shard, version);
-  if (stack.tables.empty() || (stack.snapshot == nullptr && !stack.Reaches(base)) ||
+  if ((stack.snapshot == nullptr && !stack.Reaches(base)) ||
       catalog->Find(Kind::kRecords, 0, version) == nullptr) {
     return found;
   }
-  found.log_position = stack.tables.back().log_span.begin;
+  if (!stack.tables.empty()) found.log_position = stack.tables.back().log_span.begin;
   found.read = [&stores, catalog, shard, version](const auto& visit) -> Result<Subtree> {
     Result<Subtree> root = ReadShard(stores, *catalog, shard, version, visit);
     if (!IsSealedDamage(root.status())) return root;

@@ -166,7 +166,10 @@ Result<bool> Shard::WorthRebasing(Version version) const {
 Status Shard::Rebase(Version version, const std::atomic<bool>& interrupted) {
   const SealedShard sealed = SealedAt(*this, version);
   const Result<FrameInfo> frame = log().Find(version);
-  if (!sealed.read || frame.status().code() != Code::kPruned) TF_TRY(frame.status());
+  if (frame.status().code() != Code::kPruned) TF_TRY(frame.status());
+  if (!frame.ok() && !sealed.read) {
+    return Error(Code::kUnavailable, "no sealed files lead up to version {}", Number(version));
+  }
   // Nothing is replayed over a base whose frame has gone, so any shape will do, and chains may
   // forget less than they could.
   const std::string outline =
