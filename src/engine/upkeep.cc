@@ -10,6 +10,7 @@
 #include "engine/directory/folders.h"
 #include "engine/history/archive.h"
 #include "engine/history/opening_proof.h"
+#include "engine/sealing/sealed_shard.h"
 
 namespace tallyfold {
 namespace {
@@ -201,6 +202,10 @@ Time Upkeep::Prune() {
   const Version wanted = retention_.WantedFloor(*marker, in_a_hurry_);
   const bool due = wanted > marker->floor;
   if (marker->archive == ArchiveState::kDropped) files_to_drop_ = true;
+  if (began >= look_at_bases_at_) {
+    look_at_bases_at_ = began + std::chrono::milliseconds(site_.options.tuning.seal_interval_ms);
+    files_to_drop_ = files_to_drop_ || AnyBaseHoldsLogsBack(stores_, marker->floor);
+  }
   if (!due && !files_to_drop_) return kNever;
 
   Status status = due ? RaiseFloor(wanted) : Status();

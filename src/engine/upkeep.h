@@ -84,6 +84,7 @@ class Upkeep {
   bool files_to_drop_;
   std::array<Horizon, kStoreCount> dropped_below_;
   Time drop_again_at_{};
+  Time look_at_bases_at_{};
   std::uint64_t opening_kept_for_ = 0;  // The accumulator's size then, down to a power of two.
   std::optional<OpeningProof> unwritten_opening_;
   Time rest_until_{};

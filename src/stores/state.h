@@ -54,6 +54,7 @@ using SealedVisitor =
 struct SealedShard {
   std::uint64_t replaced_bytes = 0;  // Of the files that the base would let go.
   std::uint64_t log_position = 0;    // The version's frame starts no earlier.
+  bool holds_logs_back = false;      // No horizon can rise until there is such a base.
   // Visits the entries in order of hash, and returns the root that they must give. It is null if
   // the files do not lead up to the version, and trouble with them is kUnavailable.
   using Visitor = std::function<Status(const Hash&, std::string_view key, std::string_view value)>;

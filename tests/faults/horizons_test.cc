@@ -123,6 +123,26 @@ TEST(Horizons, ABacklogShrinksAndAStartThenReadsNoMoreThanItDidForAShortHistory)
   });
 }
 
+TEST(Horizons, ALedgerThatWasOncePrunedShrinksThoughItsBasesLieBelowTheFloor) {
+  CrashRig::Run({.retained_versions = 4, .cuts_logs = true}, [](CrashRig& rig) {
+    Tuning& tuning = rig.engine_options().tuning;
+    tuning.segment_bytes = 1 << 20;
+    const std::uint32_t interval_ms = std::exchange(tuning.seal_interval_ms, UINT32_MAX);
+    ASSERT_OK(Booted(8)(rig));
+    rig.Stop();
+    rig.engine_options().retained_versions.reset();
+    tuning.seal_interval_ms = interval_ms;
+    ASSERT_OK(rig.Recover());
+    const auto proofs = InclusionProofs(rig);
+    rig.Stop();
+    ASSERT_OK(rig.Recover());
+    EXPECT_EQ(rig.engine().floor(), Version{5});
+    EXPECT_EQ(HorizonOf(rig), rig.model().tip());
+    EXPECT_EQ(InclusionProofs(rig), proofs);
+    rig.RecoverAndCheck();
+  });
+}
+
 TEST(Horizons, ARestoredFloorOutlastsItsLogs) {
   for (const bool with_records : {true, false}) {
     CrashRig::Run({.cuts_logs = true}, [&](CrashRig& rig) {

@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "engine/repair/stack_repair.h"
+#include "engine/sealing/horizons.h"
 #include "sealed/policy.h"
 
 namespace tallyfold {
@@ -41,6 +42,18 @@ SealedShard SealedShardAt(StoreSet& stores, std::size_t shard, Version version) 
       if (file.description.last > base) found.replaced_bytes += file.file_bytes;
     }
   }
+  // Sealing starts at the floor, which may lie above the base. A short window overtakes it again
+  // and again, so that is worth a base only once the logs are long.
+  const sealed::StackFiles above{.tables = sealed::TablesThrough(*catalog, shard, Next(version))};
+  if (!above.tables.empty() && !above.Reaches(base)) {
+    std::uint64_t logged_bytes = 0;
+    for (const sealed::ListedFile& table : catalog->Series(Kind::kTable, shard)) {
+      if (table.description.first > version)
+        logged_bytes += table.log_span.end - table.log_span.begin;
+    }
+    found.holds_logs_back =
+        !stores.site().options.prunes() || logged_bytes >= kLongLogsBytes / kShardCount;
+  }
   const sealed::StackFiles stack = sealed::StackAt(*catalog, shard, version);
   if ((stack.snapshot == nullptr && !stack.Reaches(base)) ||
       catalog->Find(Kind::kRecords, 0, version) == nullptr) {
@@ -58,6 +71,14 @@ SealedShard SealedShardAt(StoreSet& stores, std::size_t shard, Version version) 
     return Status(Code::kUnavailable, root.status().message());
   };
   return found;
+}
+
+bool AnyBaseHoldsLogsBack(StoreSet& stores, Version floor) {
+  if (stores.sealed().catalog().Pin()->listed().empty()) return false;
+  for (std::size_t shard = 0; shard < kShardCount; ++shard) {
+    if (SealedShardAt(stores, shard, floor).holds_logs_back) return true;
+  }
+  return false;
 }
 
 }  // namespace tallyfold

@@ -6,5 +6,6 @@ namespace tallyfold {
 
 // For StateOptions::sealed_shard. The result pins a catalog.
 SealedShard SealedShardAt(StoreSet& stores, std::size_t shard, Version version);
+bool AnyBaseHoldsLogsBack(StoreSet& stores, Version floor);
 
 }  // namespace tallyfold

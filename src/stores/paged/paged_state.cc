@@ -348,7 +348,9 @@ class PagedState final : public State {
     TF_ASSIGN(const FrameInfo frame,
               merkle_.log().Find(std::max(floor_.load(), merkle_.log().horizon().version)));
     TF_TRY(merkle_.log().DropBelow(frame.position));
-    if (std::exchange(pruned_for_, floor_) != floor_) shards_to_prune_ = kShardCount;
+    if (std::exchange(pruned_for_, floor_) != floor_ || shards_to_prune_ == 0) {
+      shards_to_prune_ = kShardCount;
+    }
     for (bool worked = false; !worked && shards_to_prune_ > 0;) {
       const Result<bool> pruned = Prune(next_to_prune_);
       const Status status = shards_[next_to_prune_]->Blame(pruned.status());

@@ -145,6 +145,7 @@ Result<bool> Shard::WorthRebasing(Version version) const {
   const std::shared_ptr<const Base> current = base();
   if (version <= current->version()) return false;
   const SealedShard sealed = SealedAt(*this, version);
+  if (sealed.holds_logs_back) return true;
   std::uint64_t freed_bytes = sealed.replaced_bytes;
   const std::uint64_t first_end = log().begin_position() + log().options().segment_bytes;
   if (log().flushed_position() >= first_end) {
