@@ -34,6 +34,7 @@ The sealer raises the horizons, so that no file can be given up between its chec
 
 - **A restored node's first version was in no file.** Sealing starts after the floor, since a file begins with the shard roots of the version before, which such a node never had. That version now gets a file of its own, which begins with no roots.
 - **A node that had once pruned never shrank.** An upgrade of real data showed it. Its shards' bases lay below the floor, where no table led, and a new base would not have freed a whole segment. Holding the horizons back now counts as a reason for one.
+- **A long merge let the logs grow.** One thread did both, and at 15,000 transfers a second the logs reached 1.5 GB behind a merge of 630 MB. Merges and snapshots now get a thread of their own, and sealing goes on beside one that lasts.
 - **A file that was proved long ago may have rotted.** An upgraded node has months of sealed files that nothing has depended on. Each is read back before any frame that it replaces goes.
 - **A merge's inputs were deleted even if a restart found the output lost.** That was harmless while the logs held everything. They are now listed again.
 - **A directory with only sealed files counted as empty,** and its next start would have deleted them.

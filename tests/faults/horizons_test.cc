@@ -209,6 +209,28 @@ TEST(Horizons, TheLogsStayWhileAFileFromAnEarlierRunDoesNotReadBack) {
   });
 }
 
+TEST(Horizons, TheyRiseWhileAMergeTakesLong) {
+  CrashRig::Run({.cuts_logs = true}, [](CrashRig& rig) {
+    ASSERT_OK(Booted(2)(rig));
+    // The shard's next table is sealed, and then merged with the first.
+    rig.observe = [&, drafts = 0](Operations operation, const std::string& path) mutable {
+      if (operation == Operations::kCreate && path.starts_with(PathOf("state_03")) &&
+          path.ends_with(".sealed.new") && ++drafts == 2) {
+        rig.disk().Inject({.kind = Kind::kHold, .operations = Operations::kSync, .path = path});
+      }
+    };
+    for (int round = 0; round < 3; ++round) ASSERT_OK(Commits(2)(rig));
+    ASSERT_EQ(rig.disk().tally().held, 1);
+    EXPECT_EQ(HorizonOf(rig), rig.model().tip());
+    const std::vector<std::string> drafts = PathsWith(rig, ".sealed.new");
+    EXPECT_EQ(drafts.size(), 4);
+    rig.disk().Release();
+    rig.Settle();
+    EXPECT_THAT(PathsWith(rig, ".sealed.new"), testing::IsEmpty());
+    rig.RecoverAndCheck();
+  });
+}
+
 TEST(Horizons, AMergedFileThatIsLostBeforeItsInputsGoGivesWayToThem) {
   CrashRig::Run(
       {.history = kSmallHistory, .damages_files = true, .cuts_logs = true}, [](CrashRig& rig) {

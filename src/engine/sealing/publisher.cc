@@ -167,7 +167,9 @@ Status Publisher::Tidy() {
   const std::set<sealed::Identity> deletable = IdentitiesOf(unpinned);
   std::vector<std::string> strays;
   for (const auto& [address, path] : found) {
-    if (path != address.path() && site_.lost_files.IsDraft(address.identity)) continue;
+    if (path != address.path() && (spares_drafts_ || site_.lost_files.IsDraft(address.identity))) {
+      continue;
+    }
     const bool is_known = listed.contains(address.identity) || retired.contains(address.identity);
     if (!is_known && path == address.path()) {
       strays.push_back(path);

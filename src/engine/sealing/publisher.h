@@ -32,6 +32,11 @@ class Publisher {
   Status Settle();
   // Says that ".new" files may be left that no catalog will list.
   void ExpectDrafts() { is_tidy_ = false; }
+  // For as long as another thread is writing some.
+  void SpareDrafts(bool spares) {
+    spares_drafts_ = spares;
+    ExpectDrafts();
+  }
   Status Publish(sealed::CatalogChange change);
   // The same for files that retention has passed, and that no read needs. If the disk is too full
   // for a catalog, the records among them are deleted first.
@@ -67,6 +72,7 @@ class Publisher {
   Hash published_;
   bool has_resumed_ = false;
   bool is_tidy_ = false;
+  bool spares_drafts_ = false;
   std::set<sealed::Identity> read_back_;
   std::set<sealed::Identity> released_;
   std::vector<sealed::Identity> deleted_;  // The catalog still has them as retired.

@@ -124,6 +124,49 @@ Status Sealer::Mend() {
   return {};
 }
 
+Status Sealer::ShortenLogs() {
+  for (const auto step : {&Sealer::Seal, &Sealer::SealMarks, &Sealer::RaiseHorizons}) {
+    TF_TRY(pace_.Yield());
+    TF_TRY(publisher_.Settle());
+    TF_TRY((this->*step)());
+  }
+  return {};
+}
+
+template <typename Work>
+std::invoke_result_t<Work> Sealer::BesideSealing(const Work& work) {
+  Runtime& runtime = site_.runtime;
+  std::mutex mutex;  // Guards the outcome.
+  const std::unique_ptr<Condition> ended = runtime.NewCondition();
+  std::optional<std::invoke_result_t<Work>> outcome;
+  is_beside_work_ = true;
+  publisher_.SpareDrafts(true);
+  std::unique_ptr<Thread> thread = runtime.Spawn("sealer", [&] {
+    auto result = work();
+    const std::lock_guard lock(mutex);
+    outcome.emplace(std::move(result));
+    ended->NotifyAll();
+  });
+  // Short work has the memory to itself. A step that fails here is tried again in its own turn.
+  const Time long_at = runtime.Now() + interval_;
+  for (Duration pause = kLookInterval;;) {
+    std::unique_lock lock(mutex);
+    if (ended->WaitUntil(lock, runtime.Now() + pause, [&] { return outcome.has_value(); })) break;
+    lock.unlock();
+    if (pause > Duration::zero() && runtime.Now() < long_at && !HasMuchToSeal()) continue;
+    if (!ShortenLogs().ok()) break;
+    pause = has_more_.exchange(false) ? Duration::zero() : kLookInterval;
+  }
+  thread.reset();
+  publisher_.SpareDrafts(false);
+  is_beside_work_ = false;
+  return *std::move(outcome);
+}
+
+bool Sealer::HasMuchToSeal() const {
+  return stores_.MeasureLogs().written_bytes - written_when_sealed_ >= kLongLogsBytes;
+}
+
 std::uint64_t Sealer::LoggedBytes() const {
   return stores_.ledger().store(LedgerPart::kWriteSets).log().flushed_position();
 }
@@ -186,21 +229,18 @@ Status Sealer::Drop() {
 
 Status Sealer::Seal() {
   const std::shared_ptr<const OverallMarker> marker = gate_.marker();
-  const std::uint64_t written_bytes = stores_.MeasureLogs().written_bytes;
-  const bool is_much =
-      written_bytes - written_when_sealed_ >= kLongLogsBytes ||
-      LoggedBytes() - logged_when_sealed_ >= site_.options.memory_bytes / kMemoryPerUnsealedByte;
+  const bool is_much = HasMuchToSeal() || LoggedBytes() - logged_when_sealed_ >=
+                                              site_.options.memory_bytes / kMemoryPerUnsealedByte;
   const bool is_due = site_.runtime.Now() >= seal_at_;
-  if (is_much || goal_) {
-    workshop_.workers = pace_.Hurry(std::min(kMostThreads, memory_bytes_ / kMemoryPerThreadBytes));
-  } else if (is_due) {
-    workshop_.workers = pace_.Hurry(1);
+  if ((is_much || goal_ || is_due) && !is_beside_work_) {
+    const std::uint64_t threads = std::min(kMostThreads, memory_bytes_ / kMemoryPerThreadBytes);
+    workshop_.workers = pace_.Hurry(is_much || goal_ ? threads : 1);
   }
   if (is_much || is_due) {
     goal_ = marker->version();
     seal_at_ = site_.runtime.Now() + interval_;
     logged_when_sealed_ = LoggedBytes();
-    written_when_sealed_ = written_bytes;
+    written_when_sealed_ = stores_.MeasureLogs().written_bytes;
   }
   const std::optional<Version> goal = std::exchange(goal_, std::nullopt);
   if (!goal) return {};
@@ -213,7 +253,8 @@ Status Sealer::Seal() {
     return {};
   }
   const std::uint64_t range_bytes =
-      std::min(memory_bytes_, std::max(room_bytes / kRoomPerRangeByte, 2 * kLeastRoomBytes));
+      std::min(memory_bytes_ / (is_beside_work_ ? 2 : 1),
+               std::max(room_bytes / kRoomPerRangeByte, 2 * kLeastRoomBytes));
 
   publisher_.ExpectDrafts();
   TF_ASSIGN(SealedRange range, SealRange(gate_, workshop_, pace_, gap.first,
@@ -318,7 +359,6 @@ Status Sealer::Merge() {
   }
   if (merges.empty()) return {};
 
-  publisher_.ExpectDrafts();
   std::vector<std::optional<ListedFile>> outputs(merges.size());
   const auto merge = [&](std::size_t index) {
     const std::span<const ListedFile> inputs = merges[index];
@@ -331,7 +371,7 @@ Status Sealer::Merge() {
   };
   // In a wider pool any worker that is awake would join in, beyond the memory.
   WorkerPool mergers(site_.runtime, "sealer", std::min<std::size_t>(threads, merges.size()));
-  Status failure = mergers.TryEach(merges.size(), merge);
+  Status failure = BesideSealing([&] { return mergers.TryEach(merges.size(), merge); });
   if (!failure.ok() && !IsSealedDamage(failure)) return failure;
 
   sealed::CatalogChange change;
@@ -366,9 +406,9 @@ Status Sealer::MergeMarks() {
     inputs.insert(inputs.end(), group.begin(), group.end());
   }
   if (groups.empty()) return {};
-  publisher_.ExpectDrafts();
-  const auto merged =
-      sealed::MergeMarks(workshop_, groups, limits.floor, sealed::RootsIn(workshop_, catalog));
+  const auto merged = BesideSealing([&] {
+    return sealed::MergeMarks(workshop_, groups, limits.floor, sealed::RootsIn(workshop_, catalog));
+  });
   TF_TRY(Doubt(merged.status(), inputs));
   sealed::CatalogChange change{.added = *merged};
   for (const ListedFile& input : inputs) change.retired.push_back(input.identity);
@@ -391,14 +431,13 @@ Status Sealer::TakeSnapshot() {
 
   sealed::BaseReader read_base;
   if (stack->snapshot == nullptr) read_base = [&] { return stores_.Watch(base.next()); };
-  publisher_.ExpectDrafts();
-  const Result<ListedFile> snapshot = [&]() -> Result<ListedFile> {
+  const Result<ListedFile> snapshot = BesideSealing([&]() -> Result<ListedFile> {
     const Version version = stack->tables.back().description.last;
     TF_ASSIGN(const auto records,
               workshop_.Open<sealed::Records>(*catalog.Find(Kind::kRecords, 0, version)));
     TF_ASSIGN(const auto summary, sealed::RecordsCursor(*records).Summarise(version));
     return sealed::WriteSnapshot(workshop_, *stack, read_base, summary.end);
-  }();
+  });
   TF_TRY(Doubt(snapshot.status(), {}));
   has_more_ = true;
   return publisher_.Publish({.added = {*snapshot}});

@@ -41,9 +41,16 @@ class Sealer {
   Status MoveCold() { return cold_.Step(); }
   Status ScrubCatalog();
 
+  // Runs work that writes drafts and may take long on a thread of its own, and keeps the logs short
+  // meanwhile. That only adds to the catalog, so the work's inputs stay.
+  template <typename Work>
+  std::invoke_result_t<Work> BesideSealing(const Work& work);
+  Status ShortenLogs();
+
   // A copy, since a pin would keep the files that a step retires from being deleted.
   sealed::Catalog Current() const { return *stores_.sealed().catalog().Pin(); }
   std::uint64_t LoggedBytes() const;
+  bool HasMuchToSeal() const;
   sealed::MergeLimits Limits() const;
   Result<sealed::LogSpan> LogSpanOf(const sealed::Description& table);
   // If the status speaks of damage, has these files checked, and the one that it names. Returns it.
@@ -78,6 +85,7 @@ class Sealer {
   std::optional<Version> unsealable_;   // Sealing waits for the floor to pass it.
   std::atomic<bool> has_more_ = false;  // The next round need not wait.
   Time scrub_at_;
+  bool is_beside_work_ = false;  // It may be using the workers.
 
   std::unique_ptr<Thread> thread_;
 };
