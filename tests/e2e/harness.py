@@ -166,7 +166,7 @@ class Cluster:
         return self.run("fault", "--node", name, *command.split(), **options)
 
     def forbid_sealing(self, name):
-        """Until a restart, so that a full disk has no sealed files to give up."""
+        """Until a restart, so that sealing does not free a full disk."""
         self.fault(name, "fail error=full path=.sealed times=forever")
 
     def log(self, name):

@@ -23,7 +23,7 @@ def test_old_versions_are_unavailable_only_while_their_volume_is_away(make_clust
         node.call("Submit", transactions=[transfer(PAYER, PAYEE, 1)])
 
     def read():
-        return cluster.run("get", "--version", 2, "--prove", "account", PAYER).stdout
+        return cluster.run("get", "--version", 2, "--prove", "--json", "account", PAYER).stdout
 
     node = restart(f'seal_interval = "200ms"\ncold_path = "{cold}"\nhot_versions = 1')
     for version in (1, 2):

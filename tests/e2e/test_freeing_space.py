@@ -24,7 +24,9 @@ def test_a_window_and_a_segment_size_that_are_set_later_free_a_full_disk(make_cl
     cluster.forbid_sealing("f0")
     rewrite_records(cluster, 100, 64, 4000)
     cluster.converge()
-    cluster.fault("f0", "full")
+    # Only of bytes: each log is one file, so no pruning could free an inode.
+    used = sum(path.stat().st_size for path in data_of(cluster, "f0").rglob("*") if path.is_file())
+    cluster.fault("f0", f"quota bytes={used}")
     last = rewrite_records(cluster, 5, 64, 4000)
     cluster.wait_for_state("f0", "disk_full")
     cluster.stop("f0")

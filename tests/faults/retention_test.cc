@@ -169,5 +169,59 @@ TEST_P(RetentionSweep, Failures) { Run({.kind = Fault::Kind::kFail}); }
 
 INSTANTIATE_TEST_SUITE_P(, RetentionSweep, AllSlices());
 
+// The logs began with large segments, and one shard is on a volume that has its own reserve.
+class FreeingSweep : public SweepTest {
+ protected:
+  static void Run(Fault fault) {
+    Quota quota;
+    const auto commit = [&](CrashRig& rig) -> Status {
+      Status status = rig.disk().SetQuota(quota);
+      for (int tries = 0; tries < 4 && !rig.disk().down(); ++tries) {
+        TF_TRY(rig.Recover());
+        rig.Settle();
+        status = rig.CommitBlocks(1);
+        if (status.ok()) break;
+      }
+      return status;
+    };
+    const auto fill = [&](CrashRig& rig) -> Status {
+      rig.engine_options().tuning.segment_bytes = 256 << 20;
+      rig.engine_options().tuning.seal_interval_ms = UINT32_MAX;
+      TF_TRY(rig.Boot());
+      for (int version = 1; version <= 6; ++version) TF_TRY(rig.Commit(NoisyBlock(rig)));
+      rig.Stop();
+      // As a crash leaves it once it has been lent.
+      TF_ASSIGN(const auto reserve, rig.files().Open(PathOf("state_02/reserve"), OpenMode::kWrite));
+      quota.bytes = rig.disk().Usage()->bytes;
+      rig.engine_options().tuning.segment_bytes = 128 << 10;
+      rig.engine_options().retained_versions = 1;
+      return reserve->Truncate(0);
+    };
+    RunSweep({.rig = {.history = kSmallHistory, .own_volume = PathOf("state_02")},
+              .fault = std::move(fault),
+              .before = fill,
+              .during = [&](CrashRig& rig) -> Status {
+                TF_TRY(rig.disk().SetQuota(quota));
+                TF_TRY(rig.Open());
+                rig.Settle();
+                return {};
+              },
+              .after =
+                  [&](CrashRig& rig) {
+                    rig.Kill();
+                    ASSERT_OK(commit(rig));
+                    rig.Settle();
+                    rig.CheckContents();
+                    EXPECT_LT(rig.disk().Usage()->bytes, *quota.bytes * 3 / 4);
+                    EXPECT_FALSE(ReadRawFile(rig.files(), PathOf("state_02/reserve"))->empty());
+                  }});
+  }
+};
+
+TEST_P(FreeingSweep, PowerCuts) { Run({.kind = Fault::Kind::kPowerCut}); }
+TEST_P(FreeingSweep, Failures) { Run({.kind = Fault::Kind::kFail}); }
+
+INSTANTIATE_TEST_SUITE_P(, FreeingSweep, AllSlices());
+
 }  // namespace
 }  // namespace tallyfold

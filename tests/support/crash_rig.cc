@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "disk/files.h"
+#include "disk/forwarding_disk.h"
 #include "disk/memory_disk.h"
 #include "engine/marker.h"
 #include "log/log.h"
@@ -35,6 +36,20 @@ class ErrorWatcher final : public Runtime {
  private:
   Runtime& runtime_;
   const bool allowed_;
+};
+
+class TwoVolumes final : public ForwardingDisk {
+ public:
+  TwoVolumes(Disk& below, std::string folder) : ForwardingDisk(below), folder_(std::move(folder)) {}
+
+  Result<PathFacts> Stat(const std::string& path) override {
+    Result<PathFacts> facts = below().Stat(path);
+    if (facts.ok() && path == folder_) ++facts->id.device;
+    return facts;
+  }
+
+ private:
+  const std::string folder_;
 };
 
 HistoryOptions Seeded(HistoryOptions history, std::uint64_t seed) {
@@ -92,7 +107,8 @@ CrashRig::CrashRig(SimRuntime& runtime, RigOptions options)
       engine_runtime_(std::make_unique<ErrorWatcher>(runtime, options.damages_files)),
       options_(std::move(options)),
       files_(NewMemoryDisk(options_.sector_bytes)),
-      disk_(NewFaultDisk(*files_, runtime,
+      volumes_(std::make_unique<TwoVolumes>(*files_, options_.own_volume)),
+      disk_(NewFaultDisk(*volumes_, runtime,
                          {.seed = options_.seed,
                           .max_latency = 200us,
                           .survival = options_.survival,

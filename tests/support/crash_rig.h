@@ -38,6 +38,7 @@ struct RigOptions {
   std::optional<std::uint64_t> retained_versions;
   // Without this, a repair is a failure: it would hide a missing sync.
   bool damages_files = false;
+  std::string own_volume;  // A folder that seems to be on another device, within the same quota.
   // Sealed files replace all but the last frame of each log, whenever the rig settles.
   bool cuts_logs = false;
 };
@@ -118,6 +119,7 @@ class CrashRig {
   const std::unique_ptr<Runtime> engine_runtime_;
   const RigOptions options_;
   const std::unique_ptr<Disk> files_;
+  const std::unique_ptr<Disk> volumes_;
   const std::unique_ptr<FaultDisk> disk_;
   EngineOptions engine_options_;
   RandomHistory history_;
