@@ -213,10 +213,13 @@ Time Upkeep::Prune() {
   if (status.ok() && files_to_drop_) status = DropFiles();
   const Time ended = site_.runtime.Now();
   if (!status.ok()) {
-    Report("pruning", status);
+    // A volume may be away for days.
+    if (std::exchange(pruning_obstacle_, status.message()) != status.message())
+      Report("pruning", status);
     if (status.code() == Code::kIo) static_cast<void>(committer_.Latch(status));
     return floor_rest_until_ = rest_until_ = ended + kRetryPause;
   }
+  pruning_obstacle_.clear();
   // Short steps take at most a quarter of the time, which leaves the disk to commits. A long one
   // has either written a large base, which the state does seldom, or waited for a sick disk.
   rest_until_ = ended;

@@ -82,6 +82,7 @@ class Upkeep {
   bool in_a_hurry_;             // The disk was full, so even one version is worth pruning at once.
   bool freeing_space_ = false;  // Lack of space has raised the floor, so files go without a rest.
   bool files_to_drop_;
+  std::string pruning_obstacle_;
   std::array<Horizon, kStoreCount> dropped_below_;
   Time drop_again_at_{};
   Time look_at_bases_at_{};

@@ -199,6 +199,11 @@ TEST(ColdTier, ParityMendsItAndALostCatalogFindsIt) {
     rig.runtime().Sleep(1min);
     ExpectWholeAndTidy(rig);
     EXPECT_TRUE(rig.Image(kCold) == whole);
+
+    rig.Stop();
+    ASSERT_OK(WriteRawFile(rig.files(), JoinPath(ParentOf(path), "stamp"), bytes));
+    ASSERT_OK(rig.Recover());
+    rig.CheckContents();
   });
 }
 
@@ -235,7 +240,7 @@ TEST_P(ColdSweep, FlippedBits) {
   Run({.kind = Fault::Kind::kFlipBit, .operations = Operations::kAll, .path = kCold});
 }
 
-INSTANTIATE_TEST_SUITE_P(, ColdSweep, AllSlices());
+INSTANTIATE_TEST_SUITE_P(, ColdSweep, SlicesBySeed());
 
 }  // namespace
 }  // namespace tallyfold

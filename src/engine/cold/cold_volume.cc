@@ -28,6 +28,7 @@ Status StatusOf(const Result<T>& result) {
 // A name may be answered from a cache, but the stamp is read from the device.
 Status Probe(Disk& disk, const std::string& folder) {
   Status read = ReadCheckedFile(disk, JoinPath(folder, kColdStampName)).status();
+  if (read.code() == Code::kCorrupt) return {};
   return read.code() == Code::kNotFound ? disk.Stat(folder).status() : read;
 }
 
