@@ -1,6 +1,7 @@
 #include "sync/backfill.h"
 
 #include <algorithm>
+#include <atomic>
 #include <functional>
 #include <optional>
 #include <set>
@@ -155,16 +156,28 @@ Status Build(SyncSession& session, Engine& archive, const Floors& offered, const
   return status;
 }
 
+// An attached archive never changes, so this is the last chance to shorten its logs. If that fails,
+// it is whole all the same.
+Status BuildAndCompact(SyncSession& session, const EngineOptions& options, Disk& disk,
+                       const Floors& offered, const Goal& goal) {
+  constexpr std::uint64_t kLeastCompactedBytes = 32 << 20;
+  std::atomic<bool> is_built = false;
+  StoppableDisk stoppable(disk, [&] { return is_built && session.pool().cancelled(); });
+  TF_ASSIGN(const std::unique_ptr<Engine> archive,
+            Engine::Open(options, stoppable, session.runtime()));
+  TF_TRY(Build(session, *archive, offered, goal));
+  session.ReleaseLease();
+  session.meter().Begin(SyncPhase::kVerifying, goal.anchor.version);
+  is_built = true;
+  if (archive->statistics().disk_bytes >= kLeastCompactedBytes)
+    static_cast<void>(archive->Compact());
+  return stoppable.Check();
+}
+
 // The archive may have lain on the disk for days, unread and unscrubbed, so it is read back.
 Status BuildAndVerify(SyncSession& session, const EngineOptions& options, Disk& disk,
                       const Floors& offered, const Goal& goal) {
-  {
-    TF_ASSIGN(const std::unique_ptr<Engine> archive,
-              Engine::Open(options, disk, session.runtime()));
-    TF_TRY(Build(session, *archive, offered, goal));
-  }
-  session.ReleaseLease();
-  session.meter().Begin(SyncPhase::kVerifying, goal.anchor.version);
+  TF_TRY(BuildAndCompact(session, options, disk, offered, goal));
   StoppableDisk stoppable(disk, [&session] { return session.pool().cancelled(); });
   const Status verified = VerifyDirectory(options, stoppable, session.runtime()).status();
   // A check that was cut short says nothing of the archive.

@@ -49,6 +49,20 @@ TEST_P(BackfillSweep, OlderHistoryAppearsAllAtOnce) {
   });
 }
 
+TEST(Backfill, ASourceWithoutLogsFillsAnArchiveThatThenDropsItsOwn) {
+  Simulate(1, [&](Runtime& runtime) {
+    ServingLedger ledger(runtime, {.accounts = 10, .versions = 450});
+    ASSERT_OK(ledger.node().engine().Compact());
+    TestNode node(runtime, 1);
+    ASSERT_NO_FATAL_FAILURE(SyncAt(node, ledger, Version{448}));
+    ASSERT_OK(FillIn(node, ledger.Peers(2)));
+    const std::string archive = ArchiveOptions(node.options()).directory;
+    EXPECT_EQ(MarkerFiles::Read(node.disk(), archive)->found()->horizon(),
+              Version{448 - node.options().tuning.logged_versions});
+    ExpectWritesMatch(**node.engine().ReadAt(ledger.model().tip()), ledger.model(), {}, Version{0});
+  });
+}
+
 TEST(Backfill, AFilledNodeAnswersAndServesLikeAnyOther) {
   Simulate(1, [&](Runtime& runtime) {
     ServingLedger ledger(runtime, {.accounts = 40, .versions = 40});
