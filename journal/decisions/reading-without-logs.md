@@ -27,7 +27,7 @@ The last row includes the failed try at the logs. In its second run a proof made
   A second level of marks was estimated at 85 B a transfer, and was not built.
 - **All shards' marks are proved in one reading of the records,** and not in sixteen.
 - **A scan keeps eight levels of hashes,** and the next one reads a 256th of the entries. Keeping every leaf would have no bound in a shard without marks.
-- **One rule covers proofs and large pieces:** try the logs, then read the files again, two reads at a time.
+- **One rule covers proofs and large pieces:** try the logs, then read the files again, two reads at a time. [That went](reading-below-the-horizon.md) when logs began to be deleted.
 
 ## What went wrong
 
