@@ -25,6 +25,8 @@ namespace tallyfold {
 namespace {
 
 constexpr std::string_view kWayOut = "`tallyfold history drop` deletes it";
+// A shorter archive is not worth the files and checkpoints.
+constexpr std::uint64_t kLeastCompactedVersions = 400;
 
 // The main engine or the attached archive that has this floor.
 Result<std::optional<std::pair<EngineOptions, OverallMarker>>> FindEngine(Disk& disk,
@@ -160,7 +162,6 @@ Status Build(SyncSession& session, Engine& archive, const Floors& offered, const
 // it is whole all the same.
 Status BuildAndCompact(SyncSession& session, const EngineOptions& options, Disk& disk,
                        const Floors& offered, const Goal& goal) {
-  constexpr std::uint64_t kLeastCompactedBytes = 32 << 20;
   std::atomic<bool> is_built = false;
   StoppableDisk stoppable(disk, [&] { return is_built && session.pool().cancelled(); });
   TF_ASSIGN(const std::unique_ptr<Engine> archive,
@@ -169,7 +170,8 @@ Status BuildAndCompact(SyncSession& session, const EngineOptions& options, Disk&
   session.ReleaseLease();
   session.meter().Begin(SyncPhase::kVerifying, goal.anchor.version);
   is_built = true;
-  if (archive->statistics().disk_bytes >= kLeastCompactedBytes)
+  const Version first = archive->floor().value_or(goal.anchor.version);
+  if (Number(goal.anchor.version) - Number(first) >= kLeastCompactedVersions)
     static_cast<void>(archive->Compact());
   return stoppable.Check();
 }
