@@ -26,7 +26,7 @@ auto OrderOf(const ListedFile& file) { return std::pair(SeriesOf(file), file.des
 std::optional<ListedFile> Take(std::vector<ListedFile>& files, const Identity& identity) {
   const auto found = std::ranges::find(files, identity, &ListedFile::identity);
   if (found == files.end()) return std::nullopt;
-  const ListedFile file = *found;
+  ListedFile file = std::move(*found);
   files.erase(found);
   return file;
 }

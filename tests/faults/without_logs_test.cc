@@ -325,7 +325,8 @@ TEST(WithoutLogs, TheHorizonMovesUnderAReader) {
       std::unique_ptr<Thread> compactor;
       std::size_t reads_left = 1 + round * round;
       rig.observe = [&](Operations operation, const std::string&) {
-        if (operation != Operations::kRead || reads_left == 0 || --reads_left > 0) return;
+        if (operation != Operations::kRead || reads_left == 0) return;
+        if (--reads_left > 0) return;
         compactor = rig.runtime().Spawn("compactor", [&] { EXPECT_OK(rig.engine().Compact()); });
         rig.runtime().Sleep(std::chrono::seconds(30));
         ++overlaps;

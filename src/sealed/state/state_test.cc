@@ -166,6 +166,7 @@ TEST_F(StateTest, ForgedMarksAreNeverListedOrBelieved) {
   // The root's true children, as if they were leaves that float up past empty subtrees.
   EXPECT_TRUE(refuses([](MarksPiece& piece) {
     std::vector<Subtree> level;
+    level.reserve(piece.marks.size());
     for (Hash& mark : piece.marks) level.push_back(Subtree::Inner(std::exchange(mark, {})));
     piece.marks.front() = JoinLevel(std::span(level).first(32)).hash;
     piece.marks.back() = JoinLevel(std::span(level).last(32)).hash;
