@@ -16,6 +16,8 @@ def pair(make_cluster, tmp_path):
     cluster = make_cluster("--allow-faults", "--segment-size", "64KiB", validators=1, followers=1)
     cluster.stop("v0")
     edit(cluster.directory / "v0/node.toml", r"^scrub_per_second.*", 'scrub_per_second = "0"')
+    # The tests damage the oldest logs, however long they take.
+    edit(cluster.directory / "v0/node.toml", r"^(data_dir.*)", r'\1\nseal_interval = "1h"')
     cluster.start("v0")
     open_accounts(cluster)
     cluster.run("backup", "create", "--to", tmp_path / "backups", "--since", 0)

@@ -12,7 +12,7 @@ namespace {
 using namespace std::chrono_literals;
 using Kind = Fault::Kind;
 
-constexpr HistoryOptions kSmallHistory{
+const HistoryOptions kSmallHistory{
     .key_count = 12, .genesis_keys = 6, .max_transactions = 4, .large_value_bytes = 600};
 
 Version HorizonOf(CrashRig& rig) { return rig.engine().statistics().sealed.horizon; }
