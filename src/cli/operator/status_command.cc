@@ -159,10 +159,11 @@ Lines Detail(const v1::NodeStatus& status, const Activity& activity) {
 
   const v1::Storage& storage = status.storage();
   const double growth = activity.growth_bytes_per_second;
-  add("disk",
-      fmt::format("{} used, {} free{}", FormatSize(storage.disk_bytes()),
-                  FormatSize(storage.free_bytes()),
-                  growth > 0 ? ", full in " + TimeSpan(storage.free_bytes() / growth) : ""));
+  add("disk", fmt::format("{} used, {} free{}", FormatSize(storage.disk_bytes()),
+                          FormatSize(storage.free_bytes()),
+                          growth > 0 ? ", full in " + TimeSpan(storage.free_bytes() / growth) +
+                                           " if nothing were sealed"
+                                     : ""));
   if (storage.has_floor()) add("history", fmt::format("from version {}", storage.floor()));
   if (storage.has_sealed_version()) {
     add("sealed", fmt::format("through version {}, in place of the logs below {}",
