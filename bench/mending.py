@@ -12,7 +12,6 @@ import time
 from pathlib import Path
 
 from statements import run
-
 from tallyfold import Client
 
 SECTOR = 4096

@@ -1,0 +1,54 @@
+# Mending once the old logs are gone
+
+## The problem
+
+Every repair of a shard replayed its log from the base, and a damaged sealed file was deleted and sealed again from the logs. A horizon ends both.
+Replay also took ever longer: one bad sector had stopped a validator for 69 s after 18 million transfers.
+
+## What it gives
+
+These are single runs of `bench/mending.py`, with a million accounts, one validator and a follower. Each figure is a client's longest wait for a commit, in ms, from the damage until it was mended.
+The machine had five times as much work as cores, and a shared disk, so the first row is the noise.
+
+TABLE
+
+## Rebuilding a shard
+
+Sealed files hold no bucket boundaries, and a logged split replays only on the bucket that it names.
+
+| Option | Outcome |
+|---|---|
+| Seal through the commit point, build pages there, and move the horizon. This was the plan | Not built. Sealing reads the very log that is damaged, and the newest versions would have lost their marks |
+| Build at the horizon, and always write the log again from the write sets | Not chosen. It drops a whole log because a checkpoint is lost, and fails where the write sets are damaged or are not the updates |
+| Store the outline with each horizon | Not built. It is one more file to write each minute, and it is lost with its folder |
+| Derive an outline from the log | Chosen |
+
+The log names every bucket that splits and every tier node that changes. Anywhere else, the shallowest buckets with room for the keys that the log adds are never deeper than the lost ones, so no node needs a history that the log lacks.
+The sealed files then simply take the base's place, and the old steps of a repair stay as they were. A log that is lost starts again at its horizon's position, so a repair never changes a horizon.
+
+A lost folder takes the shard's tables with it, and making them again reads all the records. That was the first version, and its pause grew with history.
+Now peers give the shard at its horizon as a snapshot, and the tables follow in the background. A node with no peers still reads all the records.
+
+## A bad page
+
+Whoever meets it scans the bucket's keys in the sealed files, applies the short log, and checks the bucket's root. The bucket is then dirty, like any other, so no step of its own has to survive a crash.
+It hashes every key in the shard's log to find the bucket's. After 64 such mends, or with over 512 MiB of log, the node stops and searches all its pages instead.
+
+## Lost sealed files
+
+- **A lost file stays in the catalog,** and one change replaces it. Giving it up would have made a gap for every reader, and deleted the pieces that were still whole.
+- **The existing requests to peers were not enough,** though the plan said so. Records hold each version's 16 shard roots, which nothing else keeps, and two round trips a version would be slower than a distant ledger grows. So there is a request for roots, and batches of history can carry records.
+- **A root that is not an inner node is checked against its entries,** since no hash covers a shape.
+- **The host's thread fetches records, and the sealer only publishes them.** A silent peer would otherwise hold up sealing and rollbacks.
+- **The scrub of sealed files moved from the sealer to the main scrub.** A peer's read-back, which licenses a resync, would otherwise have vouched for the logs alone.
+
+## What went wrong on the way
+
+- The repair cut a log before it knew that the shard could be built again. That was safe with the base and the whole log at hand. It now cuts last, and reads the sealed files back before it drops any page.
+- Under retention a table may outlive its records. Once a snapshot from peers had made the shard whole, nothing fetched the base that replaces such a table.
+- An archive did not open if the records at its seam were lost, so one lost file hid all older history. Of 120 simulated runs of six random faults each, 11 failed, and none does now that the catalog's hash of that header is used.
+
+## What remains
+
+A bad sector in a log still pauses the node, for a time that grows with the shard. The sealer seals nothing while it makes one table again.
+Damage inside a sealed file is forgotten at a restart, until a read or the scrub meets it again.
