@@ -15,21 +15,33 @@ from statements import run
 from tallyfold import Client
 
 SECTOR = 4096
-# What is spoiled: the largest of these files, how many sectors, and what the log then says.
+FOOTER_BYTES = 166  # Before its magic. It starts with the kind of file.
+MARKS = 3
+# What is spoiled: one of these files, how many sectors, and what the log then says.
 HARMS = {
     "sealed sector": ("state_03/*.sealed", 1, "parity has mended"),
     "table": ("state_04/*.sealed", 3, "damage in the sealed|made again from the logs"),
     "records": ("transactions/*.sealed", 3, "damage in the sealed|made again from the logs"),
-    "page": ("state_05/pages_*", 1, "bad pages of|checked and mended"),
+    "page": ("state_07/pages_*", 1, "bad pages of|checked and mended"),
     "log sector": ("state_06/*.log", 1, "checked and mended"),
 }
 
 
+def holds_marks(path: Path) -> bool:
+    with path.open("rb") as file:
+        file.seek(-3 * SECTOR, os.SEEK_END)
+        last = file.read(SECTOR)
+    return last[last.rindex(b"TFSEALED") - FOOTER_BYTES] == MARKS
+
+
 def spoil(data: Path, pattern: str, sectors: int) -> None:
-    paths = sorted(data.glob(pattern), key=lambda path: path.stat().st_mtime)
-    path = max(paths, key=lambda path: path.stat().st_size) if "sealed" in pattern else paths[-1]
-    # The end of the newest file of pages or of the log is sure to be in use.
-    offset = 0 if "sealed" in pattern else max(path.stat().st_size // SECTOR - 2, 0) * SECTOR
+    if pattern.endswith(".sealed"):
+        paths = [path for path in data.glob(pattern) if not holds_marks(path)]
+        path, offset = max(paths, key=os.path.getsize), 0
+    else:
+        # The end of the newest file is still in use.
+        path = max(data.glob(pattern), key=os.path.getmtime)
+        offset = max(path.stat().st_size // SECTOR - 2, 0) * SECTOR
     with path.open("r+b") as file:
         os.pwrite(file.fileno(), b"\xff" * SECTOR * sectors, offset)
         os.fsync(file.fileno())

@@ -305,6 +305,32 @@ TEST(LostHistory, ALostFolderPausesCommitsOnlyToFetchTheShard) {
   });
 }
 
+TEST(LostHistory, AShardComesBackThoughNobodyHasItsOldRecords) {
+  CrashRig::Run(Options(), [](CrashRig& rig) {
+    ASSERT_OK(Age(rig, 3, false));
+    Remove(rig, {SealedPaths(rig, Kind::kRecords).at(1)});
+    Removes(kFolder)(rig);
+    ASSERT_OK(rig.Open());
+    Peer peer(rig);
+    peer.floor = Version{9};
+    ASSERT_OK(rig.engine().Repair(&peer));
+    ASSERT_OK(Commits(6)(rig));
+    // The lost table reaches above the horizon, so the logs must stay.
+    EXPECT_FALSE(rig.engine().Compact().ok());
+    EXPECT_EQ(MarkerOf(rig).horizon(), Version{10});
+    rig.CutPower();
+    ASSERT_OK(rig.Recover());
+    for (Version at{10}; at <= rig.model().tip(); at = Next(at)) {
+      const auto snapshot = *rig.engine().ReadAt(at);
+      EXPECT_OK(snapshot->Export({}, SIZE_MAX));
+      ExpectSnapshotMatches(*snapshot, rig.model(), Refusals::kAllowed);
+    }
+    EXPECT_FALSE(ReadsBackWhole(rig));
+    ASSERT_OK(MendWithPeer(rig));
+    ExpectMended(rig);
+  });
+}
+
 TEST(LostHistory, ATableLargerThanMemoryComesBackAsOneFile) {
   CrashRig::Run(Options(1, 16), [](CrashRig& rig) {
     ASSERT_OK(Age(rig, 1));
@@ -446,6 +472,9 @@ TEST(BadPages, AreMadeAgainByWhoeverMeetsThemWithNoRecovery) {
 
 struct MendingSweep : SweepTest {
   static void Run(Fault::Kind kind, const Harm& harm, bool takes_snapshots = true) {
+    if ((kind != Fault::Kind::kPowerCut || GetParam() > 0) && ExtraSeed() == 0) {
+      GTEST_SKIP() << "The whole sweep is long, and runs when TALLYFOLD_SWEEP_SEED is set.";
+    }
     RunSweep({.rig = Options(5, 24),
               .fault = {.kind = kind},
               .before = [&](CrashRig& rig) -> Status {

@@ -91,12 +91,17 @@ Status StackRepair::Mend(const StackNeed& need) {
   }
   const std::uint64_t shard_bytes =
       stack.snapshot == nullptr ? base.base_bytes : stack.snapshot->file_bytes;
-  if (peers_ != nullptr &&
-      RecordsBytesBehind(catalog, lost) >
-          std::max(shard_bytes, site_.options.tuning.stack_bytes / kShardCount)) {
+  const bool is_long = RecordsBytesBehind(catalog, lost) >
+                       std::max(shard_bytes, site_.options.tuning.stack_bytes / kShardCount);
+  if (peers_ != nullptr && is_long) {
     if (Status fetched = FetchSnapshot(need); !LacksSource(fetched)) return fetched;
   }
-  for (const ListedFile& file : lost) TF_TRY(MakeWhole(file, need.base));
+  for (const ListedFile& file : lost) {
+    const Status made = MakeWhole(file, need.base);
+    // Peers that have pruned the records may still have the shard.
+    if (LacksSource(made) && peers_ != nullptr && !is_long) return FetchSnapshot(need);
+    TF_TRY(made);
+  }
   return {};
 }
 
@@ -144,7 +149,7 @@ Status StackRepair::MendAllLost(State& state, const OverallMarker& marker) {
 Status StackRepair::MakeWhole(const ListedFile& file, const std::function<BaseScan()>& base) {
   TF_ASSIGN(const bool is_whole, CheckSealedFile(site_, workshop_, file));
   if (is_whole) return {};
-  TF_TRY(RemoveDrafts(workshop_.table_folders[file.description.shard]));
+  TF_TRY(RemoveDrafts(workshop_.AddressOf({file.identity, file.description}).folder));
   const Result<ListedFile> remade = Remake(file, base);
   if (IsSealedDamage(remade.status())) return {Code::kCorrupt, remade.status().message()};
   TF_TRY(remade.status());
@@ -166,8 +171,8 @@ Status StackRepair::Publish(const sealed::CatalogChange& change) {
   }
   for (const ListedFile& file :
        next.retired().last(change.retired.size() + change.given_up.size())) {
-    // It stays retired, so a sealer would try again.
-    static_cast<void>(workshop_.disk.Remove(workshop_.AddressOf(file).path()));
+    // It stays retired, so a sealer tries again. Only that may delete from the cold folder.
+    if (!file.is_cold()) static_cast<void>(workshop_.disk.Remove(workshop_.AddressOf(file).path()));
   }
   return RemoveOtherCatalogs(site_.disk, directory, hash);
 }

@@ -29,8 +29,9 @@ Mender::Mender(StoreSet& stores, Gate& gate, const sealed::Workshop& workshop, P
 
 Result<bool> Mender::Publish(const sealed::CatalogChange& change) {
   TF_TRY(publisher_.Publish(change));
-  // What has come back may be what the others lacked.
-  retry_at_.clear();
+  // What has come back may be what the others lacked, but records come back one by one.
+  const std::vector<LostFiles::Lost> left = site_.lost_files.List();
+  if (left.empty() || left.front().file.description.kind != Kind::kRecords) retry_at_.clear();
   return true;
 }
 
@@ -49,9 +50,14 @@ Result<bool> Mender::Mend() {
     if (lost.replacement) return Publish(Replacing(*file, *lost.replacement));
     const Time began = site_.runtime.Now();
     if (began < retry_at_[file->identity]) continue;
-    retry_at_[file->identity] = began + kLeastRetryPause;
+    const auto postpone = [&] {
+      retry_at_[file->identity] =
+          began + kLeastRetryPause + kPausePerTry * (site_.runtime.Now() - began);
+    };
+    postpone();
     // Someone may have put it back.
     TF_ASSIGN(const bool is_back, CheckSealedFile(site_, workshop_, *file));
+    postpone();
     if (is_back) stores_.sealed().Close(file->identity);
     if (is_back || range.kind == Kind::kRecords) continue;
     TF_ASSIGN(const bool has_room, has_room_(2 * file->file_bytes));
@@ -60,7 +66,7 @@ Result<bool> Mender::Mend() {
     publisher_.ExpectDrafts();
     const Result<ListedFile> remade = Remake(catalog, *file);
     if (remade.ok()) return Publish(Replacing(*file, *remade));
-    retry_at_[file->identity] += kPausePerTry * (site_.runtime.Now() - began);
+    postpone();
     if (!IsSealedDamage(remade.status())) return remade.status();
     site_.runtime.Log(Severity::kWarning,
                       "a lost sealed file cannot be made again yet: " + remade.status().message());

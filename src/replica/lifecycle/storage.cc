@@ -370,6 +370,7 @@ Status Storage::TryBackfill(const std::vector<NodeId>& peers) {
   if (const auto held = engine()->committed(); held && HasLostRecords()) {
     PeerRepair from_peers(*session, held->header);
     const Status fetched = engine()->FetchLostHistory(from_peers);
+    if (!fetched.ok() && fetched.code() != Code::kCancelled) PostponeBackfill();
     if (mended.ok()) mended = fetched;
     session->pool().Reconsider();
   }
