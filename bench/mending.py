@@ -10,6 +10,7 @@ import os
 import re
 import time
 from pathlib import Path
+from typing import Any
 
 from statements import run
 from tallyfold import Client
@@ -47,6 +48,11 @@ def spoil(data: Path, pattern: str, sectors: int) -> None:
         os.fsync(file.fileno())
 
 
+def storage(options: argparse.Namespace) -> dict[str, Any]:
+    status = run(options.program, "status", "--cluster", options.dir, "--node", "v0", "--json")
+    return dict(json.loads(status).get("storage", {}))
+
+
 def measure(options: argparse.Namespace, harm: str | None) -> dict[str, float]:
     log = options.dir / "v0/node.log"
     seen = log.stat().st_size
@@ -56,8 +62,7 @@ def measure(options: argparse.Namespace, harm: str | None) -> dict[str, float]:
             return time.monotonic() > began + 5
         if not re.search(HARMS[harm][2].encode(), log.read_bytes()[seen:]):
             return False
-        status = run(options.program, "status", "--cluster", options.dir, "--node", "v0", "--json")
-        return bool(json.loads(status).get("storage", {}).get("damage") == [])
+        return bool(storage(options).get("damage") == [])
 
     with Client(options.dir) as client:
         client.transfer("n0000000000", "n0000000001", 1)
@@ -96,8 +101,10 @@ def main() -> None:
         for seconds in options.seconds:
             load = ("--seconds", seconds, "--rate", options.rate, "--quiet")
             run(options.program, "load", "--cluster", options.dir, *load)
-            measure(options, None)
-            time.sleep(20)  # For sealing to catch up.
+            loaded = int(storage(options)["stores"][0]["synced"])
+            # A build from before horizons has none to wait for.
+            while int(storage(options).get("log_horizon", loaded)) < loaded:
+                measure(options, None)
             print(json.dumps({"more_transfers": seconds * options.rate}), flush=True)
             for harm in [None, *options.harms]:
                 print(json.dumps({"harm": harm} | measure(options, harm)), flush=True)

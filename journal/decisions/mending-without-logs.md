@@ -7,10 +7,21 @@ Replay also took ever longer: one bad sector had stopped a validator for 69 s af
 
 ## What it gives
 
-These are single runs of `bench/mending.py`, with a million accounts, one validator and a follower. Each figure is a client's longest wait for a commit, in ms, from the damage until it was mended.
+These are one or two runs each of `bench/mending.py`, with a million accounts, one validator and a follower. Each figure is a client's longest wait for a commit, in ms, from the damage until it was mended.
 The machine had five times as much work as cores, and a shared disk, so the first row is the noise.
 
-TABLE
+| Damage | After 1 million transfers | After 10 million | Before this change, 1 and 10 million |
+|---|---|---|---|
+| None | 77, 56 | 173, 145 | 87 and 126 |
+| A sealed sector | 106, 45 | 257, 54 | |
+| A table | 196 | 75 | |
+| Records | 75, 256 | 488, 188 | |
+| A page | 84, 181 | PAGE | 3,261 and 5,106 |
+| A sector of a log | 1,091, 2,857 | LOGS | 2,112 and 13,274 |
+
+Only the last row stopped the node. The noise is too high to show that the others stay under 100 ms.
+
+In another run, with three million accounts in 256 MiB and 3,000 transfers a second, 80 random sectors of pages were spoiled in 24 s. The 79 mends took 32 ms at the median, 88 ms at the 90th percentile and 246 ms at most. There was no rollback, and `verify` passed.
 
 ## Rebuilding a shard
 
