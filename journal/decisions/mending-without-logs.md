@@ -16,8 +16,8 @@ The machine had five times as much work as cores, and a shared disk, so the firs
 | A sealed sector | 106, 45 | 257, 54 | |
 | A table | 196 | 75 | |
 | Records | 75, 256 | 488, 188 | |
-| A page | 84, 181 | PAGE | 3,261 and 5,106 |
-| A sector of a log | 1,091, 2,857 | LOGS | 2,112 and 13,274 |
+| A page | 84, 181 | not measured | 3,261 and 5,106 |
+| A sector of a log | 1,091, 2,857 | not measured | 2,112 and 13,274 |
 
 Only the last row stopped the node. The noise is too high to show that the others stay under 100 ms.
 
@@ -61,5 +61,5 @@ It hashes every key in the shard's log to find the bucket's. After 64 such mends
 
 ## What remains
 
-A bad sector in a log still pauses the node, for a time that grows with the shard. The sealer seals nothing while it makes one table again.
+A bad sector in a log still pauses the node, for a time that grows with the shard.
 Damage inside a sealed file is forgotten at a restart, until a read or the scrub meets it again.

@@ -17,8 +17,12 @@ constexpr std::uint64_t kLeastLentBytes = 4 << 20;
 
 OldVersions::OldVersions(const Site& site, const sealed::Workshop& workshop,
                          std::span<const sealed::ListedFile> files, RepairSource* peers,
-                         Lender lend)
-    : site_(site), workshop_(workshop), files_(files), peers_(peers), lend_(std::move(lend)) {}
+                         std::function<bool()> given_up)
+    : site_(site),
+      workshop_(workshop),
+      files_(files),
+      peers_(peers),
+      given_up_(std::move(given_up)) {}
 
 template <typename Query>
 std::invoke_result_t<Query, sealed::RecordsCursor&> OldVersions::FromFile(Version version,
@@ -40,11 +44,13 @@ std::invoke_result_t<Query, sealed::RecordsCursor&> OldVersions::FromFile(Versio
                answer.status().message());
 }
 
-Status OldVersions::Borrow(Version version, std::uint64_t records_bytes) {
+Status OldVersions::Borrow(std::uint64_t records_bytes) {
   loan_.reset();
   const std::uint64_t bytes = kCopies * records_bytes;
-  if (!lend_ || bytes <= std::max(SealingBytes(site_.options) / 2, kLeastLentBytes)) return {};
-  TF_ASSIGN(loan_, lend_(version, bytes));
+  if (!given_up_ || !site_.options.lend ||
+      bytes <= std::max(SealingBytes(site_.options) / 2, kLeastLentBytes))
+    return {};
+  TF_ASSIGN(loan_, site_.options.lend({.bytes = bytes, .given_up = given_up_}));
   return {};
 }
 
@@ -54,7 +60,7 @@ Result<VersionRecords> OldVersions::Records(Version version, Version last) {
     Result<VersionRecords> own =
         FromFile(version, [&](sealed::RecordsCursor& cursor) -> Result<VersionRecords> {
           TF_ASSIGN(const std::uint64_t bytes, cursor.MostBytes(version));
-          TF_TRY(Borrow(version, bytes));
+          TF_TRY(Borrow(bytes));
           return cursor.Read(version);
         });
     if (own.status().code() != Code::kCorrupt || peers_ == nullptr) return own;
@@ -62,7 +68,7 @@ Result<VersionRecords> OldVersions::Records(Version version, Version last) {
     if (run.empty() || run.front().header.version != version) {
       return Error(Code::kUnavailable, "peers sent bad records for version {}", Number(version));
     }
-    TF_TRY(Borrow(version, RecordsBytes(run.front().records)));
+    TF_TRY(Borrow(RecordsBytes(run.front().records)));
     std::ranges::move(run, std::back_inserter(fetched_));
   }
   VersionRecords records = std::move(fetched_.front());

@@ -14,12 +14,11 @@ namespace tallyfold {
 // Ascending versions share their reads. For one thread.
 class OldVersions {
  public:
-  // Finds memory for a version that takes more than `memory_bytes`, or gives null.
-  using Lender = std::function<Result<std::shared_ptr<Pin>>(Version, std::uint64_t bytes)>;
-
-  // `files` are files of records, oldest first. `peers` and `lend` may be null.
+  // `files` are files of records, oldest first, and `peers` may be null. With `given_up`, which
+  // ends the wait, a large version is read on memory that the host lends.
   OldVersions(const Site& site, const sealed::Workshop& workshop,
-              std::span<const sealed::ListedFile> files, RepairSource* peers, Lender lend = {});
+              std::span<const sealed::ListedFile> files, RepairSource* peers,
+              std::function<bool()> given_up = {});
 
   // The caller will go on up to `last`. Any memory that was lent lasts until the next call.
   Result<VersionRecords> Records(Version version, Version last);
@@ -30,14 +29,14 @@ class OldVersions {
  private:
   template <typename Query>
   std::invoke_result_t<Query, sealed::RecordsCursor&> FromFile(Version version, const Query& query);
-  Status Borrow(Version version, std::uint64_t records_bytes);
+  Status Borrow(std::uint64_t records_bytes);
 
   const Site& site_;
   const sealed::Workshop& workshop_;
   const std::span<const sealed::ListedFile> files_;
   RepairSource* const peers_;
-  const Lender lend_;
-  std::shared_ptr<Pin> loan_;
+  const std::function<bool()> given_up_;
+  std::unique_ptr<Pin> loan_;
 
   const sealed::ListedFile* file_ = nullptr;  // These three are of one file.
   Result<std::shared_ptr<const sealed::Records>> opened_ = Status(Code::kNotFound, "");

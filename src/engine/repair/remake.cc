@@ -214,11 +214,6 @@ Status FetchLostRecords(const Site& site, const std::function<Version()>& floor,
   StoppableDisk disk(site.disk, stopped);
   SealedFiles files(site);
   const sealed::Workshop workshop = files.WorkshopOn(disk);
-  const auto lend = [&](Version, std::uint64_t bytes) -> Result<std::shared_ptr<Pin>> {
-    if (!site.options.lend) return std::shared_ptr<Pin>();
-    TF_ASSIGN(std::shared_ptr<Pin> loan, site.options.lend({.bytes = bytes, .given_up = stopped}));
-    return loan;
-  };
   Status obstacle;
   for (const LostFiles::Lost& lost : site.lost_files.List()) {
     const ListedFile& file = lost.file;
@@ -226,7 +221,7 @@ Status FetchLostRecords(const Site& site, const std::function<Version()>& floor,
     TF_TRY(CheckMargin(disk, workshop.records_folder, margin_bytes + file.file_bytes));
     const sealed::Identity draft = sealed::Identity::Random(site.runtime);
     site.lost_files.SetDraft(file.identity, draft);
-    OldVersions versions(site, workshop, {&file, 1}, &peers, lend);
+    OldVersions versions(site, workshop, {&file, 1}, &peers, stopped);
     const Result<ListedFile> remade = RemakeRecords(workshop, file, floor(), draft, versions);
     if (remade.ok()) site.lost_files.Offer(file.identity, *remade);
     if (remade.ok()) continue;

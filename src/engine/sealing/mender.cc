@@ -18,14 +18,15 @@ constexpr int kPausePerTry = 10;
 }  // namespace
 
 Mender::Mender(StoreSet& stores, Gate& gate, const sealed::Workshop& workshop, Publisher& publisher,
-               BackgroundPace& pace, RoomCheck has_room)
+               BackgroundPace& pace, RoomCheck has_room, Runner run)
     : site_(stores.site()),
       stores_(stores),
       gate_(gate),
       workshop_(workshop),
       publisher_(publisher),
       pace_(pace),
-      has_room_(std::move(has_room)) {}
+      has_room_(std::move(has_room)),
+      run_(std::move(run)) {}
 
 Result<bool> Mender::Publish(const sealed::CatalogChange& change) {
   TF_TRY(publisher_.Publish(change));
@@ -63,8 +64,7 @@ Result<bool> Mender::Mend() {
     TF_ASSIGN(const bool has_room, has_room_(2 * file->file_bytes));
     if (!has_room) continue;
 
-    publisher_.ExpectDrafts();
-    const Result<ListedFile> remade = Remake(catalog, *file);
+    const Result<ListedFile> remade = run_([&] { return Remake(catalog, *file); });
     if (remade.ok()) return Publish(Replacing(*file, *remade));
     postpone();
     if (!IsSealedDamage(remade.status())) return remade.status();
@@ -80,7 +80,7 @@ Result<ListedFile> Mender::Remake(const sealed::Catalog& catalog, const ListedFi
   const ShardHistory::BaseScan base =
       stores_.state().HistoryOf(range.shard)->ScanBase(Prefix::Nth(range.shard, kShardBits));
   OldVersions versions(site_, workshop_, catalog.Series(Kind::kRecords), nullptr,
-                       std::bind_front(&BackgroundPace::Borrow, &pace_));
+                       [this] { return pace_.stopping(); });
   if (range.kind == Kind::kTable) {
     if (base.version >= gate_.marker()->floor ||
         !NeedsPrunedRecords(catalog, range, base.version)) {

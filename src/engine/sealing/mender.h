@@ -16,8 +16,11 @@ namespace tallyfold {
 class Mender {
  public:
   using RoomCheck = std::function<Result<bool>(std::uint64_t more_bytes)>;
+  // Runs long work on another thread, and goes on sealing meanwhile.
+  using Runner =
+      std::function<Result<sealed::ListedFile>(const std::function<Result<sealed::ListedFile>()>&)>;
   Mender(StoreSet& stores, Gate& gate, const sealed::Workshop& workshop, Publisher& publisher,
-         BackgroundPace& pace, RoomCheck has_room);
+         BackgroundPace& pace, RoomCheck has_room, Runner run);
 
   // Deals with one file, and says whether there was any.
   Result<bool> Mend();
@@ -34,6 +37,7 @@ class Mender {
   Publisher& publisher_;
   BackgroundPace& pace_;
   const RoomCheck has_room_;
+  const Runner run_;
   std::map<sealed::Identity, Time> retry_at_;  // Of the files that could not be made again.
 };
 

@@ -163,6 +163,10 @@ std::invoke_result_t<Work> Sealer::BesideSealing(const Work& work) {
   return *std::move(outcome);
 }
 
+Result<ListedFile> Sealer::RemakeBesideSealing(const std::function<Result<ListedFile>()>& remake) {
+  return BesideSealing(remake);
+}
+
 bool Sealer::HasMuchToSeal() const {
   return stores_.MeasureLogs().written_bytes - written_when_sealed_ >= kLongLogsBytes;
 }

@@ -31,6 +31,8 @@ class Sealer {
 
   void Run();
   Status Mend();
+  Result<sealed::ListedFile> RemakeBesideSealing(
+      const std::function<Result<sealed::ListedFile>()>& remake);
   Status Drop();
   Status Seal();
   Status SealMarks();
@@ -73,8 +75,13 @@ class Sealer {
   sealed::Workshop workshop_;
   Publisher publisher_;
   ColdMover cold_{stores_, gate_, publisher_};
-  Mender mender_{stores_,    gate_, workshop_,
-                 publisher_, pace_, [this](std::uint64_t bytes) { return HasRoom(bytes); }};
+  Mender mender_{stores_,
+                 gate_,
+                 workshop_,
+                 publisher_,
+                 pace_,
+                 [this](std::uint64_t bytes) { return HasRoom(bytes); },
+                 std::bind_front(&Sealer::RemakeBesideSealing, this)};
   MarksSealer marks_{gate_, workshop_, pace_};
   HorizonRaiser horizons_{stores_, gate_, committer_, workshop_, pace_, publisher_, marks_};
   std::size_t snapshot_shard_ = 0;  // Shards take turns.
