@@ -79,8 +79,9 @@ TEST_F(Restore, TheFloorAndAnArchiveReadTheSameOnceTheirLogsHaveGone) {
         codes.push_back(at->ProveConsistency(leaf).status().code());
       }
     }
-    return std::tuple(codes, *floor->Frontier(), floor->transaction_count(), newest->Writes("m/ledger", {})->first,
-                      *floor->Export({}, SIZE_MAX), *newest->Changes("m/ledger", 9));
+    return std::tuple(codes, *floor->Frontier(), floor->transaction_count(),
+                      newest->Writes("m/ledger", {})->first, *floor->Export({}, SIZE_MAX),
+                      *newest->Changes("m/ledger", 9));
   };
   for (const bool with_records : {true, false}) {
     options = ledger.OptionsFor(with_records ? "whole" : "bare");
