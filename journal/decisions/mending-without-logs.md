@@ -16,8 +16,8 @@ The machine had five times as much work as cores, and a shared disk, so the firs
 | A sealed sector | 106, 45 | 257, 54 | |
 | A table | 196 | 75 | |
 | Records | 75, 256 | 488, 188 | |
-| A page | 84, 181 | not measured | 3,261 and 5,106 |
-| A sector of a log | 1,091, 2,857 | not measured | 2,112 and 13,274 |
+| A page | 84, 181 | 78 | 3,261 and 5,106 |
+| A sector of a log | 1,091, 2,857 | 1,122 | 2,112 and 13,274 |
 
 Only the last row stopped the node. The noise is too high to show that the others stay under 100 ms.
 
