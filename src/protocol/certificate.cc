@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "engine/marker.h"
 #include "merkle/accumulator.h"
 #include "merkle/ledger_leaves.h"
 
@@ -11,6 +12,26 @@ namespace {
 
 // About 0.4 ms of work, which is worth waking a thread for.
 constexpr std::size_t kVotesPerTask = 8;
+
+Status CheckVotesBy(const Identity& named, std::span<const PublicKey> keys,
+                    const Certificate& certificate, std::size_t needed, WorkerPool* workers,
+                    const KeyTables* tables) {
+  const Header& header = certificate.header;
+  if (header.ledger != named.ledger || header.validators != named.validators) {
+    return Error(Code::kCorrupt, "the certificate of version {} belongs to another genesis",
+                 Number(header.version));
+  }
+  if (certificate.votes.size() < needed) {
+    return Error(Code::kCorrupt, "the certificate of version {} has {} votes, and needs {}",
+                 Number(header.version), certificate.votes.size(), needed);
+  }
+  if (GenuineVotes(keys, VoteMessage(header, certificate.term), certificate.votes, workers, tables)
+          .size() != certificate.votes.size()) {
+    return Error(Code::kCorrupt, "the certificate of version {} has a forged or repeated vote",
+                 Number(header.version));
+  }
+  return {};
+}
 
 }  // namespace
 
@@ -36,29 +57,34 @@ Signature ReadSignature(Reader& reader) {
   return signature;
 }
 
-void PutCertificate(std::string& out, const Certificate& certificate) {
-  PutHeader(out, certificate.header);
-  PutFixed64(out, Number(certificate.term));
-  PutVarint(out, certificate.votes.size());
-  for (const Vote& vote : certificate.votes) {
+void PutVotes(std::string& out, std::span<const Vote> votes) {
+  PutVarint(out, votes.size());
+  for (const Vote& vote : votes) {
     PutVarint(out, Number(vote.validator));
     out += vote.signature.view();
   }
 }
 
-Certificate ReadCertificate(Reader& reader) {
-  Certificate certificate;
-  certificate.header = ReadHeader(reader);
-  certificate.term = Term{reader.ReadFixed64()};
-  certificate.votes.resize(reader.ReadCount(1 + sizeof(Signature)));
+std::vector<Vote> ReadVotes(Reader& reader) {
+  std::vector<Vote> votes(reader.ReadCount(1 + sizeof(Signature)));
   std::uint64_t lowest = 0;
-  for (Vote& vote : certificate.votes) {
+  for (Vote& vote : votes) {
     const std::uint64_t number = reader.ReadVarint();
     if (number < lowest || number >= kMaxValidators) reader.Fail();
     lowest = number + 1;
     vote = {Genesis::Validator(number), ReadSignature(reader)};
   }
-  return certificate;
+  return votes;
+}
+
+void PutCertificate(std::string& out, const Certificate& certificate) {
+  PutHeader(out, certificate.header);
+  PutFixed64(out, Number(certificate.term));
+  PutVotes(out, certificate.votes);
+}
+
+Certificate ReadCertificate(Reader& reader) {
+  return {ReadHeader(reader), Term{reader.ReadFixed64()}, ReadVotes(reader)};
 }
 
 std::string EncodeCertificate(const Certificate& certificate) {
@@ -76,13 +102,18 @@ Result<Certificate> DecodeCertificate(std::string_view bytes) {
 
 std::vector<Vote> GenuineVotes(const Genesis& genesis, const Certificate& certificate,
                                WorkerPool* workers, const KeyTables* tables) {
-  const std::vector<Vote>& votes = certificate.votes;
-  const std::string message = VoteMessage(certificate.header, certificate.term);
+  return GenuineVotes(genesis.validators, VoteMessage(certificate.header, certificate.term),
+                      certificate.votes, workers, tables);
+}
+
+std::vector<Vote> GenuineVotes(std::span<const PublicKey> keys, std::string_view message,
+                               std::span<const Vote> votes, WorkerPool* workers,
+                               const KeyTables* tables) {
   std::vector<char> signed_well(votes.size());
   const auto check = [&](std::size_t begin, std::size_t end) {
     for (std::size_t i = begin; i < end; ++i) {
-      if (!genesis.IsValidator(votes[i].validator)) continue;
-      const PublicKey& key = genesis.KeyOf(votes[i].validator);
+      if (Number(votes[i].validator) >= keys.size()) continue;
+      const PublicKey& key = keys[Number(votes[i].validator)];
       signed_well[i] = (tables != nullptr && tables->Confirms(key, message, votes[i].signature)) ||
                        IsSignedBy(key, message, votes[i].signature);
     }
@@ -103,20 +134,14 @@ std::vector<Vote> GenuineVotes(const Genesis& genesis, const Certificate& certif
 
 Status CheckVotes(const Genesis& genesis, const Certificate& certificate, std::size_t needed,
                   WorkerPool* workers, const KeyTables* tables) {
-  const Header& header = certificate.header;
-  if (header.ledger != genesis.LedgerHash() || header.validators != genesis.ValidatorsHash()) {
-    return Error(Code::kCorrupt, "the certificate of version {} belongs to another genesis",
-                 Number(header.version));
-  }
-  if (certificate.votes.size() < needed) {
-    return Error(Code::kCorrupt, "the certificate of version {} has {} votes, and needs {}",
-                 Number(header.version), certificate.votes.size(), needed);
-  }
-  if (GenuineVotes(genesis, certificate, workers, tables).size() != certificate.votes.size()) {
-    return Error(Code::kCorrupt, "the certificate of version {} has a forged or repeated vote",
-                 Number(header.version));
-  }
-  return {};
+  return CheckVotesBy({genesis.LedgerHash(), genesis.ValidatorsHash()}, genesis.validators,
+                      certificate, needed, workers, tables);
+}
+
+Status CheckCertificate(const ValidatorSet& set, const Certificate& certificate,
+                        WorkerPool* workers, const KeyTables* tables) {
+  return CheckVotesBy({set.ledger, set.hash}, set.validators, certificate, set.quorum(), workers,
+                      tables);
 }
 
 Status CheckCertificate(const Genesis& genesis, const Certificate& certificate, WorkerPool* workers,
@@ -160,15 +185,20 @@ Committed CommittedOf(const Certificate& certificate) {
   return {certificate.header, EncodeConfirmation(certificate)};
 }
 
-Status CheckCommitted(const Genesis& genesis, const Committed& committed, WorkerPool* workers) {
-  TF_ASSIGN(const Confirmation confirmation, DecodeConfirmation(committed.certificate));
+Result<Certificate> CertificateOver(const Committed& committed) {
+  TF_ASSIGN(Confirmation confirmation, DecodeConfirmation(committed.certificate));
   const Header& certified = confirmation.certificate.header;
   if (certified != committed.header || !confirmation.path.empty()) {
     TF_TRY(VerifyInclusion({certified.accumulator_size, certified.accumulator_root},
                            committed.header.accumulator_size, HeaderLeafHash(committed.header),
                            confirmation.path));
   }
-  return CheckCertificate(genesis, confirmation.certificate, workers);
+  return std::move(confirmation.certificate);
+}
+
+Status CheckCommitted(const Genesis& genesis, const Committed& committed, WorkerPool* workers) {
+  TF_ASSIGN(const Certificate certificate, CertificateOver(committed));
+  return CheckCertificate(genesis, certificate, workers);
 }
 
 }  // namespace tallyfold

@@ -47,8 +47,11 @@ void PutHeader(std::string& out, const Header& header);
 Header ReadHeader(Reader& reader);
 Signature ReadSignature(Reader& reader);
 
-// The header, the term as 8 bytes, a varint count, and for each vote the validator's number as a
-// varint and its signature.
+// A varint count, and for each vote the validator's number as a varint and its signature.
+void PutVotes(std::string& out, std::span<const Vote> votes);
+std::vector<Vote> ReadVotes(Reader& reader);
+
+// The header, the term as 8 bytes, and the votes.
 void PutCertificate(std::string& out, const Certificate& certificate);
 Certificate ReadCertificate(Reader& reader);
 std::string EncodeCertificate(const Certificate& certificate);
@@ -58,11 +61,18 @@ Result<Certificate> DecodeCertificate(std::string_view bytes);
 // `tables` faster. Neither changes the answer.
 std::vector<Vote> GenuineVotes(const Genesis& genesis, const Certificate& certificate,
                                WorkerPool* workers = nullptr, const KeyTables* tables = nullptr);
+// The same for any message, which validators sign by their places in `keys`.
+std::vector<Vote> GenuineVotes(std::span<const PublicKey> keys, std::string_view message,
+                               std::span<const Vote> votes, WorkerPool* workers = nullptr,
+                               const KeyTables* tables = nullptr);
 // kCorrupt unless the header is of this ledger, and has `needed` votes or more that are all good.
 Status CheckVotes(const Genesis& genesis, const Certificate& certificate, std::size_t needed,
                   WorkerPool* workers = nullptr, const KeyTables* tables = nullptr);
 // The same, for a quorum.
 Status CheckCertificate(const Genesis& genesis, const Certificate& certificate,
+                        WorkerPool* workers = nullptr, const KeyTables* tables = nullptr);
+// The same, for a header of that set's epoch.
+Status CheckCertificate(const ValidatorSet& set, const Certificate& certificate,
                         WorkerPool* workers = nullptr, const KeyTables* tables = nullptr);
 
 // Why a header may be committed: its own certificate, or a later version's with the header's
@@ -88,6 +98,8 @@ Term TermOf(const Committed& committed);
 
 // A certified header, ready to commit.
 Committed CommittedOf(const Certificate& certificate);
+// The certificate in a marker, if it leads to the marker's header. Its votes are not checked.
+Result<Certificate> CertificateOver(const Committed& committed);
 // Checks a marker's contents. Version 0 fails, since only the genesis itself vouches for it.
 Status CheckCommitted(const Genesis& genesis, const Committed& committed,
                       WorkerPool* workers = nullptr);

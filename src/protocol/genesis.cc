@@ -19,11 +19,7 @@ std::vector<NodeId> NumbersFrom(NodeId first, std::size_t count) {
 
 Hash Genesis::LedgerHash() const { return Sha256(ledger_id); }
 
-Hash Genesis::ValidatorsHash() const {
-  Sha256Stream stream;
-  for (const PublicKey& key : validators) stream.Add(key.view());
-  return stream.Finish();
-}
+Hash Genesis::ValidatorsHash() const { return HashOfFounders(validators); }
 
 Hash Genesis::Identity() const {
   Sha256Stream stream;

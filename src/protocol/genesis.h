@@ -10,11 +10,10 @@
 #include "protocol/peer_list.h"
 #include "protocol/signing.h"
 #include "settlement/block_limit.h"
+#include "settlement/change.h"
 #include "tallyfold/engine.h"
 
 namespace tallyfold {
-
-inline constexpr std::size_t kMaxValidators = 1024;
 
 // Everything that a node trusts. It is version 0's certificate (A1).
 struct Genesis {
@@ -30,6 +29,8 @@ struct Genesis {
   std::size_t followers = 0;
   // If set, the stubs and followers may change, and those above are only the ones at the start.
   std::shared_ptr<const PeerList> peers;
+  // Those in `state`, which the first change may not lower.
+  Rules rules;
 
   // SHA-256 of the ledger id.
   Hash LedgerHash() const;
@@ -37,10 +38,11 @@ struct Genesis {
   Hash ValidatorsHash() const;
   // Of those two, on which all members must agree.
   Hash Identity() const;
+  // The validators of epoch 0.
+  ValidatorSet Founders() const { return FoundingSet(LedgerHash(), validators, rules); }
 
-  // More than two thirds of the validators.
-  std::size_t quorum() const { return validators.size() * 2 / 3 + 1; }
-  // More than a third of them, which is enough to meet every quorum.
+  std::size_t quorum() const { return QuorumOf(validators.size()); }
+  // More than a third of the validators, which is enough to meet every quorum.
   std::size_t over_a_third() const { return validators.size() / 3 + 1; }
 
   // Member numbers: the validators in order, then the stubs, then the followers. Members that

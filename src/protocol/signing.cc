@@ -2,8 +2,6 @@
 
 #include <sodium.h>
 
-#include <algorithm>
-
 #include "base/check.h"
 #include "tallyfold/types.h"
 
@@ -15,24 +13,6 @@ const std::uint8_t* Bytes(std::string_view text) {
 }
 
 }  // namespace
-
-Result<PublicKey> PublicKey::FromBytes(std::string_view bytes) {
-  PublicKey key;
-  if (bytes.size() != key.bytes.size()) {
-    return Error(Code::kInvalid, "a public key has {} bytes, not {}", key.bytes.size(),
-                 bytes.size());
-  }
-  if (crypto_core_ed25519_is_valid_point(Bytes(bytes)) != 1) {
-    return Error(Code::kInvalid, "the bytes are not an Ed25519 public key");
-  }
-  std::ranges::copy(bytes, key.bytes.begin());
-  return key;
-}
-
-bool IsSignedBy(const PublicKey& key, std::string_view message, const Signature& signature) {
-  return crypto_sign_verify_detached(signature.bytes.data(), Bytes(message), message.size(),
-                                     key.bytes.data()) == 0;
-}
 
 SigningKey SigningKey::Generate() {
   TF_CHECK(sodium_init() >= 0);

@@ -6,33 +6,10 @@
 #include <cstdint>
 #include <string_view>
 
+#include "settlement/public_key.h"
 #include "tallyfold/status.h"
 
 namespace tallyfold {
-
-struct PublicKey {
-  std::array<std::uint8_t, 32> bytes{};
-
-  // kInvalid unless the bytes are a valid point of the curve.
-  static Result<PublicKey> FromBytes(std::string_view bytes);
-  std::string_view view() const {
-    return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
-  }
-
-  friend auto operator<=>(const PublicKey&, const PublicKey&) = default;
-};
-
-struct Signature {
-  std::array<std::uint8_t, 64> bytes{};
-
-  std::string_view view() const {
-    return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
-  }
-
-  friend bool operator==(const Signature&, const Signature&) = default;
-};
-
-bool IsSignedBy(const PublicKey& key, std::string_view message, const Signature& signature);
 
 // A private key, which is wiped from memory when it is destroyed.
 class SigningKey {

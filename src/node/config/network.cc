@@ -172,6 +172,7 @@ Result<Genesis> Network::ToGenesis() const {
     if (member.role == Role::kValidator) genesis.validators.push_back(*member.key);
     if (member.role == Role::kStub) genesis.stubs.push_back(*member.key);
   }
+  genesis.rules = opening.rules;
   TF_TRY(CheckGenesis(genesis));
   TF_ASSIGN(genesis.state, long_lists.MakeState(ledger_id, opening));
   if (opening_file) genesis.state = opening_file->AddTo(std::move(genesis.state));

@@ -1,0 +1,22 @@
+#pragma once
+
+// The handovers in a directory (M8). Nothing can sign them again, so they are kept twice, and
+// nothing ever removes one. One thread at a time may use a directory.
+
+#include <string>
+
+#include "protocol/members.h"
+#include "tallyfold/disk.h"
+
+namespace tallyfold {
+
+// Verifies what is stored from the founders on. A directory with none gives epoch 0. It is kCorrupt
+// if no copy is sound, and kMismatch if they are another ledger's.
+Result<MemberChain> ReadHandovers(Disk& disk, const std::string& directory,
+                                  const ValidatorSet& founders, WorkerPool* workers = nullptr);
+
+// On return both copies durably hold at least the chain. It rewrites only a copy that is shorter or
+// damaged, so a node also calls it with what it has just read.
+Status WriteHandovers(Disk& disk, const std::string& directory, const MemberChain& chain);
+
+}  // namespace tallyfold
