@@ -59,7 +59,7 @@ class Ledger {
           {Transfer{from, to, 1 + random_() % 100}, Sender{client, 1 + sent_ / kClients}}));
     }
     const BlockPointer block = MakeBlock(tip_.version(), tip_.header.block, transactions);
-    const BlockPlan plan = *PlanBlock(block, tip_.header.ledger, workers_);
+    const BlockPlan plan = *PlanBlock(block, tip_.header, workers_);
     std::vector<Value> values;
     values.reserve(plan.read_slots.size());
     for (const Slot slot : plan.read_slots) values.push_back(Get(plan, slot));

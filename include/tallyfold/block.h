@@ -98,6 +98,8 @@ struct ExecutedBlock {
   // The last write to each key in `write_sets`, in ascending order of key hash. It may delete a
   // key that is absent.
   std::vector<Update> updates;
+  // What its header names, if the validators have changed. Otherwise that is its parent's.
+  std::optional<Hash> validators;
 };
 
 // The `updates` of a block with these write sets. The result points into them.

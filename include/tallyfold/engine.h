@@ -54,7 +54,7 @@ struct EngineOptions {
   // is taken for an unmounted volume: kNotFound, and nothing is written.
   std::map<std::string, std::string> store_directories;
   Hash ledger;
-  Hash validators;
+  Hash validators;  // Version 0's, which identify the directory whatever later headers name.
   std::uint64_t memory_bytes = std::uint64_t{256} << 20;
   std::size_t threads = 4;
   // How many of the newest versions to keep. Empty keeps them all.

@@ -122,7 +122,7 @@ Result<std::vector<Header>> Committer::Prepare(std::span<const ExecutedBlock* co
   std::vector<LedgerVersion> versions;
   for (std::size_t i = 0; i < blocks.size(); ++i) {
     versions.push_back(
-        Extend(blocks[i]->block_hash, state_roots[i], std::move(leaves[i]), std::move(records[i])));
+        Extend(*blocks[i], state_roots[i], std::move(leaves[i]), std::move(records[i])));
     headers.push_back(*tip_);
   }
   Stage(std::move(versions), std::move(packed));
@@ -136,14 +136,14 @@ Status Committer::AwaitStaged(Version version) {
   return staged_ == version ? Status() : error_;
 }
 
-LedgerVersion Committer::Extend(const Hash& block_hash, const Hash& state_root,
+LedgerVersion Committer::Extend(const ExecutedBlock& block, const Hash& state_root,
                                 std::vector<Hash> leaves, BlockRecords records) {
   const Header& parent = *tip_;
   AccumulatorLead lead{.header = {.ledger = parent.ledger,
-                                  .validators = parent.validators,
+                                  .validators = block.validators.value_or(parent.validators),
                                   .version = Next(parent.version),
                                   .parent = HeaderHash(parent),
-                                  .block = block_hash,
+                                  .block = block.block_hash,
                                   .state_root = state_root},
                        .parent = parent,
                        .start = frontier_};

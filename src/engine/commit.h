@@ -78,7 +78,7 @@ class Committer {
   // Waits for the run before this one.
   Status AwaitStaged(Version version);
   // Extends the accumulator, and gives the ledger's part of the version after the tip.
-  LedgerVersion Extend(const Hash& block_hash, const Hash& state_root, std::vector<Hash> leaves,
+  LedgerVersion Extend(const ExecutedBlock& block, const Hash& state_root, std::vector<Hash> leaves,
                        BlockRecords records);
   // `packed` has an item for each version, which is set if that holds its records.
   void Stage(std::vector<LedgerVersion> versions, std::vector<std::optional<RecordFrames>> packed);

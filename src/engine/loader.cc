@@ -49,7 +49,8 @@ bool Covers(const std::set<Prefix>& set, const Prefix& prefix) {
 
 Status CheckRestoreTarget(const Site& site, const Engine::RestoreTarget& target) {
   const Header& header = target.committed.header;
-  if (Identity{.ledger = header.ledger, .validators = header.validators} != site.identity()) {
+  if (header.ledger != site.options.ledger ||
+      (header.version == Version{0} && header.validators != site.options.validators)) {
     return Error(Code::kMismatch, "the restore's target is of another ledger or validator set");
   }
   if (target.committed.certificate.size() > kMaxCertificateBytes) {

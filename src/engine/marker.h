@@ -34,10 +34,12 @@ namespace tallyfold {
 inline constexpr std::uint32_t kDataFormat = 4;
 // The state may name settlement rules, which change what an open, a transfer or a write does.
 inline constexpr std::uint64_t kRulesFeature = 4;
+inline constexpr std::uint64_t kMembersFeature = 8;  // The validators may have changed.
 inline constexpr std::uint64_t kCatalogFeature = 1;  // The hash of a catalog follows the body.
 // The vote log may hold seats, and a note of the pin.
 inline constexpr std::uint64_t kSeatsFeature = 16;
-inline constexpr std::uint64_t kKnownFeatures = kCatalogFeature | kRulesFeature | kSeatsFeature;
+inline constexpr std::uint64_t kKnownFeatures =
+    kCatalogFeature | kRulesFeature | kSeatsFeature | kMembersFeature;
 
 enum class ArchiveState : std::uint8_t {
   kNone,  // Whatever is in the archive's directory belongs to whoever is building it.

@@ -9,6 +9,7 @@
 namespace tallyfold {
 
 void SignChange(const ValidatorSet& present, const SigningKey& key, SignedChange& change) {
+  change.previous = present.validators;
   const PublicKey signer = key.public_key();
   std::erase_if(change.signatures, [&](const auto& consent) { return consent.key == signer; });
   change.signatures.push_back({signer, key.Sign(ChangeMessage(present, change.record))});

@@ -16,7 +16,7 @@
 
 namespace tallyfold {
 
-// Adds the key's signature, or replaces the one that it gave before.
+// Adds the key's signature, or replaces the one that it gave before. It also sets `previous`.
 void SignChange(const ValidatorSet& present, const SigningKey& key, SignedChange& change);
 
 // What a validator signs to close its epoch: "tallyfold-close-1", the change's header, the record.

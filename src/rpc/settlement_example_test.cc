@@ -37,7 +37,7 @@ class SettlementExample : public testing::Test {
     for (const std::string& bytes : line) transactions.Add(bytes);
     const BlockPointer block =
         MakeBlock(Next(history_.tip()), history_.header(history_.tip()).block, transactions);
-    const auto plan = PlanBlock(block, ledger_, workers_);
+    const auto plan = PlanBlock(block, {.ledger = ledger_}, workers_);
     std::vector<Value> values;
     for (const Slot slot : plan->read_slots)
       values.push_back(history_.Get(history_.tip(), plan->keys[slot]));

@@ -78,6 +78,8 @@ void SetOperation(const SetOwner& set, auto& out) {
   SetRawList(set.owner.keys, *message.mutable_keys());
 }
 
+void SetOperation(const ChangeMembers& /*members*/, v1::Transaction& /*out*/) {}
+
 void SetOperation(const Tick& tick, v1::Transaction& out) {
   out.mutable_tick()->set_time(tick.time);
 }

@@ -27,6 +27,13 @@ Status CheckSubmittedOperation(const ByteList& transactions, std::size_t index, 
   return status;
 }
 
+// A ledger never lowers its rules, so ones that no node has would stop it until a release has them.
+Status CheckSubmittedChange(const ByteList& transactions) {
+  if (transactions.size() > 1) return Error(Code::kInvalid, "a change must be submitted alone");
+  TF_ASSIGN(const SignedChange change, DecodeChange(transactions[0]));
+  return CheckRules(change.record.rules);
+}
+
 }  // namespace
 
 Status CheckBlock(const ByteList& transactions) {
@@ -48,6 +55,7 @@ Status CheckBlock(const ByteList& transactions) {
 
 Status CheckSubmitted(const ByteList& transactions, bool as_block) {
   for (std::size_t i = 0; i < transactions.size(); ++i) {
+    if (IsChange(transactions[i])) return CheckSubmittedChange(transactions);
     if (!NeedsRules(transactions[i])) continue;
     const Status fit = CheckSubmittedOperation(transactions, i, as_block);
     if (!fit.ok()) return fit.During(fmt::format("transaction {}", i + 1));

@@ -9,8 +9,8 @@ namespace tallyfold {
 // Checks every transaction and the limits of a block, naming the first transaction that fails.
 Status CheckBlock(const ByteList& transactions);
 
-// What a network asks beyond CheckBlock, which they have passed. Only a stub makes ticks, and a
-// cover that will share a block must bring its whole batch.
+// What a network asks beyond CheckBlock, which they have passed. Only a stub makes ticks, a change
+// comes alone, and a cover that will share a block must bring its whole batch.
 Status CheckSubmitted(const ByteList& transactions, bool as_block);
 
 // Fails if any of them needs settlement rules.

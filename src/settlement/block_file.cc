@@ -74,6 +74,44 @@ Status ParseOperation(Element element, Values& values, WriteRecords& write) {
   return {};
 }
 
+// A key or a signature.
+Status ParseHex(const Field& field, std::string_view name, auto& raw) {
+  TF_ASSIGN(const std::string_view hex, AsText(field, name));
+  TF_ASSIGN(const std::string bytes, FromHex(hex));
+  if (bytes.size() != raw.bytes.size()) {
+    return Error(Code::kInvalid, "\"{}\" takes {} bytes in hex, not {}", name, raw.bytes.size(),
+                 bytes.size());
+  }
+  std::ranges::copy(bytes, raw.bytes.begin());
+  return {};
+}
+
+Status ParseKeys(const Field& field, std::string_view name, std::vector<PublicKey>& keys) {
+  TF_ASSIGN(const auto items, AsList(field, name));
+  for (const Element item : items) TF_TRY(ParseHex(item, name, keys.emplace_back()));
+  return {};
+}
+
+Status ParseOperation(Element element, Values& /*values*/, ChangeMembers& members) {
+  TF_ASSIGN(const auto fields, Fields(element, "\"change\"", "epoch", "validators", "rules",
+                                      "registrar", "previous", "signatures"));
+  SignedChange change;
+  TF_ASSIGN(const std::uint64_t epoch, AsInteger(fields[0], "epoch"));
+  change.record.epoch = Epoch{epoch};
+  TF_TRY(ParseKeys(fields[1], "validators", change.record.validators));
+  TF_ASSIGN(change.record.rules, AsRules(fields[2], fields[3]));
+  TF_TRY(ParseKeys(fields[4], "previous", change.previous));
+  TF_ASSIGN(const auto signatures, AsList(fields[5], "signatures"));
+  for (const Element item : signatures) {
+    TF_ASSIGN(const auto pair, Fields(item, "a signature", "key", "signature"));
+    auto& [key, signature] = change.signatures.emplace_back();
+    TF_TRY(ParseHex(pair[0], "key", key));
+    TF_TRY(ParseHex(pair[1], "signature", signature));
+  }
+  members.change = std::make_shared<const SignedChange>(std::move(change));
+  return {};
+}
+
 Result<Transaction> ParseTransaction(Element element, Values& values, bool is_step);
 
 Status ParseOperation(Element element, Values& values, StepGroup& group) {

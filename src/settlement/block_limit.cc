@@ -33,6 +33,9 @@ std::uint64_t CostBesideKeys(const Transaction& transaction) {
   if (const auto* cover = std::get_if<Cover>(&transaction.operation)) {
     return kCostPerSignature * cover->signatures.size();
   }
+  if (const auto* members = std::get_if<ChangeMembers>(&transaction.operation)) {
+    return kCostPerValueByte * EncodeChange(*members->change).size();
+  }
   if (const auto* set = std::get_if<SetOwner>(&transaction.operation)) {
     return kCostPerKey * set->owner.keys.size();
   }
@@ -65,7 +68,8 @@ BlockCost CostOf(std::string_view transaction) {
         cost.memory_bytes += kCostPerKey + prefix.size();
     });
   });
-  if (NeedsRules(*decoded)) cost.memory_bytes += CostBesideKeys(*decoded);
+  if (!std::holds_alternative<Transfer>(decoded->operation))
+    cost.memory_bytes += CostBesideKeys(*decoded);
   // One that names no key still has its records and its receipt.
   cost.memory_bytes = std::max(cost.memory_bytes, kCostPerKey);
   return cost;

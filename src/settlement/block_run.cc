@@ -12,9 +12,11 @@ Result<std::vector<Header>> ExecuteRun(Engine& engine, std::span<const BlockPoin
   std::vector<BlockPlan> plans;
   std::vector<Hash> touched;
   plans.reserve(blocks.size());
+  bool follows_a_change = false;
   for (const BlockPointer& block : blocks) {
     TF_TRY(MakeRoomFor(engine, *block));
-    TF_ASSIGN(BlockPlan plan, PlanBlock(block, engine));
+    TF_ASSIGN(BlockPlan plan, PlanBlock(block, engine, follows_a_change));
+    follows_a_change = follows_a_change || IsLoneChange(block->transactions);
     touched.insert(touched.end(), plan.key_hashes.begin(), plan.key_hashes.end());
     plans.push_back(std::move(plan));
   }
@@ -22,7 +24,7 @@ Result<std::vector<Header>> ExecuteRun(Engine& engine, std::span<const BlockPoin
   touched.erase(std::unique(touched.begin(), touched.end()), touched.end());
   TF_ASSIGN(const std::unique_ptr<Pin> pin, engine.Prefetch(touched));
 
-  Executor executor(engine.workers());
+  TF_ASSIGN(Executor executor, Executor::After(engine));
   std::vector<std::unique_ptr<PendingBlock>> executed;
   std::vector<const PendingBlock*> pending;
   for (const BlockPlan& plan : plans) {

@@ -4,6 +4,13 @@
 #include "settlement/state_keys.h"
 
 namespace tallyfold {
+namespace {
+
+bool HasNoNumber(std::string_view key) {
+  return key.starts_with(kOwnerPrefix) || key == kMembersKey || key == kRulesKey;
+}
+
+}  // namespace
 
 Result<Rules> BlockState::Load(std::span<const Value> values) {
   TF_CHECK(values.size() == plan_.read_slots.size());
@@ -30,8 +37,9 @@ Result<Rules> BlockState::Load(std::span<const Value> values) {
 }
 
 Result<Cell> BlockState::Decode(std::string_view key, const Value& stored) {
-  if (key.starts_with(kOwnerPrefix)) {
-    TF_TRY(DecodeOwner(*stored).status());
+  if (HasNoNumber(key)) {
+    TF_TRY(key == kMembersKey ? DecodeMemberRecord(*stored).status()
+                              : DecodeOwner(*stored).status());
     return Cell{.tail = Intern(*stored), .present = true};
   }
   if (key.starts_with(kHoldPrefix)) {
@@ -72,7 +80,7 @@ void BlockState::AppendValue(std::string& out, Slot slot, const Cell& cell) cons
   } else if (cell.tail == Tail::kEmpty) {
     PutFixed64(out, cell.number);
   } else {
-    if (!plan_.keys[slot].starts_with(kOwnerPrefix)) PutFixed64(out, cell.number);
+    if (!HasNoNumber(plan_.keys[slot])) PutFixed64(out, cell.number);
     out += BytesOf(cell.tail);
   }
 }

@@ -22,6 +22,7 @@ enum class Tail : std::uint32_t { kEmpty = 0 };
 //   client     its last sequence
 //   hold       its amount                its expiry, as stored
 //   owner                                the owner, as stored
+//   members, rules                       as stored
 //   time       the time
 //   record     which of the block's puts gave it
 struct Cell {
@@ -41,7 +42,7 @@ class BlockState {
  public:
   explicit BlockState(const BlockPlan& plan) : plan_(plan), cells_(plan.keys.size()) {}
 
-  // `values` are those of the plan's read_hashes. Gives the rules, which have no cell.
+  // `values` are those of the plan's read_hashes. Gives the rules, whose cell is only written.
   Result<Rules> Load(std::span<const Value> values);
 
   const Cell& operator[](Slot slot) const { return cells_[slot]; }

@@ -7,11 +7,10 @@
 #include "base/check.h"
 #include "base/text.h"
 #include "merkle/sha256.h"
+#include "settlement/operations.h"
 
 namespace tallyfold {
 namespace {
-
-constexpr std::uint8_t kChangeKind = 4;
 
 template <typename Raw>
 Raw ReadWhole(Reader& reader) {
@@ -25,6 +24,17 @@ std::size_t ReadCountUpTo(Reader& reader, std::size_t item_bytes, std::size_t mo
   if (count <= most) return count;
   reader.Fail();
   return 0;
+}
+
+void PutKeys(std::string& out, std::span<const PublicKey> keys) {
+  PutVarint(out, keys.size());
+  for (const PublicKey& key : keys) out += key.view();
+}
+
+std::vector<PublicKey> ReadKeys(Reader& reader) {
+  std::vector<PublicKey> keys(ReadCountUpTo(reader, sizeof(PublicKey), kMaxValidators));
+  for (PublicKey& key : keys) key = ReadWhole<PublicKey>(reader);
+  return keys;
 }
 
 Status CheckValidators(std::span<const PublicKey> validators) {
@@ -76,15 +86,12 @@ std::optional<std::size_t> MemberRecord::PlaceOf(const PublicKey& key) const {
 
 void PutMemberRecord(std::string& out, const MemberRecord& record) {
   PutVarint(out, Number(record.epoch));
-  PutVarint(out, record.validators.size());
-  for (const PublicKey& key : record.validators) out += key.view();
+  PutKeys(out, record.validators);
   out += EncodeRules(record.rules);
 }
 
 MemberRecord ReadMemberRecord(Reader& reader) {
-  MemberRecord record{.epoch = Epoch{reader.ReadVarint()}};
-  record.validators.resize(ReadCountUpTo(reader, sizeof(PublicKey), kMaxValidators));
-  for (PublicKey& key : record.validators) key = ReadWhole<PublicKey>(reader);
+  MemberRecord record{Epoch{reader.ReadVarint()}, ReadKeys(reader)};
   record.rules.number = reader.ReadVarint();
   PrefixOwner registrar{.threshold = reader.ReadVarint()};
   ReadRawList(reader, registrar.keys);
@@ -122,30 +129,56 @@ ValidatorSet SetOf(const Hash& ledger, MemberRecord record) {
   return {std::move(record), ledger, hash};
 }
 
+void PutChange(std::string& out, const SignedChange& change) {
+  PutMemberRecord(out, change.record);
+  PutKeys(out, change.previous);
+  PutVarint(out, change.signatures.size());
+  for (const auto& [key, signature] : change.signatures) {
+    out.append(key.view()).append(signature.view());
+  }
+}
+
+SignedChange ReadChange(Reader& reader) {
+  SignedChange change{ReadMemberRecord(reader), ReadKeys(reader)};
+  change.signatures.resize(
+      ReadCountUpTo(reader, sizeof(SignedChange::Consent), kMaxChangeSignatures));
+  for (auto& consent : change.signatures) {
+    consent = {ReadWhole<PublicKey>(reader), ReadWhole<Signature>(reader)};
+  }
+  return change;
+}
+
+Status CheckChangeSize(const SignedChange& change) {
+  if (std::max(change.record.validators.size(), change.previous.size()) > kMaxValidators ||
+      change.signatures.size() > kMaxChangeSignatures) {
+    return Error(Code::kInvalid, "a change has at most {} validators in a list, and {} signatures",
+                 kMaxValidators, kMaxChangeSignatures);
+  }
+  const std::optional<PrefixOwner>& registrar = change.record.rules.registrar;
+  return registrar ? CheckPrefixOwner(*registrar).During("the registrar") : Status();
+}
+
 std::string EncodeChange(const SignedChange& change) {
   std::string bytes;
-  PutByte(bytes, kChangeKind);
-  PutMemberRecord(bytes, change.record);
-  PutVarint(bytes, change.signatures.size());
-  for (const auto& [key, signature] : change.signatures)
-    bytes.append(key.view()).append(signature.view());
+  PutByte(bytes, ChangeMembers::kKind);
+  PutChange(bytes, change);
   return bytes;
 }
 
 Result<SignedChange> DecodeChange(std::string_view transaction) {
   Reader reader(transaction);
-  if (reader.ReadByte() != kChangeKind) reader.Fail();
-  SignedChange change{ReadMemberRecord(reader)};
-  change.signatures.resize(
-      ReadCountUpTo(reader, sizeof(SignedChange::Consent), kMaxChangeSignatures));
-  for (auto& consent : change.signatures)
-    consent = {ReadWhole<PublicKey>(reader), ReadWhole<Signature>(reader)};
+  if (reader.ReadByte() != ChangeMembers::kKind) reader.Fail();
+  SignedChange change = ReadChange(reader);
   TF_TRY(reader.Finish("a change of members"));
   return change;
 }
 
 bool IsChange(std::string_view transaction) {
-  return Reader(transaction).ReadByte() == kChangeKind;
+  return Reader(transaction).ReadByte() == ChangeMembers::kKind;
+}
+
+bool IsLoneChange(const ByteList& transactions) {
+  return transactions.size() == 1 && IsChange(transactions[0]);
 }
 
 std::string ChangeMessage(const ValidatorSet& present, const MemberRecord& next) {
@@ -168,6 +201,9 @@ Status CheckProposal(const ValidatorSet& present, const MemberRecord& next) {
 Status CheckChange(const ValidatorSet& present, const SignedChange& change) {
   const MemberRecord& next = change.record;
   TF_TRY(CheckProposal(present, next));
+  if (change.previous != present.validators) {
+    return Error(Code::kInvalid, "the change's \"previous\" is not the present list of validators");
+  }
   const std::string message = ChangeMessage(present, next);
   std::set<PublicKey> signers;
   for (const auto& [key, signature] : change.signatures) {
@@ -189,7 +225,7 @@ Status CheckChange(const ValidatorSet& present, const SignedChange& change) {
 
 std::optional<MemberRecord> ValidChangeIn(const ValidatorSet& present,
                                           const ByteList& transactions) {
-  if (transactions.size() != 1 || !IsChange(transactions[0])) return std::nullopt;
+  if (!IsLoneChange(transactions)) return std::nullopt;
   Result<SignedChange> change = DecodeChange(transactions[0]);
   if (!change.ok() || !CheckChange(present, *change).ok()) return std::nullopt;
   return std::move(change->record);

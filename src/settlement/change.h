@@ -68,16 +68,24 @@ struct SignedChange {
   };
 
   MemberRecord record;
+  // The present list. Execution knows the founders only by their hash.
+  std::vector<PublicKey> previous;
   std::vector<Consent> signatures;  // In any order.
 
   friend bool operator==(const SignedChange&, const SignedChange&) = default;
 };
 
+// What follows the kind in a transaction.
+void PutChange(std::string& out, const SignedChange& change);
+SignedChange ReadChange(Reader& reader);
+// kInvalid if a list is longer than an encoding may have.
+Status CheckChangeSize(const SignedChange& change);
 // The canonical bytes of the whole transaction, ready to submit.
 std::string EncodeChange(const SignedChange& change);
 Result<SignedChange> DecodeChange(std::string_view transaction);
-// Reads only the first byte.
+// These read only the first byte.
 bool IsChange(std::string_view transaction);
+bool IsLoneChange(const ByteList& transactions);
 
 // What an operator signs, with its validator's key.
 std::string ChangeMessage(const ValidatorSet& present, const MemberRecord& next);

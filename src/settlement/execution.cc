@@ -4,6 +4,7 @@
 #include <array>
 
 #include "base/check.h"
+#include "merkle/sha256.h"
 #include "settlement/block_limit.h"
 #include "settlement/part_records.h"
 #include "settlement/state_keys.h"
@@ -71,7 +72,7 @@ Result<Execution> ExecuteBlock(const BlockPlan& plan, std::span<const Value> val
     return Error(Code::kInternal, "version {} was planned before the ledger had a registrar",
                  Number(plan.block->version));
   }
-  Execution execution{.had_rules = rules.number > 0};
+  Execution execution;
   Settler settler(plan, state, std::move(rules));
   execution.outcomes.Reserve(count, count);
   std::vector<PartEffects> effects;
@@ -100,6 +101,13 @@ Result<Execution> ExecuteBlock(const BlockPlan& plan, std::span<const Value> val
   return execution;
 }
 
+Result<Executor> Executor::After(Engine& engine) {
+  Executor executor(engine.workers());
+  TF_ASSIGN(const std::vector<Value> values, engine.ReadTip(std::array{Sha256(kMembersKey)}));
+  if (values[0]) executor.validators_ = Sha256(*values[0]);
+  return executor;
+}
+
 Result<std::unique_ptr<PendingBlock>> Executor::Execute(const BlockPlan& plan, Reads reads) {
   while (!recent_.empty() && recent_.front().version <= reads.version) recent_.pop_front();
   TF_CHECK(Number(reads.version) + recent_.size() + 1 == Number(plan.block->version));
@@ -124,7 +132,13 @@ Result<std::unique_ptr<PendingBlock>> Executor::Execute(const BlockPlan& plan, R
                        .outcomes = &execution.outcomes,
                        .events = &execution.events,
                        .write_sets = &execution.write_sets,
-                       .updates = std::move(execution.updates)};
+                       .updates = std::move(execution.updates),
+                       .validators = validators_};
+  if (IsLoneChange(plan.block->transactions)) {
+    for (const Update& update : pending->executed.updates) {
+      if (update.key == kMembersKey) validators_ = Sha256(*update.value);
+    }
+  }
   return pending;
 }
 
@@ -147,8 +161,7 @@ Result<std::vector<AppliedBlock>> PrepareBlocks(Engine& engine,
   std::vector<AppliedBlock> applied;
   for (std::size_t i = 0; i < pending.size(); ++i) {
     TF_CHECK(headers[i].version == pending[i]->block->version);
-    const Execution& execution = pending[i]->execution;
-    applied.push_back({pending[i]->block, headers[i], execution.outcomes, execution.had_rules});
+    applied.push_back({pending[i]->block, headers[i], pending[i]->execution.outcomes});
   }
   return applied;
 }
@@ -156,8 +169,9 @@ Result<std::vector<AppliedBlock>> PrepareBlocks(Engine& engine,
 Result<AppliedBlock> ApplyBlock(Engine& engine, const BlockPlan& plan) {
   Reads reads{.version = Previous(plan.block->version)};
   TF_ASSIGN(reads.values, engine.ReadTip(plan.read_hashes));
+  TF_ASSIGN(Executor executor, Executor::After(engine));
   TF_ASSIGN(const std::unique_ptr<const PendingBlock> pending,
-            Executor(engine.workers()).Execute(plan, std::move(reads)));
+            executor.Execute(plan, std::move(reads)));
   TF_ASSIGN(std::vector<AppliedBlock> applied, PrepareBlocks(engine, std::array{pending.get()}));
   return std::move(applied.front());
 }

@@ -47,6 +47,7 @@ struct BlockPlan {
   };
 
   BlockPointer block;
+  Header earlier;
   std::vector<Part> parts;
   std::vector<CheckedCover> covers;    // In order.
   std::vector<Hash> key_hashes;        // By slot, ascending.
@@ -58,13 +59,15 @@ struct BlockPlan {
       false;  // It has names with prefixes, and was made for a ledger with no registrar.
 };
 
-// `ledger` is the hash of the ledger id, which covers sign. `has_registrar` is asked only if some
-// name has a prefix. Without a registrar nothing is owned, so no owner is read.
+// `earlier` is any header before the block, for the two hashes that covers and changes sign.
+// `has_registrar` is asked only if some name has a prefix. Without a registrar nothing is owned, so
+// no owner is read.
 Result<BlockPlan> PlanBlock(
-    BlockPointer block, const Hash& ledger, WorkerPool& workers,
+    BlockPointer block, const Header& earlier, WorkerPool& workers,
     const std::function<Result<bool>()>& has_registrar = [] { return true; });
 // The same for an engine's ledger, on its workers, by the rules of its newest prepared version.
-Result<BlockPlan> PlanBlock(BlockPointer block, Engine& engine);
+// Those are not to be relied on if a change lies between that version and the block.
+Result<BlockPlan> PlanBlock(BlockPointer block, Engine& engine, bool follows_a_change = false);
 
 // It points into its plan, which must outlive it.
 struct Execution {
@@ -75,7 +78,6 @@ struct Execution {
   // The values of the updates, which are empty for a deletion. Those of records are not here, and
   // point into the write sets.
   ByteList values;
-  bool had_rules = false;  // Whether it found settlement rules. An empty block does not look.
 };
 
 // `values` are those of the plan's read_hashes before the block. It refuses a plan that omits
@@ -87,7 +89,6 @@ struct AppliedBlock {
   BlockPointer block;
   Header header;
   ByteList outcomes;
-  bool had_rules = false;  // As in its execution.
 };
 
 // A block that is executed and not yet prepared. Its members point into each other, and
@@ -109,7 +110,10 @@ struct Reads {
 // It remembers what the last few wrote, and lays that over the reads. For one thread.
 class Executor {
  public:
+  // For a ledger that has had no change.
   explicit Executor(WorkerPool& workers) : workers_(workers) {}
+  // For the blocks after the engine's newest prepared version, on its workers.
+  static Result<Executor> After(Engine& engine);
 
   // The reads are no older than the last call's, and every block since them has come through here.
   Result<std::unique_ptr<PendingBlock>> Execute(const BlockPlan& plan, Reads reads);
@@ -124,6 +128,7 @@ class Executor {
 
   WorkerPool& workers_;
   std::deque<Written> recent_;
+  std::optional<Hash> validators_;  // The hash of `m/members`, which the next header names.
 };
 
 // Tells the engine what the block will cost. Call it before planning the block.

@@ -114,7 +114,7 @@ class ExecutionTest : public testing::TestWithParam<std::size_t> {
       outcomes_seen_.insert(outcome);
     }
 
-    const auto plan = PlanBlock(MakeBlock(Version{1}, {}, transactions), Hash{}, workers_);
+    const auto plan = PlanBlock(MakeBlock(Version{1}, {}, transactions), Header{}, workers_);
     std::vector<Value> values;
     for (const Hash& hash : plan->read_hashes) {
       values.push_back(state_.contains(hash) ? Value(state_[hash]) : std::nullopt);
@@ -184,7 +184,7 @@ TEST_P(ExecutionTest, StaleReadsGiveTheSameResult) {
       plain_.Run(transaction);
       expected.push_back(plain_.writes);
     }
-    const auto plan = PlanBlock(MakeBlock(Version{version}, {}, transactions), Hash{}, workers_);
+    const auto plan = PlanBlock(MakeBlock(Version{version}, {}, transactions), Header{}, workers_);
     const auto any_since_oldest = [&] { return oldest + random_() % (version - oldest); };
     if (random_() % 4 == 0) oldest = any_since_oldest();
     Reads reads{.version = Version{oldest}};
@@ -210,10 +210,10 @@ TEST_P(ExecutionTest, OwnersAreReadOnlyUnderARegistrar) {
     return std::set<std::string>(plan.keys.begin(), plan.keys.end());
   };
   std::set<std::string> expected{"a/A/x", "a/B/y", "c/C/z", "m/rules"};
-  const auto plan = PlanBlock(block, Hash{}, workers_, [] { return false; });
+  const auto plan = PlanBlock(block, Header{}, workers_, [] { return false; });
   EXPECT_EQ(keys_of(*plan), expected);
   expected.insert({"o/A", "o/C"});
-  EXPECT_EQ(keys_of(*PlanBlock(block, Hash{}, workers_)), expected);
+  EXPECT_EQ(keys_of(*PlanBlock(block, Header{}, workers_)), expected);
 
   std::vector<Value> values(plan->keys.size());
   EXPECT_TRUE(ExecuteBlock(*plan, values, workers_).ok());

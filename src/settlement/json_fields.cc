@@ -56,6 +56,24 @@ Result<std::vector<Element>> AsList(const Field& field, std::string_view name) {
   return items;
 }
 
+Result<PrefixOwner> AsOwner(const Field& threshold, const Field& keys) {
+  PrefixOwner owner;
+  TF_ASSIGN(owner.threshold, AsInteger(threshold, "threshold"));
+  TF_TRY(ReadHexList(keys, "keys", owner.keys));
+  TF_TRY(CheckPrefixOwner(owner));
+  return owner;
+}
+
+Result<Rules> AsRules(const Field& number, const Field& registrar) {
+  Rules rules;
+  TF_ASSIGN(rules.number, AsInteger(number, "rules"));
+  if (registrar) {
+    TF_ASSIGN(const auto fields, Fields(*registrar, "the registrar", "threshold", "keys"));
+    TF_ASSIGN(rules.registrar, AsOwner(fields[0], fields[1]));
+  }
+  return rules;
+}
+
 Status NotUtf8() { return Error(Code::kInvalid, "the text is not UTF-8: save the file as UTF-8"); }
 
 Status SyntaxError(simdjson::error_code error, std::string_view text) {

@@ -51,6 +51,10 @@ Status ReadHexList(const Field& field, std::string_view name, auto& list) {
   return {};
 }
 
+Result<PrefixOwner> AsOwner(const Field& threshold, const Field& keys);
+// The fields "rules" and "registrar", which is optional.
+Result<Rules> AsRules(const Field& number, const Field& registrar);
+
 Status NotUtf8();
 // `text` is the line, or the part of it that is at fault.
 Status SyntaxError(simdjson::error_code error, std::string_view text);

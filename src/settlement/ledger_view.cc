@@ -30,6 +30,13 @@ Result<Receipt> DecodeReceipt(Version version, std::size_t index, std::string_vi
   return Receipt{version, static_cast<std::uint32_t>(index), decoded.first, decoded.second};
 }
 
+Result<std::optional<MemberRecord>> MembersAt(const Snapshot& snapshot) {
+  TF_ASSIGN(const std::vector<Value> values, snapshot.Get({&kMembersKey, 1}));
+  if (!values[0]) return std::nullopt;
+  TF_ASSIGN(MemberRecord record, DecodeMemberRecord(*values[0]));
+  return std::optional(std::move(record));
+}
+
 Result<Rules> RulesAt(const Snapshot& snapshot) {
   TF_ASSIGN(const std::vector<Value> values, snapshot.Get({&kRulesKey, 1}));
   return DecodeRules(values[0]);

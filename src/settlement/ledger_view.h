@@ -27,6 +27,8 @@ struct Receipt {
 Result<Receipt> DecodeReceipt(Version version, std::size_t index, std::string_view outcome);
 
 Result<Rules> RulesAt(const Snapshot& snapshot);
+// Nothing before the first change.
+Result<std::optional<MemberRecord>> MembersAt(const Snapshot& snapshot);
 
 // Zero before the first tick.
 Result<std::uint64_t> TimeAtVersion(const Engine& engine, Version version);

@@ -41,6 +41,9 @@ void ForEachKeyOf(const Kind& operation, const Visit& visit) {
     for (const std::string_view key : operation.deletes) visit(NamedKey{kRecordPrefix, key, true});
   } else if constexpr (OneOf<Kind, SetOwner>) {
     visit(NamedKey{kOwnerPrefix, operation.prefix});
+  } else if constexpr (OneOf<Kind, ChangeMembers>) {
+    visit(NamedKey{kMembersKey});
+    visit(NamedKey{kRulesKey});
   } else if constexpr (OneOf<Kind, StepGroup>) {
     for (const Transaction& step : operation.steps) ForEachKey(step, visit);
   }

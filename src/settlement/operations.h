@@ -3,16 +3,18 @@
 // What a transaction can do. docs/reference/settlement.md has the rules.
 //
 // Each operation gives its kind in the canonical bytes and its name in a block file. All but a
-// write and a group also list their fields once, in order, for whatever reads or writes either
-// form. Names are views of text that is held elsewhere.
+// write, a change and a group also list their fields once, in order, for whatever reads or writes
+// either form. Names are views of text that is held elsewhere.
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <string_view>
 #include <type_traits>
 #include <variant>
 #include <vector>
 
+#include "settlement/change.h"
 #include "settlement/rules.h"
 
 namespace tallyfold {
@@ -43,7 +45,11 @@ struct WriteRecords {
   std::vector<std::string_view> deletes;
 };
 
-// Kind 4 is reserved for a change of members or rules.
+struct ChangeMembers {
+  static constexpr std::uint8_t kKind = 4;
+  static constexpr std::string_view kName = "change";
+  std::shared_ptr<const SignedChange> change;  // Held apart, or every transfer would be as large.
+};
 
 struct Tick {
   static constexpr std::uint8_t kKind = 5;
@@ -114,8 +120,8 @@ struct Sender {
 };
 
 struct Transaction {
-  using Operation = std::variant<OpenAccount, Transfer, WriteRecords, Tick, Cover, StepGroup,
-                                 OpenAsset, PlaceHold, PostHold, VoidHold, SetOwner>;
+  using Operation = std::variant<OpenAccount, Transfer, WriteRecords, ChangeMembers, Tick, Cover,
+                                 StepGroup, OpenAsset, PlaceHold, PostHold, VoidHold, SetOwner>;
   Operation operation;
   std::optional<Sender> sender;
 };
@@ -124,12 +130,12 @@ template <typename T, typename... Kinds>
 concept OneOf = (std::is_same_v<std::remove_cvref_t<T>, Kinds> || ...);
 
 template <typename T>
-concept StepKind = !OneOf<T, Tick, Cover, StepGroup>;
+concept StepKind = !OneOf<T, ChangeMembers, Tick, Cover, StepGroup>;
 
 // Calls `field` with the name and the value of each field.
 template <typename T>
 void ForEachField(T& operation, const auto& field) {
-  static_assert(!OneOf<T, WriteRecords, StepGroup>);
+  static_assert(!OneOf<T, WriteRecords, ChangeMembers, StepGroup>);
   if constexpr (OneOf<T, OpenAccount, OpenAsset>) {
     field("account", operation.account);
     if constexpr (OneOf<T, OpenAsset>) field("asset", operation.asset);

@@ -62,6 +62,8 @@ class Recorder {
       EmitRelease(operation, 0);
     } else if constexpr (OneOf<T, SetOwner>) {
       Emit({Kind::kOwned, operation.prefix});
+    } else if constexpr (OneOf<T, ChangeMembers>) {
+      Emit({Kind::kChanged, "members", Number(operation.change->record.epoch)});
     } else if constexpr (OneOf<T, StepGroup>) {
       for (const Transaction& step : operation.steps) EmitAll(step);
     }

@@ -67,7 +67,7 @@ Status DecodePart(const Block& block, std::size_t number, BlockPlan::Part& part,
   return {};
 }
 
-void CheckCover(const BlockPlan& plan, const Hash& ledger, BlockPlan::CheckedCover& checked) {
+void CheckCover(const BlockPlan& plan, BlockPlan::CheckedCover& checked) {
   const BlockPlan::Part& part = plan.parts[checked.index / kPartTransactions];
   const auto& cover =
       std::get<Cover>(part.transactions[checked.index % kPartTransactions].operation);
@@ -75,7 +75,8 @@ void CheckCover(const BlockPlan& plan, const Hash& ledger, BlockPlan::CheckedCov
   const std::optional<Sender> start = BatchStart(cover, transactions, checked.index + 1);
   if (!start) {
     checked.outcome = Outcome::kInvalid;
-  } else if (!AllHaveSigned(cover, CoverMessage(ledger, cover, transactions, checked.index + 1))) {
+  } else if (!AllHaveSigned(cover, CoverMessage(plan.earlier.ledger, cover, transactions,
+                                                checked.index + 1))) {
     checked.outcome = Outcome::kUnauthorized;
   } else {
     checked.start = *start;
@@ -150,16 +151,16 @@ class ShardKeys {
 
 }  // namespace
 
-Result<BlockPlan> PlanBlock(BlockPointer block, Engine& engine) {
+Result<BlockPlan> PlanBlock(BlockPointer block, Engine& engine, bool follows_a_change) {
   const std::optional<Committed> committed = engine.committed();
   if (!committed) return Error(Code::kNotReady, "there is no version for a block to follow");
-  return PlanBlock(std::move(block), committed->header.ledger, engine.workers(),
-                   [&] { return HasRegistrar(engine); });
+  return PlanBlock(std::move(block), committed->header, engine.workers(),
+                   [&] { return follows_a_change ? Result<bool>(true) : HasRegistrar(engine); });
 }
 
-Result<BlockPlan> PlanBlock(BlockPointer block, const Hash& ledger, WorkerPool& workers,
+Result<BlockPlan> PlanBlock(BlockPointer block, const Header& earlier, WorkerPool& workers,
                             const std::function<Result<bool>()>& has_registrar) {
-  BlockPlan plan{.block = std::move(block)};
+  BlockPlan plan{.block = std::move(block), .earlier = earlier};
   plan.parts.resize((plan.block->transactions.size() + kPartTransactions - 1) / kPartTransactions);
   std::vector<HashedPart> hashed(plan.parts.size());
   std::vector<Deferred> deferred(plan.parts.size());
@@ -211,7 +212,7 @@ Result<BlockPlan> PlanBlock(BlockPointer block, const Hash& ledger, WorkerPool& 
 
   if (plan.covers.empty()) return plan;
   workers.ForRanges(plan.covers.size(), 1, [&](std::size_t begin, std::size_t end) {
-    for (std::size_t i = begin; i < end; ++i) CheckCover(plan, ledger, plan.covers[i]);
+    for (std::size_t i = begin; i < end; ++i) CheckCover(plan, plan.covers[i]);
   });
   return plan;
 }

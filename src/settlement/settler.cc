@@ -16,7 +16,7 @@ bool Overflows(const Cell& account, std::uint64_t credit) {
 }  // namespace
 
 Settler::Settler(const BlockPlan& plan, BlockState& state, Rules rules)
-    : state_(state), rules_(std::move(rules)), covers_(plan.covers) {
+    : plan_(plan), state_(state), rules_(std::move(rules)), covers_(plan.covers) {
   for (const BlockPlan::Part& part : plan.parts) {
     for (std::size_t i = part.first_shared_key; i < part.keys.size(); ++i) {
       const std::string_view key = part.keys[i];
@@ -56,12 +56,14 @@ Settler::Effect Settler::Run(const Transaction& transaction, Slots slots) {
   if (const auto* transfer = std::get_if<Transfer>(&transaction.operation)) {
     return Apply(*transfer, slots);
   }
-  return NeedsRules(transaction) ? RunWhole(transaction, slots) : RunOperation(transaction, slots);
+  if (std::holds_alternative<ChangeMembers>(transaction.operation))
+    return RunWhole(transaction, slots);
+  if (!NeedsRules(transaction)) return RunOperation(transaction, slots);
+  // It is refused before ordering. If one is ordered even so, it must not stop the ledger.
+  return rules_.number == 0 ? Effect{Outcome::kInvalid} : RunWhole(transaction, slots);
 }
 
 [[gnu::noinline]] Settler::Effect Settler::RunWhole(const Transaction& transaction, Slots slots) {
-  // It is refused before ordering. If one is ordered even so, it must not stop the ledger.
-  if (rules_.number == 0) return {Outcome::kInvalid};
   const std::size_t written = part_.written.size();
   const std::size_t released = part_.released.size();
   state_.Begin();
@@ -131,6 +133,21 @@ Settler::Effect Settler::Apply(const WriteRecords& write, Slots slots) {
   for (std::size_t i = 0; i < write.puts.size(); ++i) state_.Put(slots[i], write.puts[i].value);
   for (const Slot slot : slots.subspan(write.puts.size())) state_.Delete(slot);
   return effect;
+}
+
+Settler::Effect Settler::Apply(const ChangeMembers& members, Slots slots) {
+  const Cell& stored = state_[slots[0]];
+  const Hash& ledger = plan_.earlier.ledger;
+  const ValidatorSet present = stored.present
+                                   ? SetOf(ledger, *DecodeMemberRecord(state_.BytesOf(stored.tail)))
+                                   : FoundingSet(ledger, members.change->previous, rules_);
+  // Until the first change, every header names the founders.
+  if (!stored.present && present.hash != plan_.earlier.validators) return {Outcome::kInvalid};
+  const std::optional<MemberRecord> next = ValidChangeIn(present, plan_.block->transactions);
+  if (!next) return {Outcome::kInvalid};
+  state_.Set(slots[0], 0, EncodeMemberRecord(*next));
+  if (next->rules != rules_) state_.Set(slots[1], 0, EncodeRules(next->rules));
+  return {};
 }
 
 Settler::Effect Settler::Apply(const Tick& tick, Slots /*slots*/) {

@@ -55,6 +55,7 @@ class Settler {
   Effect Apply(const OpenAsset& open, Slots slots);
   Effect Apply(const Transfer& transfer, Slots slots);
   Effect Apply(const WriteRecords& write, Slots slots);
+  Effect Apply(const ChangeMembers& members, Slots slots);
   Effect Apply(const Tick& tick, Slots slots);
   Effect Apply(const Cover& cover, Slots slots);
   Effect Apply(const StepGroup& group, Slots slots);
@@ -78,6 +79,7 @@ class Settler {
     return rules_.registrar && ConsentFor(name) == Consent::kWithheld;
   }
 
+  const BlockPlan& plan_;
   BlockState& state_;
   const Rules rules_;
   Slot time_ = 0;                                      // Only if some transaction needs rules.

@@ -22,6 +22,7 @@ inline constexpr std::string_view kHoldPrefix = "h/";
 inline constexpr std::string_view kOwnerPrefix = "o/";
 inline constexpr std::string_view kTimeKey = "m/time";
 inline constexpr std::string_view kRulesKey = "m/rules";
+inline constexpr std::string_view kMembersKey = "m/members";  // Absent until the first change.
 
 std::string AccountKey(std::string_view account);
 std::string RecordKey(std::string_view key);

@@ -71,14 +71,6 @@ Status AddHold(Element line, EntryList& entries) {
   return Add(entries, HoldKey(name), EncodeHold(hold));
 }
 
-Result<PrefixOwner> AsOwner(const Field& threshold, const Field& keys) {
-  PrefixOwner owner;
-  TF_ASSIGN(owner.threshold, AsInteger(threshold, "threshold"));
-  TF_TRY(ReadHexList(keys, "keys", owner.keys));
-  TF_TRY(CheckPrefixOwner(owner));
-  return owner;
-}
-
 Status AddOwner(Element line, const Rules& rules, EntryList& entries) {
   if (!rules.registrar) return Error(Code::kInvalid, "an owner needs a [registrar] in the genesis");
   TF_ASSIGN(const auto fields, Fields(line, "an owner", "owner", "threshold", "keys"));
@@ -97,12 +89,7 @@ Status AddTime(Element line, EntryList& entries) {
 // The genesis itself says whom to trust, so this line adds nothing.
 Status MatchRules(Element line, const Rules& rules) {
   TF_ASSIGN(const auto fields, Fields(line, "the rules", "rules", "registrar"));
-  Rules listed;
-  TF_ASSIGN(listed.number, AsInteger(fields[0], "rules"));
-  if (fields[1]) {
-    TF_ASSIGN(const auto registrar, Fields(*fields[1], "the registrar", "threshold", "keys"));
-    TF_ASSIGN(listed.registrar, AsOwner(registrar[0], registrar[1]));
-  }
+  TF_ASSIGN(const Rules listed, AsRules(fields[0], fields[1]));
   if (listed == rules) return {};
   return Error(Code::kInvalid,
                "the genesis has other `rules`, or another [registrar]: give it these, or delete "

@@ -26,6 +26,10 @@ void AppendOperation(std::string& out, const auto& operation) {
   ForEachField(operation, [&](std::string_view, const auto& value) { AppendField(out, value); });
 }
 
+void AppendOperation(std::string& out, const ChangeMembers& members) {
+  PutChange(out, *members.change);
+}
+
 void AppendOperation(std::string& out, const StepGroup& group) {
   PutBytes(out, group.reference);
   PutVarint(out, group.steps.size());
@@ -63,6 +67,10 @@ void ReadOperation(Reader& reader, WriteRecords& write) {
   for (auto& put : write.puts) put = {.key = reader.ReadBytes(), .value = reader.ReadBytes()};
   write.deletes.resize(reader.ReadCount(2));
   for (auto& key : write.deletes) key = reader.ReadBytes();
+}
+
+void ReadOperation(Reader& reader, ChangeMembers& members) {
+  members.change = std::make_shared<const SignedChange>(ReadChange(reader));
 }
 
 void ReadOperation(Reader& reader, StepGroup& group) {
@@ -108,6 +116,11 @@ Result<std::size_t> CheckOperation(const Cover& cover) {
   return CheckFields(cover);
 }
 
+Result<std::size_t> CheckOperation(const ChangeMembers& members) {
+  TF_TRY(CheckChangeSize(*members.change));
+  return EncodeChange(*members.change).size();
+}
+
 Result<std::size_t> CheckOperation(const SetOwner& set) {
   TF_TRY(CheckPrefix(set.prefix));
   TF_TRY(CheckPrefixOwner(set.owner));
@@ -117,7 +130,7 @@ Result<std::size_t> CheckOperation(const SetOwner& set) {
 Result<std::size_t> CheckStep(const Transaction& step) {
   if (step.sender) return Error(Code::kInvalid, "a step takes no client or sequence");
   if (!std::visit([]<typename Kind>(const Kind&) { return StepKind<Kind>; }, step.operation)) {
-    return Error(Code::kInvalid, "a step cannot be a group, a tick or a cover");
+    return Error(Code::kInvalid, "a step cannot be a group, a change, a tick or a cover");
   }
   return CheckTransaction(step);
 }
@@ -185,7 +198,7 @@ std::string EncodeTransaction(const Transaction& transaction) {
   const bool known = FindKind([&]<typename Kind>(std::type_identity<Kind>) {
     if ((first_byte & ~kHasSender) != Kind::kKind) return false;
     ReadOperation(reader, transaction.operation.emplace<Kind>());
-    return !OneOf<Kind, Tick, Cover> || !transaction.sender;
+    return !OneOf<Kind, ChangeMembers, Tick, Cover> || !transaction.sender;
   });
   if (!known) reader.Fail();
   if (!reader.ok() || !reader.done()) decoded = reader.Finish("a transaction");
@@ -200,7 +213,7 @@ std::optional<Sender> SenderOf(std::string_view bytes) {
 
 bool IsTick(std::string_view bytes) { return KindOf(bytes) == Tick::kKind; }
 bool IsCover(std::string_view bytes) { return KindOf(bytes) == Cover::kKind; }
-bool NeedsRules(std::string_view bytes) { return KindOf(bytes) > WriteRecords::kKind; }
+bool NeedsRules(std::string_view bytes) { return KindOf(bytes) > ChangeMembers::kKind; }
 
 Status CheckPrefix(std::string_view prefix) {
   TF_TRY(CheckName("prefix", prefix));
@@ -230,6 +243,9 @@ Result<std::size_t> CheckTransaction(const Transaction& transaction) {
     if (std::holds_alternative<Tick>(transaction.operation) ||
         std::holds_alternative<Cover>(transaction.operation)) {
       return Error(Code::kInvalid, "a tick or a cover takes no client or sequence");
+    }
+    if (std::holds_alternative<ChangeMembers>(transaction.operation)) {
+      return Error(Code::kInvalid, "a change takes no client or sequence");
     }
     TF_TRY(CheckName("client", transaction.sender->client));
     bytes += transaction.sender->client.size();
@@ -279,7 +295,7 @@ Result<Outcome> DecodeOutcome(std::string_view bytes) {
 
 std::string_view EventName(Event::Kind kind) {
   static constexpr auto kNames = std::to_array<std::string_view>(
-      {"opened", "debited", "credited", "put", "deleted", "held", "released", "owned"});
+      {"opened", "debited", "credited", "put", "deleted", "held", "released", "owned", "changed"});
   return kNames.at(static_cast<std::size_t>(kind) - 1);
 }
 
@@ -294,7 +310,7 @@ Result<std::vector<Event>> DecodeEvents(std::string_view bytes) {
   Reader reader(bytes);
   while (!reader.done()) {
     Event event{.kind = static_cast<Event::Kind>(reader.ReadByte()), .name = reader.ReadBytes()};
-    if (event.kind < Event::Kind::kOpened || event.kind > Event::Kind::kOwned) reader.Fail();
+    if (event.kind < Event::Kind::kOpened || event.kind > Event::Kind::kChanged) reader.Fail();
     if (event.has_amount()) event.amount = reader.ReadVarint();
     events.push_back(event);
   }

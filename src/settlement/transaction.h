@@ -5,6 +5,7 @@
 //   the operation's kind, plus 0x80 if a client and a sequence follow
 //   write:      count, then each key and value; count, then each key to delete
 //   group:      reference; count, then each step's bytes
+//   change:     as PutChange writes it
 //   any other:  its fields in order, with a list of keys or signatures as a count and raw bytes
 //
 // Numbers are varints and names are byte strings, as in base/coding.h.
@@ -43,7 +44,7 @@ bool IsCover(std::string_view bytes);
 // Whether a ledger without settlement rules refuses it.
 bool NeedsRules(std::string_view bytes);
 inline bool NeedsRules(const Transaction& transaction) {
-  return transaction.operation.index() >= WriteRecords::kKind;
+  return transaction.operation.index() >= ChangeMembers::kKind;
 }
 
 // Checks the limits, and that names and keys are UTF-8. Returns the bytes that count towards a
@@ -92,14 +93,16 @@ struct Event {
     kDeleted,
     kHeld,
     kReleased,
-    kOwned
+    kOwned,
+    kChanged  // Its name is "members", and its amount is the new epoch.
   };
   Kind kind = Kind::kOpened;
   std::string_view name;  // An account, a record's key, a hold's id or a prefix.
   std::uint64_t amount = 0;
 
   bool has_amount() const {
-    return kind <= Kind::kCredited || kind == Kind::kHeld || kind == Kind::kReleased;
+    return kind <= Kind::kCredited || kind == Kind::kHeld || kind == Kind::kReleased ||
+           kind == Kind::kChanged;
   }
 };
 std::string_view EventName(Event::Kind kind);

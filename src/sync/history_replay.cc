@@ -37,7 +37,8 @@ Result<std::vector<Header>> PrepareRecords(Engine& engine, std::span<const Histo
                       .outcomes = &records.outcomes,
                       .events = &records.events,
                       .write_sets = &records.write_sets,
-                      .updates = std::move(updates)});
+                      .updates = std::move(updates),
+                      .validators = version.header.validators});
     pointers.push_back(&blocks.back());
   }
   return engine.PrepareRun(pointers);

@@ -8,13 +8,18 @@
 
 namespace tallyfold {
 
-// Executes a legal block on a new ledger of each kind. The seeds hold covers of the registrar's.
+// Executes a legal block on a new ledger of each kind. The seeds hold covers of the registrar's,
+// and changes by its key as the only validator.
 inline void ExecuteUnderAllRules(const BlockPointer& block) {
   static const auto runtime = NewRealRuntime();
   static const PrefixOwner registrar{1, {OwnerKeyOf(SigningKey::Insecure("R"))}};
   std::ignore = CheckSubmitted(block->transactions, /*as_block=*/false);
   WorkerPool workers(*runtime, "fuzz", 1);
-  const Result<BlockPlan> plan = PlanBlock(block, Sha256(kDefaultLedgerId), workers);
+  const Result<BlockPlan> plan =
+      PlanBlock(block,
+                {.ledger = Sha256(kDefaultLedgerId),
+                 .validators = Sha256(SigningKey::Insecure("R").public_key().view())},
+                workers);
   for (const Rules& rules : {Rules{}, Rules{1}, Rules{1, registrar}}) {
     std::vector<Value> values(plan->read_slots.size());
     for (std::size_t i = 0; i < values.size() && rules.number > 0; ++i) {

@@ -25,6 +25,7 @@ bool Meets(const std::optional<PrefixOwner>& owner, const std::vector<OwnerKey>&
 const Header& LedgerModel::Apply(const Block& block) {
   TestBlock applied{block.hash};
   applied.records.transactions = block.transactions;
+  if (state_.contains("m/members")) applied.validators = ModelSha256(state_.at("m/members"));
   block_ = &block.transactions;
   signers_.assign(block_->size(), {});
   for (index_ = 0; index_ < block_->size(); ++index_) {
@@ -63,6 +64,7 @@ Outcome LedgerModel::Run(const Transaction& transaction) {
     if (sender->sequence > last + 1) return Outcome::kOutOfOrder;
     Set(key, Number64(sender->sequence));
   }
+  if (NeedsRules(transaction) && !state_.contains("m/rules")) return Outcome::kInvalid;
   return std::visit([&](const auto& operation) { return Run(operation); }, transaction.operation);
 }
 
@@ -196,6 +198,49 @@ Outcome LedgerModel::End(const HoldName& hold, std::optional<std::uint64_t> post
   AppendEvent(effects_.events, {Event::Kind::kReleased, hold.id, held});
   if (paid > 0) Move(Event::Kind::kCredited, hold.to, paid);
   if (rest > 0) Move(Event::Kind::kCredited, hold.from, rest);
+  return Outcome::kOk;
+}
+
+Outcome LedgerModel::Run(const ChangeMembers& members) {
+  const auto& [record, previous, signatures] = *members.change;
+  const Header& parent = history_.header(history_.tip());
+  MemberRecord present{.validators = previous};
+  std::string named;
+  if (state_.contains("m/members")) {
+    named = state_.at("m/members");
+    present = *DecodeMemberRecord(named);
+  } else {
+    for (const PublicKey& key : previous) named += key.view();
+    if (ModelSha256(named) != parent.validators) return Outcome::kInvalid;
+    if (state_.contains("m/rules")) present.rules = *DecodeRules(state_.at("m/rules"));
+  }
+  const std::string bytes = EncodeMemberRecord(record);
+  const std::string message =
+      Join(Join("tallyfold-change-1", parent.ledger.view()), ModelSha256(named).view()) + bytes;
+  const std::set before(previous.begin(), previous.end());
+  const std::set after(record.validators.begin(), record.validators.end());
+  std::set<PublicKey> signers;
+  for (const auto& [key, signature] : signatures) {
+    if ((before.contains(key) || after.contains(key)) && IsSignedBy(key, message, signature))
+      signers.insert(key);
+  }
+  const auto has_quorum = [&](const std::set<PublicKey>& list) {
+    return 3 * std::ranges::count_if(list, [&](auto& key) { return signers.contains(key); }) >
+           2 * std::ssize(list);
+  };
+  const auto is_vouched_for = [&](auto& key) {
+    return before.contains(key) || signers.contains(key);
+  };
+  if (block_->size() != 1 || Number(record.epoch) != Number(present.epoch) + 1 ||
+      previous != present.validators || after.size() != record.validators.size() ||
+      signers.size() != signatures.size() || !has_quorum(before) || !has_quorum(after) ||
+      !std::ranges::all_of(after, is_vouched_for) || record.rules.number < present.rules.number ||
+      (record.rules.registrar ? record.rules.number == 0 : present.rules.registrar.has_value())) {
+    return Outcome::kInvalid;
+  }
+  Set("m/members", bytes);
+  if (record.rules != present.rules) Set("m/rules", EncodeRules(record.rules));
+  AppendEvent(effects_.events, {Event::Kind::kChanged, "members", Number(record.epoch)});
   return Outcome::kOk;
 }
 

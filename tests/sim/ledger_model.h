@@ -38,6 +38,7 @@ class LedgerModel {
   Outcome Run(const OpenAsset& open);
   Outcome Run(const Transfer& transfer);
   Outcome Run(const WriteRecords& write);
+  Outcome Run(const ChangeMembers& members);
   Outcome Run(const Tick& tick);
   Outcome Run(const Cover& cover);
   Outcome Run(const StepGroup& group);

@@ -69,7 +69,7 @@ TEST_P(SettlementRules, MatchTheModelFromStaleReadsAndConserveEveryAsset) {
   for (std::uint64_t version = 1, oldest = 0; version <= 150; ++version) {
     const std::size_t size = version % 50 == 0 ? 1200 : random() % 60;
     const BlockPointer block = MakeBlock(Version{version}, {}, RandomBlock(random, history, size));
-    const auto plan = PlanBlock(block, ledger, workers);
+    const auto plan = PlanBlock(block, {.ledger = ledger}, workers);
     if (random() % 4 == 0) oldest = version - 1;
     Reads reads{.version = Version{oldest}};
     for (const Slot slot : plan->read_slots) {

@@ -115,7 +115,8 @@ ExecutedBlock TestBlock::Executed() const& {
                       .transactions = &records.transactions,
                       .outcomes = &records.outcomes,
                       .events = &records.events,
-                      .write_sets = &records.write_sets};
+                      .write_sets = &records.write_sets,
+                      .validators = validators};
   for (const auto& [key, value] : LastWrites(records.write_sets)) {
     block.updates.push_back({ModelSha256(key), key, value});
   }
@@ -152,6 +153,7 @@ const Header& Model::Apply(const TestBlock& block) {
   }
   header.parent = ModelSha256(parent);
   header.block = block.hash;
+  if (block.validators) header.validators = *block.validators;
   header.state_root = ModelStateRoot(StateAt(header.version));
   header.accumulator_root = LogRoot(leaf_hashes_);
   header.accumulator_size = leaf_hashes_.size();

@@ -31,6 +31,7 @@ EntryList ModelEntries(const KeyValues& state, const Prefix& prefix = {});
 struct TestBlock {
   Hash hash;
   BlockRecords records;
+  std::optional<Hash> validators;  // Unset keeps its parent's.
 
   // Adds a transaction that makes these writes.
   void AddTransaction(const std::vector<Write>& writes, std::string_view transaction = "t",

@@ -27,7 +27,7 @@ struct ExportArguments {
   std::string state_root;
 };
 
-// Null for the ledger id.
+// Null for the ledger id and the validators, which a new genesis names for itself.
 Result<Json> LineOf(std::string_view key, std::string_view stored) {
   const auto name_after = [&](std::string_view prefix) { return key.substr(prefix.size()); };
   if (key.starts_with(kRecordPrefix)) {
@@ -68,7 +68,7 @@ Result<Json> LineOf(std::string_view key, std::string_view stored) {
     }
     return line;
   }
-  if (key == kLedgerKey) return Json();
+  if (key == kLedgerKey || key == kMembersKey) return Json();
   return Error(Code::kNewerFormat, "this release has no line for the key {}: upgrade it",
                Quote(key));
 }

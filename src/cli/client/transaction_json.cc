@@ -25,6 +25,29 @@ Json OperationJson(const WriteRecords& write) {
   return json;
 }
 
+Json KeysJson(std::span<const PublicKey> keys) {
+  Json json = Json::array();
+  for (const PublicKey& key : keys) json.push_back(ToHex(key.view()));
+  return json;
+}
+
+Json OperationJson(const ChangeMembers& members) {
+  const auto& [record, previous, signatures] = *members.change;
+  Json json = {{"epoch", Number(record.epoch)},
+               {"validators", KeysJson(record.validators)},
+               {"rules", record.rules.number}};
+  if (const auto& registrar = record.rules.registrar) {
+    json["registrar"] = {{"threshold", registrar->threshold}, {"keys", HexList(registrar->keys)}};
+  }
+  json["previous"] = KeysJson(previous);
+  json["signatures"] = Json::array();
+  for (const auto& [key, signature] : signatures) {
+    json["signatures"].push_back(
+        {{"key", ToHex(key.view())}, {"signature", ToHex(signature.view())}});
+  }
+  return json;
+}
+
 Json OperationJson(const StepGroup& group) {
   Json json = {{"reference", group.reference}, {"steps", Json::array()}};
   for (const Transaction& step : group.steps) json["steps"].push_back(TransactionJson(step));

@@ -155,7 +155,7 @@ Result<std::optional<Difference>> CompareNextBlock(const Snapshot& here, Source&
   TF_ASSIGN(const BlockRecords theirs, RecordsOf(there, difference.version));
   TF_ASSIGN(const BlockPlan plan,
             PlanBlock(MakeBlock(difference.version, here.header().block, theirs.transactions),
-                      here.header().ledger, workers));
+                      here.header(), workers));
   std::vector<std::string_view> keys;
   keys.reserve(plan.read_slots.size());
   for (const Slot slot : plan.read_slots) keys.push_back(plan.keys[slot]);

@@ -205,6 +205,12 @@ class FileBlocks {
  private:
   Status Admit(const ByteList& transactions) {
     if (!has_rules_) TF_TRY(CheckWithoutRules(transactions));
+    for (std::size_t i = 0; i < transactions.size(); ++i) {
+      if (!IsChange(transactions[i])) continue;
+      return Error(Code::kInvalid,
+                   "a replay has no validators to change. To execute a network's history again, "
+                   "restore its backups");
+    }
     asset_cost_bytes_ = long_assets_.CostOfNext(transactions);
     if (asset_cost_bytes_ > WindowBytes(limit_.least_memory_bytes())) {
       return Error(

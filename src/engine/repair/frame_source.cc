@@ -94,8 +94,7 @@ Result<LedgerVersion> FrameSource::Fetch(LedgerPart part, Version version) {
   TF_ASSIGN(VersionRecords fetched, Ask(version));
   const Header header = fetched.header;
   Result<LedgerVersion> checked = LedgerVersion::Checked(std::move(fetched), &ledger_.workers());
-  const Identity identity{.ledger = header.ledger, .validators = header.validators};
-  if (!checked.ok() || header.version != version || identity != marker_.identity) {
+  if (!checked.ok() || header.version != version || header.ledger != marker_.identity.ledger) {
     return Error(Code::kUnavailable, "peers sent bad records for version {}", Number(version));
   }
   if (version == marker_.version() && header != marker_.committed.header) {

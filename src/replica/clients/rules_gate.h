@@ -1,6 +1,7 @@
 #pragma once
 
-#include <atomic>
+#include <mutex>
+#include <optional>
 
 #include "replica/replica.h"
 
@@ -12,12 +13,18 @@ class RulesGate {
  public:
   // Whether it has them. It fails if the transactions need them, and it has not.
   Result<bool> Pass(const Replica& replica, const ByteList& transactions);
-  // A block has found them.
-  void NoteRules() { has_rules_ = true; }
 
  private:
-  std::atomic<bool> has_rules_ = false;
-  std::atomic<bool> has_looked_ = false;  // After that, only transactions that need them look.
+  // Rules change only with the validators, or when a new era gives versions up.
+  struct Look {
+    Hash validators;
+    std::uint64_t era = 0;
+    Version version{};
+    bool has_rules = false;
+  };
+
+  std::mutex mutex_;
+  std::optional<Look> last_;  // Guarded by mutex_.
 };
 
 }  // namespace tallyfold::replica

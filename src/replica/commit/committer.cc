@@ -414,7 +414,6 @@ void Committer::OnSynced(AppliedBlock applied) {
   synced_ = applied.header.version;
   Chain::Link& link = *chain_.At(synced_);
   link.header = applied.header;
-  if (applied.had_rules) context_.rules.NoteRules();
   link.outcomes = std::move(applied.outcomes);
 }
 

@@ -65,6 +65,7 @@ void Pipeline::Push(BlockPointer block) {
   const std::lock_guard lock(mutex_);
   TF_CHECK(block->version == Next(pushed_));
   pushed_ = block->version;
+  if (IsLoneChange(block->transactions)) last_change_ = pushed_;
   ordered_.push_back(std::move(block));
   can_prefetch_->NotifyOne();
 }
@@ -90,10 +91,11 @@ Status Pipeline::PrefetchLoop() {
     ordered_.pop_front();
     if (MayNeedRoom(*block)) TF_TRY(Borrow(*block, lock));
     Prefetched prefetched{.reads = {.version = prepared_}};
+    const bool follows_a_change = prepared_ < last_change_;
     lock.unlock();
 
     TF_TRY(MakeRoomFor(engine_, *block));
-    TF_ASSIGN(prefetched.plan, PlanBlock(block, engine_));
+    TF_ASSIGN(prefetched.plan, PlanBlock(block, engine_, follows_a_change));
     TF_ASSIGN(prefetched.pin, engine_.Prefetch(prefetched.plan.key_hashes));
     TF_ASSIGN(prefetched.reads.values, engine_.ReadTip(prefetched.plan.read_hashes));
 
@@ -121,7 +123,7 @@ Status Pipeline::Borrow(const Block& block, std::unique_lock<std::mutex>& lock) 
 }
 
 Status Pipeline::ExecuteLoop() {
-  Executor executor(engine_.workers());
+  std::optional<Executor> executor;
   while (true) {
     std::unique_lock lock(mutex_);
     can_execute_->Wait(lock, [this] {
@@ -131,7 +133,11 @@ Status Pipeline::ExecuteLoop() {
     Prefetched next = std::move(prefetched_.extract(Next(executed_)).mapped());
     lock.unlock();
 
-    TF_ASSIGN(auto pending, executor.Execute(next.plan, std::move(next.reads)));
+    if (!executor) {
+      TF_ASSIGN(Executor first, Executor::After(engine_));
+      executor.emplace(std::move(first));
+    }
+    TF_ASSIGN(auto pending, executor->Execute(next.plan, std::move(next.reads)));
 
     const std::lock_guard relock(mutex_);
     executed_ = Next(executed_);

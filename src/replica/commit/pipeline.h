@@ -99,7 +99,8 @@ class Pipeline {
   Version executed_;
   Version prepared_;
   Version synced_;
-  Version marked_;  // The highest version whose marker has been started.
+  Version marked_;         // The highest version whose marker has been started.
+  Version last_change_{};  // The highest that was pushed and may change the rules.
   std::deque<BlockPointer> ordered_;
   bool borrowing_ = false;  // Blocks borrow in order, or a later one could keep out an earlier.
   // Each lasts until its version has committed, or has waited too long for that.

@@ -24,7 +24,7 @@ CompletedNodes Boundary::Pass(const Slice& slice) {
 void Boundary::EndVersion(const VersionEnd& end) {
   shard_roots = end.shard_roots;
   header = {.ledger = header.ledger,
-            .validators = header.validators,
+            .validators = end.validators.value_or(header.validators),
             .version = version(),
             .parent = HeaderHash(header),
             .block = end.block,

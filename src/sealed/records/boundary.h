@@ -21,6 +21,7 @@ using ShardRoots = std::array<Subtree, kShardCount>;
 struct VersionEnd {
   Hash block;
   ShardRoots shard_roots;
+  std::optional<Hash> validators;  // Set if they are not its parent's.
 
   friend bool operator==(const VersionEnd&, const VersionEnd&) = default;
 };

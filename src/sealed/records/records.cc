@@ -106,8 +106,9 @@ Status RecordsWriter::Add(const Header& header, const ShardRoots& shard_roots,
   }
   description_.largest_version_bytes = std::max(description_.largest_version_bytes, version_bytes);
   boundary_.frontier.Append(std::span(leaves).subspan(appended));
-  const VersionEnd end{header.block, shard_roots};
+  VersionEnd end{header.block, shard_roots};
   Boundary after = boundary_;
+  if (header.validators != after.header.validators) end.validators = header.validators;
   after.EndVersion(end);
   if (after.header != header) return differs();
   encoder_.EndVersion(end);

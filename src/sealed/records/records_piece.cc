@@ -34,9 +34,11 @@ std::size_t MostKeys(std::size_t limit_bytes) {
 
 std::string_view NameIn(std::string_view key) { return key.substr(key.find('/') + 1); }
 
-void PutChangedRoots(std::string& out, const ShardRoots& before, const ShardRoots& after) {
-  std::uint64_t changed = 0;
+void PutChangedRoots(std::string& out, const ShardRoots& before, const ShardRoots& after,
+                     const std::optional<Hash>& validators = std::nullopt) {
+  std::uint64_t changed = validators ? std::uint64_t{1} << kShardCount : 0;
   std::string roots;
+  if (validators) PutHash(roots, *validators);
   for (std::size_t shard = 0; shard < kShardCount; ++shard) {
     if (after[shard] == before[shard]) continue;
     changed |= std::uint64_t{1} << shard;
@@ -47,9 +49,14 @@ void PutChangedRoots(std::string& out, const ShardRoots& before, const ShardRoot
   out += roots;
 }
 
-void ReadChangedRoots(Reader& reader, ShardRoots& roots) {
+void ReadChangedRoots(Reader& reader, ShardRoots& roots,
+                      std::optional<Hash>* validators = nullptr) {
   const std::uint64_t changed = reader.ReadVarint();
-  if (changed >> kShardCount != 0) reader.Fail();
+  if (changed >> kShardCount == 1 && validators != nullptr) {
+    *validators = reader.ReadHash();
+  } else if (changed >> kShardCount != 0) {
+    reader.Fail();
+  }
   for (std::size_t shard = 0; shard < kShardCount; ++shard) {
     if ((changed >> shard & 1) == 0) continue;
     roots[shard] = {.shape = Subtree::Shape{reader.ReadByte()}};
@@ -98,8 +105,9 @@ class Decoder {
       for (std::uint64_t i = 0; i < word / 2 && ok(); ++i) ReadTransaction(&slice.records);
       if (!ends) break;
       const Hash block = columns_[kHashes].ReadHash();
-      ReadChangedRoots(columns_[kHashes], roots);
-      slice.end = {block, roots};
+      std::optional<Hash> validators;
+      ReadChangedRoots(columns_[kHashes], roots, &validators);
+      slice.end = {block, roots, validators};
       Spend(kVersionBytes);
       version = Next(version);
     } while (!slices.done());
@@ -279,7 +287,7 @@ void RecordsPieceEncoder::EndVersion(const VersionEnd& end) {
   TF_CHECK(slice_size_ > 0 || plain_bytes_ < kRecordsPieceBytes);
   PutVarint(columns_[kSlices], 2 * std::exchange(slice_size_, 0) + 1);
   PutHash(columns_[kHashes], end.block);
-  PutChangedRoots(columns_[kHashes], shard_roots_, end.shard_roots);
+  PutChangedRoots(columns_[kHashes], shard_roots_, end.shard_roots, end.validators);
   shard_roots_ = end.shard_roots;
   plain_bytes_ += kVersionBytes;
 }

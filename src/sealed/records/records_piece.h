@@ -7,7 +7,7 @@
 //   hashes  the boundary's header, index (varint), peaks, and roots as changed from all empty; then
 //           for each version that ends, its block hash and changed roots. Changed roots are a
 //           varint with a bit for each shard that changed, and for each of those its shape (byte)
-//           and, unless it is empty, its hash.
+//           and, unless it is empty, its hash. With bit 16, the new `validators` come first.
 //   slices  for each slice, a varint: twice its transactions, plus one if it ends its version
 //   writes  for each transaction, one more than its number of writes. For each write, the number
 //           of its key in this piece from 1, or 0 for a new key, and then the key and the value as
