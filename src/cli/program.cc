@@ -66,6 +66,7 @@ int RunProgram(int argc, char** argv, const ProgramContext& context) {
     AddChaosCommands(program);
     AddSetupCommands(program, context);
     AddCardCommands(program);
+    AddMembersCommands(program);
     AddStatusCommand(program);
     AddAdminCommands(program);
     AddAdoptCommand(program);

@@ -25,6 +25,7 @@ void AddLoadCommand(Command program);
 void AddChaosCommands(Command program);
 void AddSetupCommands(Command program, const ProgramContext& context);
 void AddCardCommands(Command program);
+void AddMembersCommands(Command program);
 void AddAdminCommands(Command program);
 void AddAdoptCommand(Command program);
 void AddBackupCommands(Command program, const ProgramContext& context);

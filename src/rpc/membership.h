@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "protocol/signing.h"
@@ -23,6 +24,15 @@ struct Member {
   // Whoever runs such a member chooses its payers, and so can move anyone's money.
   bool PassesOnSubmissions() const { return role == Role::kValidator || marked_to_submit; }
 };
+
+// A node is the same member whether it validates or follows.
+inline bool IsSameMember(const Member& one, const Member& other) {
+  return (one.role == Role::kStub) == (other.role == Role::kStub) && one.key == other.key &&
+         (one.key || one.endpoint.name == other.endpoint.name);
+}
+
+// Names become directory names and metric labels, so they are short and plain.
+Status CheckMemberName(std::string_view name);
 
 inline std::vector<Endpoint> EndpointsOf(const std::vector<Member>& members) {
   std::vector<Endpoint> endpoints;

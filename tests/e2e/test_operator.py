@@ -187,6 +187,6 @@ def test_init_does_not_promise_a_new_validator_that_it_can_join(tmp_path):
         role: tallyfold("init", "--dir", tmp_path / role, "--name", "late", "--role", role).stdout
         for role in ("validator", "follower")
     }
-    assert "cannot add a validator" in said["validator"]
+    assert "members propose" in said["validator"]
     assert "join" not in said["validator"]
-    assert "cannot add" not in said["follower"]
+    assert "members propose" not in said["follower"]

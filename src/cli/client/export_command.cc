@@ -77,7 +77,7 @@ class Exporter {
  public:
   Exporter(const ExportArguments& arguments, const std::optional<Hash>& state_root,
            const ClientOptions& nodes, Genesis genesis)
-      : client_(nodes), verifier_(std::move(genesis)), state_root_(state_root) {
+      : client_(nodes), verifier_(std::move(genesis), nodes.book), state_root_(state_root) {
     if (arguments.version) request_.set_version(*arguments.version);
     if (!arguments.after.empty()) printed_through_ = Sha256(arguments.after);
   }

@@ -69,7 +69,7 @@ Status CheckUnsigned(std::string_view cover, const v1::SubmitReply& reply, int i
 }  // namespace
 
 ProvedLedger::ProvedLedger(Genesis genesis, const ClientOptions& all, ClientOptions trusted)
-    : verifier_(std::move(genesis)),
+    : verifier_(std::move(genesis), all.book),
       sequences_(std::move(trusted)),
       receipts_(all),
       leaves_(all),

@@ -64,13 +64,12 @@ Result<v1::Key> KeyOf(const ReadArguments& arguments) {
 
 // If the request asks for a proof, a node whose reply fails it is passed over.
 template <typename Request, typename Reply>
-Result<Reply> Ask(const TargetArguments& arguments, Client::Method<Ledger, Request, Reply> method,
+Result<Reply> Ask(const Target& target, Client::Method<Ledger, Request, Reply> method,
                   const Request& request) {
-  TF_ASSIGN(const Target target, ResolveTarget(arguments));
   Client client(target.client);
   if (!request.prove()) return client.Call(method, request);
   TF_ASSIGN(Genesis genesis, target.network.ToGenesis());
-  Verifier verifier(std::move(genesis));
+  Verifier verifier(std::move(genesis), target.client.book);
   return client.Call(method, request, [&](const Reply& reply) {
     return verifier.Check(request, reply).During("checking the proof");
   });
@@ -81,9 +80,10 @@ Status Get(const ReadArguments& arguments) {
   TF_ASSIGN(*request.add_keys(), KeyOf(arguments));
   if (arguments.version) request.set_version(*arguments.version);
   request.set_prove(arguments.proves());
-  TF_ASSIGN(const auto reply, Ask(arguments.target, &Ledger::GetBatch, request));
+  TF_ASSIGN(const Target target, ResolveTarget(arguments.target));
+  TF_ASSIGN(const auto reply, Ask(target, &Ledger::GetBatch, request));
   if (reply.entries_size() != 1) return Error(Code::kCorrupt, "the reply has no single entry");
-  if (!arguments.save.empty()) TF_TRY(SaveProof(arguments.save, request.keys(0), reply));
+  if (!arguments.save.empty()) TF_TRY(SaveProof(arguments.save, target.network.cards->chain(), request.keys(0), reply));
   PrintEntry(request.keys(0), reply, {.json = arguments.json, .verified = arguments.proves()});
   return {};
 }
@@ -93,17 +93,16 @@ class Provers {
  public:
   Provers(const Genesis& genesis, const ClientOptions& all) : genesis_(genesis), all_(all) {}
 
-  ProvedLedger& Of(std::size_t index) {
-    ClientOptions node = all_;
-    node.nodes = {node.nodes[index]};
+  ProvedLedger& Of(const Endpoint& endpoint) {
+    ClientOptions node = all_.Only(endpoint);
     node.patience = Duration::zero();
-    return provers_.try_emplace(index, genesis_, node, node).first->second;
+    return provers_.try_emplace(endpoint.name, genesis_, node, node).first->second;
   }
 
  private:
   const Genesis& genesis_;
   const ClientOptions& all_;
-  std::map<std::size_t, ProvedLedger> provers_;
+  std::map<std::string, ProvedLedger> provers_;
 };
 
 Status SayHowFarBack(const Status& status, std::optional<std::uint64_t> covered) {
@@ -116,7 +115,7 @@ Status ListEntries(const ReadArguments& arguments, EntriesAudit audit, Client& c
                    Provers& provers) {
   std::vector<v1::AccountEntry> entries;
   const auto check = [&](const v1::GetEntriesReply& page) -> Status {
-    TF_ASSIGN(entries, audit.Take(provers.Of(client.current()), page));
+    TF_ASSIGN(entries, audit.Take(provers.Of(client.current_node()), page));
     return {};
   };
   std::uint64_t left = arguments.number == 0 ? UINT64_MAX : arguments.number;
@@ -139,7 +138,7 @@ Result<v1::FindVersionReply> ProveVersionAt(const Target& target, std::uint64_t 
   request.set_version(Number(newest));
   request.set_prove(true);
   TF_ASSIGN(const Genesis genesis, target.network.ToGenesis());
-  Verifier verifier(genesis);
+  Verifier verifier(genesis, target.client.book);
   Client client(target.client);
   Provers provers(genesis, target.client);
   const auto check = [&](const v1::FindVersionReply& reply) -> Status {
@@ -147,7 +146,7 @@ Result<v1::FindVersionReply> ProveVersionAt(const Target& target, std::uint64_t 
     const auto& read = Version{reply.found().version()} < newest ? reply.next() : reply.found();
     TF_ASSIGN(Header header, FromMessage(read.confirmation().header()));
     if (header.version < newest) {
-      ProvedLedger& node = provers.Of(client.current());
+      ProvedLedger& node = provers.Of(client.current_node());
       TF_ASSIGN(const auto head, node.EntryAt(newest, TimeRequest(newest, /*prove=*/true).keys(0)));
       TF_TRY(node.CheckLeadsTo(header, head.header));
       header = head.header;
@@ -180,7 +179,7 @@ Status NarrowToTimes(const Target& target, ReadArguments& arguments,
   const auto earlier = ProveVersionAt(target, from - 1, Version{request.version()}, newest_hash);
   if (earlier.status().code() == Code::kNotFound) {
     TF_ASSIGN(const auto opening,
-              Ask(arguments.target, &Ledger::GetBatch, TimeRequest(Version{0}, /*prove=*/true)));
+              Ask(target, &Ledger::GetBatch, TimeRequest(Version{0}, /*prove=*/true)));
     if (opening.entries(0).time() >= from) return {};
   }
   TF_TRY(earlier.status());
@@ -218,7 +217,7 @@ Status Statement(const ReadArguments& given) {
   }
   ProvedPage proved;
   const auto check = [&](const v1::GetStatementReply& page) -> Status {
-    ProvedLedger& prover = provers.Of(client.current());
+    ProvedLedger& prover = provers.Of(client.current_node());
     TF_ASSIGN(proved,
               CheckStatementPage(prover, request, page, Version{arguments.since}, newest_hash));
     return {};
@@ -249,8 +248,9 @@ Status ShowTransaction(const ReadArguments& arguments) {
   request.set_version(*arguments.version);
   request.set_index(static_cast<std::uint32_t>(arguments.number));
   request.set_prove(arguments.proves());
-  TF_ASSIGN(const auto reply, Ask(arguments.target, &Ledger::GetTransaction, request));
-  if (!arguments.save.empty()) TF_TRY(SaveProof(arguments.save, reply));
+  TF_ASSIGN(const Target target, ResolveTarget(arguments.target));
+  TF_ASSIGN(const auto reply, Ask(target, &Ledger::GetTransaction, request));
+  if (!arguments.save.empty()) TF_TRY(SaveProof(arguments.save, target.network.cards->chain(), reply));
   return PrintTransaction(reply, {.json = arguments.json, .verified = arguments.proves()});
 }
 

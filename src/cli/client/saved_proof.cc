@@ -26,7 +26,8 @@ struct VerifyArguments {
   bool json = false;
 };
 
-Status Save(const Path& file, v1::SavedProof& proof) {
+Status Save(const Path& file, const MemberChain& chain, v1::SavedProof& proof) {
+  for (std::string& handover : chain.EncodedAfter()) proof.add_handovers(std::move(handover));
   proof.set_format(kProofFormat);
   google::protobuf::util::JsonPrintOptions options;
   options.add_whitespace = true;
@@ -71,26 +72,40 @@ Status Verify(const VerifyArguments& arguments) {
   TF_ASSIGN(const Network network, LoadNetwork(arguments.genesis, /*followers=*/{}));
   TF_ASSIGN(Genesis genesis, network.ToGenesis());
   TF_ASSIGN(const v1::SavedProof proof, Load(arguments.file));
-  Verifier verifier(std::move(genesis));
+  const std::string doing = fmt::format("checking {}", arguments.file);
+  MemberChain chain = network.cards->chain();
+  const std::vector<std::string> handovers(proof.handovers().begin(), proof.handovers().end());
+  if (const Status added = chain.AddEncoded(handovers); !added.ok()) {
+    return Status(Code::kCorrupt, added.message()).During(doing);
+  }
+  Verifier verifier(std::move(genesis), chain);
   const Status verified = proof.has_read()
                               ? VerifyRead(verifier, proof.read(), arguments.json)
                               : VerifyTransaction(verifier, proof.transaction(), arguments.json);
-  return verified.During(fmt::format("checking {}", arguments.file));
+  const v1::Confirmation& confirmation =
+      proof.has_read() ? proof.read().reply().confirmation() : proof.transaction().confirmation();
+  if (verified.ok() && confirmation.has_certificate() &&
+      Version{confirmation.certificate().header().version()} < chain.floor()) {
+    PrintNote(
+        "The validators that signed it have since handed over. If a quorum of their keys may have "
+        "leaked, save the proof again.");
+  }
+  return verified.During(doing);
 }
 
 }  // namespace
 
-Status SaveProof(const Path& file, const v1::Key& key, const v1::GetBatchReply& reply) {
+Status SaveProof(const Path& file, const MemberChain& chain, const v1::Key& key, const v1::GetBatchReply& reply) {
   v1::SavedProof proof;
   *proof.mutable_read()->mutable_key() = key;
   *proof.mutable_read()->mutable_reply() = reply;
-  return Save(file, proof);
+  return Save(file, chain, proof);
 }
 
-Status SaveProof(const Path& file, const v1::GetTransactionReply& reply) {
+Status SaveProof(const Path& file, const MemberChain& chain, const v1::GetTransactionReply& reply) {
   v1::SavedProof proof;
   *proof.mutable_transaction() = reply;
-  return Save(file, proof);
+  return Save(file, chain, proof);
 }
 
 void AddVerifyProofCommand(Command program) {

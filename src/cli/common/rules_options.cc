@@ -15,7 +15,7 @@ Result<Rules> RulesArguments::Parse() const {
 }
 
 void AddRulesOptions(Command& command, RulesArguments& arguments) {
-  command.Add("--rules", arguments.number, "1 gives a new ledger groups, assets, time and holds");
+  command.Add("--rules", arguments.number, "1 gives the ledger groups, assets, time and holds");
   command
       .Add("--registrar", arguments.registrar,
            "The public key that appoints owners, or several with commas")

@@ -12,6 +12,7 @@
 #include "base/check.h"
 #include "base/text.h"
 #include "cli/common/rules_options.h"
+#include "cli/lab/cluster_change.h"
 #include "cli/operator/card_change.h"
 #include "cli/operator/outlook.h"
 #include "cli/operator/permits.h"
@@ -304,55 +305,100 @@ Status StopOne(const ClusterArguments& arguments) {
   return {};
 }
 
-Status RequireFollower(std::string_view role) {
-  if (role == RoleName(Role::kFollower)) return {};
+Status RefuseStub(const Member& member) {
+  if (member.role != Role::kStub) return {};
   return Error(Code::kInvalid,
-               "only a follower can be added, removed or rotated: {}. `tallyfold renew` replaces "
-               "any member's TLS key",
-               role == RoleName(Role::kStub)
-                   ? "the stubs are changed in genesis.toml"
-                   : "a ledger's validators and their signing keys cannot change yet");
+               "the stubs are changed in genesis.toml, and `tallyfold renew` replaces a TLS key");
+}
+
+// A stub refuses a change until it has heard from a node that has only just begun to serve.
+Status SubmitOnceHeard(const ClusterChange& change, Duration timeout) {
+  const Clock::time_point deadline = Clock::now() + std::min<Duration>(timeout, 5s);
+  for (;; std::this_thread::sleep_for(200ms)) {
+    Status status = change.Submit(timeout);
+    if (status.code() != Code::kInvalid || Clock::now() > deadline) return status;
+  }
 }
 
 // As each operator would.
 Status ListFollowers(const Cluster& cluster) {
   TF_TRY(ReplaceFile(cluster.directory / kFollowersFile, FormatFollowers(cluster.network)));
-  TF_ASSIGN(Target target, ResolveTarget({.cluster = cluster.directory}));
+  TF_ASSIGN(const Target target, ResolveTarget({.cluster = cluster.directory}));
   for (const Member* member : cluster.Local()) {
     if (!RunningProcess(cluster.DirectoryOf(*member))) continue;
-    target.client.nodes = {member->endpoint};
-    TF_ASSIGN(const bool reached, ReloadIfRunning(target.client));
+    TF_ASSIGN(const bool reached, ReloadIfRunning(target.client.Only(member->endpoint)));
     if (!reached) SignalProcess(cluster.DirectoryOf(*member), SIGHUP);
   }
   return {};
 }
 
+Status Unlist(const Path& directory, const std::string& name) {
+  TF_ASSIGN(Cluster cluster, Cluster::Open(directory));
+  std::erase_if(cluster.network.entries,
+                [&](const Member& one) { return one.endpoint.name == name; });
+  return ListFollowers(cluster);
+}
+
+Status AwaitValidating(const Path& directory, const std::string& name, Duration timeout) {
+  TF_ASSIGN(const Cluster cluster, Cluster::Open(directory));
+  TF_ASSIGN(const Member* member, cluster.FindLocal(name));
+  const Clock::time_point deadline = Clock::now() + timeout;
+  for (; Clock::now() < deadline; std::this_thread::sleep_for(30ms)) {
+    TF_TRY(AwaitServing(cluster, {member}, timeout));
+    v1::NodeStatus status = Survey(cluster.directory, {&member, 1})[0].status;
+    auto& gauges = *status.mutable_gauges();
+    if (gauges["validates"] == 1 && gauges["healed"] == 1) return {};
+  }
+  return Error(Code::kNotReady, "the change holds, but {} does not vote yet", name);
+}
+
 Status Add(const ClusterArguments& arguments) {
   TF_ASSIGN(Cluster cluster, Cluster::Open(arguments.directory));
-  TF_TRY(RequireFollower(arguments.role));
+  const bool validates = arguments.role == RoleName(Role::kValidator);
   Members models = cluster.Local();
   std::erase_if(models, [](const Member* member) { return member->role != Role::kValidator; });
   if (models.empty())
     return Error(Code::kInvalid, "{} holds no validator to list a follower", arguments.directory);
-  TF_ASSIGN(const Member added, CreateFollower(cluster.directory, cluster.network, *models[0]));
-  cluster.network.members.push_back(added);
+  TF_ASSIGN(const Member added,
+            CreateFollower(cluster.directory, cluster.network, *models[0], validates ? "v" : "f"));
+  const std::string& name = added.endpoint.name;
+  cluster.network.entries.push_back(added);
   TF_TRY(ListFollowers(cluster));
   TF_TRY(cluster.Start(added));
-  PrintLine(added.endpoint.name);
-  return AwaitServing(cluster, {&added}, arguments.timeout);
+  PrintLine(name);
+  TF_TRY(AwaitServing(cluster, {&added}, arguments.timeout));
+  if (!validates) return {};
+  TF_ASSIGN(const ClusterChange change, ClusterChange::OfMembers(cluster.directory, {name}, {}));
+  TF_TRY(SubmitOnceHeard(change, arguments.timeout).During("promoting the follower " + name));
+  TF_TRY(Unlist(cluster.directory, name));
+  return AwaitValidating(cluster.directory, name, arguments.timeout);
 }
 
 Status Remove(const ClusterArguments& arguments) {
-  TF_ASSIGN(Cluster cluster, Cluster::Open(arguments.directory));
+  TF_ASSIGN(const Cluster cluster, Cluster::Open(arguments.directory));
   TF_ASSIGN(const Member* member, cluster.FindLocal(arguments.name));
-  TF_TRY(RequireFollower(RoleName(member->role)));
+  TF_TRY(RefuseStub(*member));
+  if (member->role == Role::kValidator) {
+    TF_ASSIGN(const ClusterChange change, ClusterChange::OfMembers(cluster.directory, {}, {arguments.name}));
+    TF_TRY(SubmitOnceHeard(change, arguments.timeout));
+  }
   TF_TRY(cluster.Stop({member}));
-  std::erase_if(cluster.network.members,
-                [&](const Member& one) { return one.endpoint.name == arguments.name; });
-  TF_TRY(ListFollowers(cluster));
+  if (member->role == Role::kFollower) TF_TRY(Unlist(cluster.directory, arguments.name));
   PrintNote(fmt::format("Removed {}. Its keys and data are still in {}.", arguments.name,
                         (cluster.directory / arguments.name).string()));
   return {};
+}
+
+Status ReplaceKeys(const Path& directory, const std::string& name, Duration timeout) {
+  TF_ASSIGN(const ClusterChange change, ClusterChange::OfKey(directory, name));
+  TF_TRY(SubmitOnceHeard(change, timeout));
+  const Path own = directory / name;
+  const bool was_running = RunningProcess(own).has_value();
+  TF_TRY(StopProcesses({&own, 1}));
+  TF_TRY(change.Rekey());
+  if (!was_running) return {};
+  TF_TRY(StartOne({.directory = directory, .name = name}));
+  return AwaitValidating(directory, name, timeout);
 }
 
 // A member saves a card once it has dropped the links under the certificate before it.
@@ -361,8 +407,8 @@ Status AwaitCard(const Cluster& cluster, const Card& card, Duration timeout) {
   for (const Member* member : cluster.Local()) {
     TF_ASSIGN(const NodeConfig config, LoadNodeConfig(cluster.ConfigOf(*member)));
     while (RunningProcess(cluster.DirectoryOf(*member))) {
-      TF_ASSIGN(const std::vector<Card> saved, LoadCards(SavedCardsOf(config)));
-      if (std::ranges::count(saved, card.signature, &Card::signature) > 0) break;
+      TF_ASSIGN(const News saved, LoadNews(SavedCardsOf(config)));
+      if (std::ranges::count(saved.cards, card.signature, &Card::signature) > 0) break;
       if (Clock::now() > deadline)
         return Error(Code::kNotReady, "{} has yet to save the new card", config.name);
       std::this_thread::sleep_for(30ms);
@@ -373,8 +419,12 @@ Status AwaitCard(const Cluster& cluster, const Card& card, Duration timeout) {
 
 Status Rotate(const ClusterArguments& arguments) {
   TF_ASSIGN(const Cluster before, Cluster::Open(arguments.directory));
+  const auto replace_keys = [&] { return ReplaceKeys(before.directory, arguments.name, arguments.timeout); };
+  // Between the change and its new card, no member has that name.
+  if (Exists(before.directory / arguments.name / kNewKeysDirectory)) return replace_keys();
   TF_ASSIGN(const Member* member, before.FindLocal(arguments.name));
-  TF_TRY(RequireFollower(RoleName(member->role)));
+  TF_TRY(RefuseStub(*member));
+  if (member->role == Role::kValidator) return replace_keys();
   if (!RunningProcess(before.DirectoryOf(*member))) {
     return Error(Code::kUnavailable, "{} must be running, to tell the others", arguments.name);
   }
@@ -467,10 +517,10 @@ void AddClusterCommands(Command program) {
       .Required();
   Command add = declare("add", "Add a member to the running cluster, and print its name", Add);
   add.Add("--role", arguments->role, "What it is").OneOf({"validator", "follower"}).Required();
-  Command remove = declare("remove", "Stop a follower, and take it off every list", Remove);
-  Command rotate = declare("rotate", "Give a running follower a new TLS key", Rotate);
+  Command remove = declare("remove", "Take a node out of the running cluster, and stop it", Remove);
+  Command rotate = declare("rotate", "Give a validator new keys, or a follower a new TLS key", Rotate);
   for (Command* command : {&remove, &rotate}) {
-    command->Add("name", arguments->name, "Such as f0").Named("").Required();
+    command->Add("name", arguments->name, "Such as v0 or f0").Named("").Required();
   }
   for (Command* command : {&add, &rotate}) {
     command->Add("--timeout", arguments->timeout, "How long to wait for the change to hold");

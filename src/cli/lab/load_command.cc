@@ -69,7 +69,7 @@ class Run {
         accounts_{target.network.opening.generated_names,
                   {accounts, arguments.skew == "zipf" ? Skew::kZipf : Skew::kUniform}} {
     // Clients start spread over the validators.
-    const std::size_t validators = genesis.validators.size();
+    const std::size_t validators = target.trusted_nodes;
     ClientOptions options = target.FirstNodes(target.submitting_nodes);
     options.patience = arguments.target.timeout;
     options.outlast_outages = true;
@@ -122,8 +122,7 @@ class Run {
     return error_;
   }
 
-  Status Audit(const Genesis& genesis) {
-    Verifier verifier(genesis);
+  Status Audit(Verifier verifier) {
     for (Payer& payer : payers_) TF_TRY(payer.Audit(verifier));
     return {};
   }
@@ -239,7 +238,7 @@ Status Load(const Arguments& arguments) {
   const Status driven = run.Drive();
   run.PrintSummary();
   TF_TRY(driven);
-  return run.Audit(genesis);
+  return run.Audit({genesis, target.client.book});
 }
 
 }  // namespace

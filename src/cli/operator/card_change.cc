@@ -66,7 +66,7 @@ Status SetListenAddress(const Path& path, const std::string& address, Undo& undo
 // Files that were put back may lack the newest, so the members are asked too.
 Result<Card> NewestCard(const NodeConfig& config) {
   TF_ASSIGN(Network network, LoadMemberNetwork(config));
-  TF_ASSIGN(const std::vector<Card> saved, LoadCards(SavedCardsOf(config)));
+  TF_ASSIGN(const News saved, LoadNews(SavedCardsOf(config)));
   network.Learn(saved);
   const Member& own = network.members[Number(*network.Find(config.name))];
   SeekCard(own.endpoint);
@@ -108,7 +108,7 @@ Result<Card> SignNextCard(const NodeConfig& config, const Member& own, const Car
       return Error(Code::kExists, "{} has that address or certificate", other.endpoint.name);
     }
   }
-  return SignOwnCard({own.endpoint.cards->ledger(), key, newest.serial},
+  return SignOwnCard({own.endpoint.cards->ledger(), key, newest.serial, change.joins ? config.name : newest.name},
                      change.address.value_or(own.endpoint.address), identity);
 }
 
@@ -158,7 +158,7 @@ Result<bool> ChangeCard(const TargetArguments& member, const CardChange& change)
       TF_TRY(undo.Replace(NextKeyPath(config.tls_key), change.identity->private_key,
                           Secrecy::kPrivate));
     }
-    TF_TRY(undo.Replace(OwnCardPath(config.tls_certificate), FormatCards({&card, 1})));
+    TF_TRY(undo.Replace(OwnCardPath(config.tls_certificate), FormatNews({.cards = {card}})));
     return ReloadIfRunning(target.client, card.serial);
   }();
   if (taken.ok()) {

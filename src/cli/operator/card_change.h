@@ -11,6 +11,7 @@ namespace tallyfold {
 struct CardChange {
   std::optional<TlsIdentity> identity;
   std::optional<std::string> address;
+  bool joins = false;  // The card gains the member's name, for those who have no entry for it.
 };
 
 // Signs a member's next card, puts it in its files, and has it reload them if it runs. If the

@@ -146,8 +146,8 @@ Lines Detail(const v1::NodeStatus& status, const Activity& activity) {
         fmt::format("{}, root {}", status.version(), ToHex(status.header().state_root())));
   }
   add("ordering",
-      fmt::format("ordered {}, certified {}, acknowledged {}, term {}", status.ordered(),
-                  status.certified(), status.acknowledged(), status.term()));
+      fmt::format("ordered {}, certified {}, acknowledged {}, term {}, epoch {}", status.ordered(),
+                  status.certified(), status.acknowledged(), status.term(), status.epoch()));
   add("rate",
       fmt::format("{:.0f} tx/s, commit ms: median {}, p99 {}", activity.transactions_per_second,
                   activity.Milliseconds(0.5), activity.Milliseconds(0.99)));

@@ -156,7 +156,7 @@ Result<std::set<Path>> Generate(const Path& directory, const ClusterShape& shape
   network.opening.generated_records = shape.records.value_or(0);
   network.opening.generated_names.digits = shape.name_digits;
   network.opening.rules = shape.rules;
-  for (const Placed& placed : members) network.members.push_back(placed.keys.member);
+  for (const Placed& placed : members) network.entries.push_back(placed.keys.member);
   TF_TRY(network.ToGenesis().status());
   TF_ASSIGN(const TlsIdentity client, GenerateTlsIdentity("operator"));
 
@@ -230,17 +230,19 @@ Result<std::vector<Path>> PlanCluster(const Path& directory, const ClusterShape&
   return std::vector<Path>(shares.begin(), shares.end());
 }
 
-Result<Member> CreateFollower(const Path& directory, const Network& network, const Member& model) {
-  std::string name = "f0";
+Result<Member> CreateFollower(const Path& directory, const Network& network, const Member& model, const std::string& prefix) {
+  std::string name = prefix + "0";
   for (int index = 1; network.Find(name).ok() || Exists(directory / name); ++index) {
-    name = fmt::format("f{}", index);
+    name = prefix + std::to_string(index);
   }
   TF_ASSIGN(const HostAndPort beside, ParseAddress(model.endpoint.address));
   // A member that is stopped will want its ports again.
   std::uint64_t port = 0;
-  for (const Member& member : network.members) {
-    TF_ASSIGN(const HostAndPort taken, ParseAddress(member.endpoint.address));
-    if (taken.host == beside.host) port = std::max(port, taken.port + kPortsPerMember);
+  for (const auto* list : {&network.entries, &network.members}) {
+    for (const Member& member : *list) {
+      const Result<HostAndPort> taken = ParseAddress(member.endpoint.address);
+      if (taken.ok() && taken->host == beside.host) port = std::max(port, taken->port + kPortsPerMember);
+    }
   }
   while (FirstBusyPort(port, kPortsPerMember)) port += kPortsPerMember;
   Placed placed{.host = beside.host, .port = port};
@@ -266,7 +268,9 @@ Status CheckSameShape(const Path& directory, const Network& network, const Clust
   const auto compare = [&](std::string_view option, const auto& wanted, const auto& present) {
     if (wanted != std::decay_t<decltype(wanted)>{} && wanted != present) differing = option;
   };
-  compare("--validators", shape.validators, network.Count(Role::kValidator));
+  if (shape.validators != network.cards->chain().founders().validators.size()) {
+    compare("--validators", shape.validators, network.Count(Role::kValidator));
+  }
   compare("--followers", shape.followers, network.Count(Role::kFollower));
   compare("--ledger", shape.ledger_id, network.ledger_id);
   compare("--accounts", shape.accounts, network.opening.generated_accounts);
@@ -274,7 +278,7 @@ Status CheckSameShape(const Path& directory, const Network& network, const Clust
   compare("--name-digits", shape.name_digits, network.opening.generated_names.digits);
   compare("--registrar", shape.rules.registrar, network.opening.rules.registrar);
   compare("--rules", shape.rules.number, network.opening.rules.number);
-  compare("--base-port", shape.base_port, ParseAddress(network.members[0].endpoint.address)->port);
+  compare("--base-port", shape.base_port, ParseAddress(network.entries[0].endpoint.address)->port);
   for (const Member& member : network.members) {
     const Path path = directory / member.endpoint.name / kConfigFile;
     if (!Exists(path)) continue;

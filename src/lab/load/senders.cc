@@ -71,9 +71,9 @@ Status Payer::Audit(Verifier& verifier) {
                name_, sequence_, reply.version(), reply.entries(0).sequence());
 }
 
-Prover::Prover(ClientOptions options, Genesis genesis, const Accounts& accounts, std::uint64_t seed)
-    : client_(std::move(options)),
-      verifier_(std::move(genesis)),
+Prover::Prover(const ClientOptions& options, Genesis genesis, const Accounts& accounts, std::uint64_t seed)
+    : client_(options),
+      verifier_(std::move(genesis), options.book),
       accounts_(accounts),
       random_(seed) {}
 

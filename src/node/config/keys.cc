@@ -19,9 +19,11 @@ Result<MemberKeys> GenerateMemberKeys(Role role, const std::string& name,
   return keys;
 }
 
+std::string FormatSigningKey(const SigningKey& key) { return ToHex(key.seed()) + '\n'; }
+
 Status SaveSigningKey(const Path& directory, const SigningKey& key) {
   TF_TRY(MakeDirectories(directory));
-  return WriteNewFile(directory / kSigningKeyFile, ToHex(key.seed()) + '\n', Secrecy::kPrivate);
+  return WriteNewFile(directory / kSigningKeyFile, FormatSigningKey(key), Secrecy::kPrivate);
 }
 
 Status SaveMemberKeys(const Path& directory, const MemberKeys& keys) {

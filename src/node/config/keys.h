@@ -25,6 +25,7 @@ struct MemberKeys {
 Result<MemberKeys> GenerateMemberKeys(Role role, const std::string& name,
                                       const std::string& address);
 
+std::string FormatSigningKey(const SigningKey& key);
 // These create the directory if need be, and never replace a key.
 Status SaveMemberKeys(const Path& directory, const MemberKeys& keys);
 Status SaveSigningKey(const Path& directory, const SigningKey& key);

@@ -2,10 +2,12 @@
 
 #include <algorithm>
 #include <bit>
+#include <functional>
 
 #include "base/check.h"
 #include "base/text.h"
 #include "node/config/storage_checks.h"
+#include "node/host/member_table.h"
 #include "node/host/process.h"
 #include "settlement/transaction.h"
 
@@ -75,19 +77,37 @@ std::size_t MaxMessageBytes(Role from, Role to) {
 
 }  // namespace
 
+std::vector<Member> PeersIn(Roll roll, const Member& own) {
+  const Role own_role = std::ranges::find_if(roll.present, std::bind_front(IsSameMember, own))->role;
+  std::vector<Member> peers = std::move(roll.present);
+  peers.insert(peers.end(), roll.leavers.begin(), roll.leavers.end());
+  for (Member& peer : peers) {
+    Endpoint& endpoint = peer.endpoint;
+    endpoint.max_message_bytes = MaxMessageBytes(peer.role, own_role);
+    if (endpoint.certificate.empty()) endpoint.welcome = Welcome::kGone;
+    if (peer.role != Role::kValidator || endpoint.validates) continue;
+    peer.role = Role::kFollower;
+    peer.marked_to_submit = false;
+  }
+  return peers;
+}
+
 Result<MemberSetup> LoadMemberFiles(const Path& config_path) {
   MemberSetup setup;
   TF_ASSIGN(setup.config, LoadNodeConfig(config_path));
   const NodeConfig& config = setup.config;
   TF_ASSIGN(setup.network, LoadMemberNetwork(config));
   if (auto& file = setup.network.opening_file) file->SortIn(config.data_dir, config.memory_bytes);
-  TF_ASSIGN(setup.self, setup.network.Find(config.name));
+  MemberTable table;
+  table.Replace(setup.network.entries);
+  Roll roll = setup.network.cards->CurrentRoll();
+  // They are admitted only once the process has seen that they are still needed.
+  roll.leavers.clear();
+  table.Replace(PeersIn(std::move(roll), *setup.network.own));
+  const std::vector<Member>& members = setup.server.membership.members = table.members();
+  setup.self = table.NumberOf(*setup.network.own);
   TF_TRY(LoadOwnKeys(setup));
   setup.server.listen_address = config.grpc_address;
-  std::vector<Member>& members = setup.server.membership.members = setup.network.members;
-  for (Member& member : members) {
-    member.endpoint.max_message_bytes = MaxMessageBytes(member.role, setup.member().role);
-  }
   setup.server.peers.members = EndpointsOf(members);
   setup.server.self = setup.self;
   TF_TRY(LoadAccessLists(setup));

@@ -15,14 +15,17 @@ namespace tallyfold {
 struct MemberSetup {
   NodeConfig config;
   Network network;
-  NodeId self{};
+  NodeId self{};  // The process numbers the files' entries first, and then any other members.
   std::optional<SigningKey> signing_key;
   ServerOptions server;
   // The certificates in each file of the access lists, and in the monitor's.
   std::map<Path, std::vector<std::string>> certificate_files;
 
-  const Member& member() const { return network.members[Number(self)]; }
+  const Member& member() const { return server.membership.members[Number(self)]; }
 };
+
+// Whom a member links to, and what it takes from each. Leavers count as followers.
+std::vector<Member> PeersIn(Roll roll, const Member& own);
 
 Result<MemberSetup> LoadMemberSetup(const Path& config_path);
 // The same, without a look at the volumes, so that a dead one keeps no right from being withdrawn.

@@ -17,8 +17,6 @@
 namespace tallyfold {
 namespace {
 
-constexpr std::size_t kMaxMemberNameBytes = 64;
-
 bool IsMadeOf(std::string_view text, std::string_view punctuation) {
   return !text.empty() && std::ranges::all_of(text, [&](unsigned char letter) {
     return std::isalnum(letter) != 0 || punctuation.find(letter) != std::string_view::npos;
@@ -96,39 +94,17 @@ void ReadOpening(TomlTable table, Network& network) {
   }
 }
 
-Rules ReadRules(TomlTable& file) {
-  std::uint64_t number = 0;
-  std::uint64_t threshold = 1;
-  std::vector<std::string> keys;
-  file.Read("rules", number);
-  file.Check("rules", CheckRules({.number = number}));
-  if (file.Has("registrar")) {
-    TomlTable registrar = file.Table("registrar");
-    registrar.Require("keys", keys);
-    // With several keys, no default is safe.
-    keys.size() > 1 ? registrar.Require("threshold", threshold)
-                    : registrar.Read("threshold", threshold);
-  }
-  const Result<Rules> rules = MakeRules(number, keys, threshold);
-  if (file.Has("registrar")) file.Check("registrar", rules.status());
-  return rules.ok() ? *rules : Rules{};
-}
-
 std::string FormatRules(const Rules& rules) {
   if (rules.number == 0) return "";
-  std::string text =
+  const std::string text =
       fmt::format("# The settlement rules, and any registrar, are part of version 0.\nrules = {}\n",
                   rules.number);
-  if (!rules.registrar) return text;
-  text += fmt::format("\n[registrar]\nthreshold = {}\nkeys = [\n", rules.registrar->threshold);
-  for (const OwnerKey& key : rules.registrar->keys)
-    text += fmt::format("  \"{}\",\n", ToHex(ViewOf(key)));
-  return text + "]\n";
+  return rules.registrar ? text + FormatRegistrar(*rules.registrar) : text;
 }
 
 std::string FormatMembers(const Network& network, Role role) {
   std::string text;
-  for (const Member& member : network.members) {
+  for (const Member& member : network.entries) {
     if (member.role == role) text += FormatMember(member);
   }
   return text;
@@ -149,12 +125,10 @@ Result<NodeId> Network::Find(std::string_view name) const {
                members.front().endpoint.name);
 }
 
-void Network::Learn(std::span<const Card> found) {
-  for (const Card& card : found) cards->Learn(card);
+void Network::Learn(const News& news) {
+  cards->Learn(news);
   members = cards->Members();
-  for (Member& member : members) {
-    if (member.key && member.signs_cards) member.endpoint.cards = cards;
-  }
+  for (Member& member : members) member.endpoint.cards = cards;
 }
 
 std::size_t Network::Count(Role role) const {
@@ -166,9 +140,9 @@ BlockLimit Network::block_limit() const {
 }
 
 Result<Genesis> Network::ToGenesis() const {
-  Genesis genesis{
-      .ledger_id = ledger_id, .block_limit = block_limit(), .followers = Count(Role::kFollower)};
-  for (const Member& member : members) {
+  Genesis genesis{.ledger_id = ledger_id, .block_limit = block_limit()};
+  for (const Member& member : entries) {
+    if (member.role == Role::kFollower) ++genesis.followers;
     if (member.role == Role::kValidator) genesis.validators.push_back(*member.key);
     if (member.role == Role::kStub) genesis.stubs.push_back(*member.key);
   }
@@ -185,7 +159,7 @@ Status Network::CheckOpeningState() const {
 
 Result<Network> LoadNetwork(const Path& genesis, const Path& followers) {
   Network network;
-  MemberReader reader(network.members);
+  MemberReader reader(network.entries);
   TF_ASSIGN(std::string text, ReadLocalFile(genesis));
   network.long_lists = LongLists(genesis, text);
   TF_ASSIGN(TomlTable genesis_file, TomlTable::Parse(text, genesis));
@@ -208,10 +182,44 @@ Result<Network> LoadNetwork(const Path& genesis, const Path& followers) {
     reader.ReadAll(followers_file, Role::kFollower);
     TF_TRY(followers_file.Finish());
   }
-  network.cards = std::make_shared<CardBook>(checked->LedgerHash(), network.members);
-  TF_ASSIGN(const std::vector<Card> given, LoadCards(genesis.parent_path() / kCardsFile));
+  network.cards = std::make_shared<CardBook>(checked->Founders(), network.entries);
+  TF_ASSIGN(const News given, LoadNews(genesis.parent_path() / kCardsFile));
   network.Learn(given);
   return network;
+}
+
+Rules ReadRules(TomlTable& file, std::uint64_t number) {
+  std::uint64_t threshold = 1;
+  std::vector<std::string> keys;
+  file.Read("rules", number);
+  file.Check("rules", CheckRules({.number = number}));
+  if (file.Has("registrar")) {
+    TomlTable registrar = file.Table("registrar");
+    registrar.Require("keys", keys);
+    // With several keys, no default is safe.
+    keys.size() > 1 ? registrar.Require("threshold", threshold)
+                    : registrar.Read("threshold", threshold);
+  }
+  const Result<Rules> rules = MakeRules(number, keys, threshold);
+  if (file.Has("registrar")) file.Check("registrar", rules.status());
+  return rules.ok() ? *rules : Rules{};
+}
+
+std::string FormatRegistrar(const PrefixOwner& registrar) {
+  std::string text = fmt::format("\n[registrar]\nthreshold = {}\nkeys = [\n", registrar.threshold);
+  for (const OwnerKey& key : registrar.keys) text += fmt::format("  \"{}\",\n", ToHex(ViewOf(key)));
+  return text + "]\n";
+}
+
+Result<Member> LoadEntry(const Path& path) {
+  std::vector<Member> members;
+  MemberReader reader(members);
+  TF_ASSIGN(TomlTable file, TomlTable::Load(path));
+  reader.ReadAll(file, Role::kValidator);
+  reader.ReadAll(file, Role::kFollower);
+  TF_TRY(file.Finish());
+  if (members.size() == 1 && members[0].key) return members[0];
+  return Error(Code::kInvalid, "{} must hold one node's entry, with its public_key", path.string());
 }
 
 std::string FormatMember(const Member& member) {
@@ -228,7 +236,7 @@ std::string FormatGenesis(const Network& network) {
   const OpeningState& opening = network.opening;
   return fmt::format(
       R"(# What every member and client of this ledger trusts. The ledger id, the opening state, and the
-# validators' public keys and their order are fixed for good. Cards outrank the rest of an entry.
+# first validators' keys and their order are never edited. `tallyfold members` changes validators.
 ledger = {}
 # No member starts with less memory, and no block is ordered that needs more. It may change.
 least_memory = {}
@@ -252,12 +260,6 @@ std::string FormatFollowers(const Network& network) {
          "# The operator of one that has may_submit chooses payers, who can move anyone's "
          "money.\n" +
          FormatMembers(network, Role::kFollower);
-}
-
-Status CheckMemberName(std::string_view name) {
-  if (IsMadeOf(name, "-_") && name.size() <= kMaxMemberNameBytes && name[0] != '-') return {};
-  return Error(Code::kInvalid, "{} is not a name: use up to {} letters, digits, - and _",
-               Quote(name), kMaxMemberNameBytes);
 }
 
 Result<HostAndPort> ParseAddress(std::string_view address) {

@@ -1,6 +1,6 @@
 #pragma once
 
-// Who is in a network, from the genesis file and the followers file.
+// Who is in a network, from the genesis file, the followers file, and the handovers and cards that are known.
 
 #include <cstdint>
 #include <optional>
@@ -10,6 +10,7 @@
 
 #include "node/config/opening_file.h"
 #include "node/config/opening_lists.h"
+#include "node/config/toml_file.h"
 #include "node/host/local_files.h"
 #include "protocol/genesis.h"
 #include "rpc/cards/card_book.h"
@@ -30,14 +31,18 @@ struct Network {
   std::optional<OpeningFile> opening_file;  // Stands in for all that those two list and generate.
   // What every member must have, which sets the limit on a block. A genesis need not say.
   std::optional<std::uint64_t> least_memory_bytes;
-  std::vector<Member> members;      // Indexed by NodeId.
+  std::vector<Member> entries;  // As the files have them: the founders, the stubs, the followers.
+  std::vector<Member> members;  // As Roll::present.
+  std::optional<Member> own;  // The member whose files these are, if any.
   std::shared_ptr<CardBook> cards;  // Loading sets it.
 
-  // Gives the members the addresses and certificates of those that are newer.
-  void Learn(std::span<const Card> found);
+  // Brings the members up to date with this, and with whatever else the book has learnt.
+  void Learn(const News& news = {});
+  // A place in `members`.
   Result<NodeId> Find(std::string_view name) const;
   std::size_t Count(Role role) const;
   BlockLimit block_limit() const;
+  // Its validators are the founders.
   Result<Genesis> ToGenesis() const;
   // Finds the mistakes that reading the opening state would.
   Status CheckOpeningState() const;
@@ -46,14 +51,17 @@ struct Network {
 // An empty `followers` means that there are none. Any cards in kCardsFile beside the genesis count.
 Result<Network> LoadNetwork(const Path& genesis, const Path& followers);
 
+// Reads `rules`, which is otherwise `number`, and any [registrar].
+Rules ReadRules(TomlTable& file, std::uint64_t number = 0);
+std::string FormatRegistrar(const PrefixOwner& registrar);
+
+// Reads a validator's or a follower's member.toml.
+Result<Member> LoadEntry(const Path& path);
 // A member's entry. Entries put end to end make a genesis file or a followers file.
 std::string FormatMember(const Member& member);
 // It leaves out listed accounts and records, which only people write.
 std::string FormatGenesis(const Network& network);
 std::string FormatFollowers(const Network& network);
-
-// Names become directory names and metric labels, so they are short and plain.
-Status CheckMemberName(std::string_view name);
 
 struct HostAndPort {
   std::string host;  // An IPv6 address keeps its brackets.

@@ -227,12 +227,29 @@ Path SavedCardsOf(const NodeConfig& config) {
 
 Result<Network> LoadMemberNetwork(const NodeConfig& config) {
   TF_ASSIGN(Network network, LoadNetwork(config.genesis, config.followers));
-  TF_ASSIGN(const NodeId self, network.Find(config.name));
-  TF_ASSIGN(std::vector<Card> saved, LoadCards(SavedCardsOf(config)));
-  std::erase_if(saved,
-                [&](const Card& card) { return card.key == network.members[Number(self)].key; });
+  TF_ASSIGN(News saved, LoadNews(SavedCardsOf(config)));
+  TF_ASSIGN(News own, LoadNews(OwnCardPath(config.tls_certificate)));
+  const auto entry = std::ranges::find_if(
+      network.entries, [&](const Member& member) { return member.endpoint.name == config.name; });
+  // A validator that joined later has only its card for an entry, and any copy of that will do.
+  if (own.cards.empty() && entry == network.entries.end()) {
+    network.Learn(saved);
+    TF_ASSIGN(const NodeId place, network.Find(config.name));
+    own.cards = {network.cards->Find(*network.members[Number(place)].key)};
+  }
+  if (!own.cards.empty() && own.cards[0].name == config.name) {
+    network.own = {.role = Role::kFollower,
+                   .endpoint = {config.name},
+                   .key = own.cards[0].key,
+                   .signs_cards = true};
+  } else if (entry != network.entries.end()) {
+    network.own = *entry;
+  } else {
+    return Error(Code::kNotFound, "the network has no member named {}", Quote(config.name));
+  }
+  network.cards->List(network.entries, network.own);
+  std::erase_if(saved.cards, [&](const Card& card) { return card.key == network.own->key; });
   network.Learn(saved);
-  TF_ASSIGN(const std::vector<Card> own, LoadCards(OwnCardPath(config.tls_certificate)));
   network.Learn(own);
   return network;
 }

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "node/config/card_files.h"
+#include "rpc/cards/courier.h"
 #include "rpc/client/grpc_library.h"
 
 namespace tallyfold {
@@ -18,13 +19,13 @@ Result<Network> LoadClusterNetwork(const Path& directory) {
   const Path followers = directory / kFollowersFile;
   TF_ASSIGN(Network network,
             LoadNetwork(directory / kGenesisFile, Exists(followers) ? followers : Path()));
-  std::vector<Card> local;
+  News local;
   for (const Member& member : network.members) {
-    TF_ASSIGN(const std::vector<Card> own,
-              LoadCards(OwnCardPath(directory / member.endpoint.name / kTlsCertificateFile)));
-    local.insert(local.end(), own.begin(), own.end());
+    TF_ASSIGN(const News own, LoadNews(OwnCardPath(directory / member.endpoint.name / kTlsCertificateFile)));
+    local.cards.insert(local.cards.end(), own.cards.begin(), own.cards.end());
   }
   network.Learn(local);
+  KeepNewsIn(directory / kCardsFile, *network.cards);
   return network;
 }
 
@@ -49,7 +50,16 @@ Result<Target> ResolveTarget(const TargetArguments& arguments) {
     if (!Exists(directory / kClientDirectory)) directory = config.genesis.parent_path();
   }
 
+  // The member that is named, or a validator, may have joined since the files were written.
+  const auto has_no_card = [](const Member& member) { return member.endpoint.address.empty(); };
+  if (node.empty() ? std::ranges::any_of(target.network.members, has_no_card)
+                   : !target.network.Find(node).ok()) {
+    SeekNews(*target.network.cards);
+    target.network.Learn();
+  }
+
   ClientOptions& client = target.client;
+  client.book = target.network.cards;
   const bool named = !arguments.identity.empty();
   const Path identity = named ? Path(arguments.identity) : directory / kClientDirectory;
   if (named || Exists(identity / kTlsKeyFile)) {
@@ -59,9 +69,14 @@ Result<Target> ResolveTarget(const TargetArguments& arguments) {
   if (node.empty()) {
     std::vector<Endpoint> others;
     for (const Member& member : target.network.members) {
-      const bool submits = member.role == Role::kValidator || member.marked_to_submit;
-      if (member.role != Role::kStub) (submits ? client.nodes : others).push_back(member.endpoint);
+      if (member.role == Role::kStub || has_no_card(member)) continue;
+      (member.PassesOnSubmissions() ? client.nodes : others).push_back(member.endpoint);
+      if (member.role == Role::kValidator) target.trusted_nodes = client.nodes.size();
     }
+    if (client.nodes.empty() || !client.nodes[0].validates) {
+      return Error(Code::kUnavailable, "no validator's address is known: put a member's cards in {}", kCardsFile);
+    }
+    client.follows_validators = true;
     target.submitting_nodes = client.nodes.size();
     client.nodes.insert(client.nodes.end(), others.begin(), others.end());
     client.patience = arguments.timeout;

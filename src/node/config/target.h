@@ -24,13 +24,14 @@ struct Target {
   ClientOptions client;
   // The first this many of those pass on submissions.
   std::size_t submitting_nodes = 1;
+  std::size_t trusted_nodes = 1;  // And this many validate, or were named.
   // The named member's configuration, if it is on this machine.
   std::optional<Path> config;
 
   // The client's options for only its first nodes.
   ClientOptions FirstNodes(std::size_t count) const;
   // For asking what is newest. A follower may be anyone's, and could pass off an old version.
-  ClientOptions TrustedNodes() const { return FirstNodes(network.Count(Role::kValidator)); }
+  ClientOptions TrustedNodes() const { return FirstNodes(trusted_nodes); }
 };
 
 // A single member is asked once, so that its own answer shows. A whole cluster is asked until the

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <iterator>
 #include <random>
+#include <tuple>
 #include <utility>
 
 namespace tallyfold {
@@ -70,11 +71,14 @@ void CardGossip::Run(LiveMembers& members, PeerTransport& transport) {
   members.FollowCards({});
   const PublicKey key = members.Members()[Number(self_)].key.value_or(PublicKey());
   const auto own_serials = [&] {
-    return std::pair(book_.Find(key).serial, book_.Find(key, Card::Kind::kFollowers).serial);
+    // Those that did not list it as a follower take its card only once it validates.
+    return std::tuple(book_.Find(key).serial, book_.Find(key, Card::Kind::kFollowers).serial,
+                      book_.chain().newest().PlaceOf(key).has_value());
   };
   // When a whole network starts, each telling each would double the handshakes. So a start tells
   // only of a card that was signed while the member was stopped.
-  std::pair told(members.own_serial_saved(), own_serials().second);
+  auto told = own_serials();
+  std::get<0>(told) = members.own_serial_saved();
   Time round_at = runtime_.Now();
   Time tell_at = round_at;
   for (;;) {
@@ -140,7 +144,10 @@ std::vector<NodeId> CardGossip::ChooseForRound(const std::vector<Member>& member
   choose(untold, kMostUntold);
   choose(unlinked,
          unlinked.size() > reached.size() / 2 ? kMostUnlinkedOfAnOutsider : kMostUnlinked);
-  if (!unlinked.empty() || rounds_ % kRoundsBetweenIdleQuestions == 0) {
+  const bool lacks_a_card = std::ranges::any_of(members, [](const Member& member) {
+    return member.endpoint.validates && member.endpoint.address.empty();
+  });
+  if (!unlinked.empty() || lacks_a_card || rounds_ % kRoundsBetweenIdleQuestions == 0) {
     choose(reached, rounds_ == 0 ? kAskedAtStart : 1);
   }
   ++rounds_;
@@ -148,15 +155,12 @@ std::vector<NodeId> CardGossip::ChooseForRound(const std::vector<Member>& member
 }
 
 void CardGossip::Ask(NodeId member, const Endpoint& endpoint, const std::vector<Card>& offered) {
-  const auto done = [this, member](const Result<std::string>& answer) {
-    if (!answer.ok()) return;
-    const std::uint64_t changes = book_.changes();
-    book_.TakeAnswer(*answer);
+  const auto done = [this, member, changes = book_.changes()](bool answered) {
     WakeIfChanged(changes);
     const std::lock_guard lock(mutex_);
-    untold_.erase(member);
+    if (answered) untold_.erase(member);
   };
-  courier_.Ask(endpoint.address, book_.Question(offered, endpoint.name), done);
+  courier_.Consult(endpoint.address, book_, offered, endpoint.name, done);
 }
 
 }  // namespace tallyfold

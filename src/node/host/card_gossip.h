@@ -1,6 +1,6 @@
 #pragma once
 
-// Spreads cards, on a thread of its own.
+// Spreads cards and handovers, on a thread of its own.
 //
 //   a member asks                                      so that
 //   everyone, when its own cards change                they drop the old certificate at once

@@ -32,7 +32,11 @@ Result<std::vector<NodeId>> ParsePeers(const Network& network, const std::string
     return peers;
   }
   for (const std::string& name : std::vector<std::string>(absl::StrSplit(list, ','))) {
-    TF_ASSIGN(peers.emplace_back(), network.Find(name));
+    TF_TRY(network.Find(name).status());
+    // A validator whose key was replaced has a number for each key.
+    for (std::uint32_t index = 0; index < network.members.size(); ++index) {
+      if (network.members[index].endpoint.name == name) peers.push_back(NodeId{index});
+    }
   }
   return peers;
 }

@@ -16,25 +16,18 @@ namespace {
 // They fit in one card.
 constexpr std::size_t kMostIntroduced = 256;
 constexpr std::size_t kMaxGuestMessageBytes = 1 << 20;
+// A leaver may still owe its clients the answers of the last moments.
+constexpr Duration kLeaversGrace = std::chrono::seconds(3);
 // RFC 5280 writes "never" as the end of this year.
 constexpr std::chrono::sys_days kNever = std::chrono::year(9999) / 1 / 1;
 
-std::vector<PublicKey> ValidatorsOf(const Network& network) {
-  std::vector<PublicKey> keys;
-  for (const Member& member : network.members) {
-    if (member.role == Role::kValidator) keys.push_back(*member.key);
-  }
-  return keys;
-}
-
 Status CheckIsSameMember(const MemberSetup& running, const MemberSetup& read) {
   if (read.network.ledger_id != running.network.ledger_id ||
-      ValidatorsOf(read.network) != ValidatorsOf(running.network)) {
+      read.network.cards->chain().founders().hash != running.network.cards->chain().founders().hash) {
     return Error(Code::kMismatch, "{} has another ledger id or other validators",
                  read.config.genesis.string());
   }
-  if (read.config.name != running.config.name || read.member().role != running.member().role ||
-      read.member().key != running.member().key) {
+  if (read.config.name != running.config.name || !IsSameMember(read.member(), running.member())) {
     return Error(Code::kMismatch, "another name, role or signing key for {} needs a restart",
                  running.config.name);
   }
@@ -64,6 +57,7 @@ void LogChanges(Runtime& runtime, const std::vector<Member>& before,
       log(is.welcome == Welcome::kGone ? "is no longer admitted" : "is admitted");
       continue;
     }
+    if (was.validates != is.validates) log(is.validates ? "has joined" : "no longer validates");
     if (was.certificate != is.certificate) log("has a new certificate");
     if (was.address != is.address) log("has moved to " + is.address);
   }
@@ -79,14 +73,14 @@ LiveMembers::LiveMembers(const MemberSetup& setup, Path config_path, Server& ser
       runtime_(runtime),
       book_(*setup.network.cards),
       files_(setup.server),
-      members_(files_.membership.members),
+      applied_epoch_(book_.epoch()),
+      started_(runtime.Now()),
       certificate_files_(setup.certificate_files) {
-  table_.Replace(members_);
-  // Unlike the network's own entries, these have this member's limits on their messages.
-  book_.List(members_);
+  table_.Replace(files_.membership.members);
   // Among them may be one of its own that its files do not have.
-  if (const auto saved = LoadCards(SavedCardsOf(setup.config)); saved.ok()) {
-    for (const Card& card : *saved) {
+  if (const auto saved = LoadNews(SavedCardsOf(setup.config)); saved.ok()) {
+    saved_handovers_ = saved->handovers.size();
+    for (const Card& card : saved->cards) {
       book_.Learn(card);
       saved_.push_back(card.signature);
       if (card.key == setup.member().key) own_serial_saved_ = card.serial;
@@ -96,7 +90,13 @@ LiveMembers::LiveMembers(const MemberSetup& setup, Path config_path, Server& ser
 
 std::vector<Member> LiveMembers::Members() const {
   const std::lock_guard lock(mutex_);
-  return members_;
+  return table_.members();
+}
+
+std::vector<NodeId> LiveMembers::Enter(const MemberChain& chain) {
+  book_.Adopt(chain);
+  const std::lock_guard lock(mutex_);
+  return table_.Reserve(chain.newest().validators);
 }
 
 std::vector<Card> LiveMembers::CardsToOffer() const {
@@ -131,7 +131,8 @@ Result<std::string> LiveMembers::TakeFiles() {
     TF_TRY(server_.MoveTo(read.server.listen_address));
   }
   files_ = std::move(read.server);
-  book_.List(files_.membership.members);
+  book_.Adopt(read.network.cards->chain());
+  book_.List(read.network.entries, read.network.own);
   for (const Card& card : read.network.cards->OwnCards()) book_.Learn(card);
   Apply();
   {
@@ -155,9 +156,9 @@ void LiveMembers::FollowCards(const std::set<std::string>& refused) {
   const std::lock_guard lock(changing_);
   if (stopped_) return;
   const std::size_t guests = guests_.size();
-  if (setup_.member().role == Role::kValidator) guests_.insert(refused.begin(), refused.end());
+  if (Members()[Number(setup_.self)].role == Role::kValidator) guests_.insert(refused.begin(), refused.end());
   IntroduceFollowers();
-  if (book_.changes() != applied_changes_ || guests_.size() != guests) return Apply();
+  if (book_.changes() != applied_changes_ || guests_.size() != guests || NeedsLeavers() != has_leavers_) return Apply();
   SaveCardsIfNew();
 }
 
@@ -166,10 +167,27 @@ void LiveMembers::Stop() {
   stopped_ = true;
 }
 
+// They may hold the only copies of the change until it is acknowledged (M6). A key may have been
+// removed because it leaked, so a restart first has a moment to hear of that.
+bool LiveMembers::NeedsLeavers() {
+  const MemberChain chain = book_.chain();
+  if (chain.epoch() == Epoch{0}) return false;
+  const Time now = runtime_.Now();
+  if (chain.epoch() != applied_epoch_ ||
+      (now > started_ + kLeaversGrace && !protocol_.has_settled(chain.floor()))) {
+    leavers_until_ = now + kLeaversGrace;
+  }
+  return now < leavers_until_;
+}
+
 void LiveMembers::Apply() {
   IntroduceFollowers();
   applied_changes_ = book_.changes();
-  std::vector<Member> present = book_.Members();
+  Roll roll = book_.CurrentRoll();
+  has_leavers_ = NeedsLeavers();
+  if (!has_leavers_) roll.leavers.clear();
+  const bool is_new_epoch = std::exchange(applied_epoch_, roll.epoch) != roll.epoch;
+  std::vector<Member> present = PeersIn(std::move(roll), setup_.member());
   // The process shows what its files hold, whatever the network says of it.
   for (Member& member : present) {
     if (member.endpoint.name == setup_.config.name) {
@@ -180,22 +198,23 @@ void LiveMembers::Apply() {
   std::erase_if(guests_, [this](const std::string& guest) { return !book_.IntroductionOf(guest); });
   for (const std::string& guest : guests_) present.push_back(GuestWith(guest));
 
-  table_.Replace(present);
   Membership membership = files_.membership;
-  membership.members = table_.members();
-  std::vector<Member> before = membership.members;
+  std::vector<Member> before;
   {
     const std::lock_guard lock(mutex_);
-    members_.swap(before);
+    before = table_.members();
+    table_.Replace(present);
+    membership.members = table_.members();
   }
   server_.Update(membership, files_.peers.identity);
+  if (is_new_epoch) protocol_.learn(book_.chain());
   SaveCardsIfNew();
   LogChanges(runtime_, before, membership.members);
   NoteProblem(card_problem_, CheckOwnCard());
 }
 
 void LiveMembers::IntroduceFollowers() {
-  if (setup_.member().role != Role::kValidator) return;
+  if (!setup_.signing_key || !book_.chain().newest().PlaceOf(*setup_.member().key)) return;
   if (!files_.membership.members[Number(setup_.self)].signs_cards) return;
   std::string hashes;
   for (const Member& member : book_.Members()) {
@@ -211,10 +230,12 @@ void LiveMembers::IntroduceFollowers() {
 
 void LiveMembers::SaveCardsIfNew() {
   const std::vector<Card> cards = book_.OwnCards();
-  if (std::ranges::equal(cards, saved_, {}, &Card::signature)) return;
-  const Status status = ReplaceFile(SavedCardsOf(setup_.config), FormatCards(cards));
+  const MemberChain chain = book_.chain();
+  if (std::ranges::equal(cards, saved_, {}, &Card::signature) && Number(chain.epoch()) == saved_handovers_) return;
+  const Status status = ReplaceFile(SavedCardsOf(setup_.config), FormatNews({chain.EncodedAfter(), cards}));
   NoteProblem(save_problem_, status.During("it cannot save the members' cards"));
   if (!status.ok()) return;
+  saved_handovers_ = Number(chain.epoch());
   saved_.clear();
   for (const Card& card : cards) saved_.push_back(card.signature);
 }
@@ -223,7 +244,7 @@ void LiveMembers::SaveCardsIfNew() {
 Status LiveMembers::CheckOwnCard() const {
   for (const Member& member : files_.membership.members) {
     const Endpoint& own = member.endpoint;
-    if (own.name != setup_.config.name) continue;
+    if (!IsSameMember(member, setup_.member())) continue;
     const Endpoint newest = book_.Current(own);
     if (newest.certificate != own.certificate) {
       return Error(Code::kMismatch,
@@ -248,7 +269,11 @@ void LiveMembers::NoteProblem(std::string& slot, const Status& status) {
 }
 
 void LiveMembers::Describe(v1::NodeStatus& status) {
+  const MemberChain chain = book_.chain();
   const std::lock_guard lock(mutex_);
+  const Member& self = table_.members()[Number(setup_.self)];
+  status.mutable_role()->assign(self.key && HasRetired(chain, *self.key) ? "retired" : RoleName(self.role));
+  status.set_epoch(Number(chain.epoch()));
   std::vector<std::string> problems = {card_problem_, reload_problem_, save_problem_};
   std::erase(problems, "");
   status.set_files_problem(fmt::format("{}", fmt::join(problems, "; ")));
@@ -269,7 +294,7 @@ void LiveMembers::Describe(v1::NodeStatus& status) {
     }
     return seconds;
   };
-  for (const Member& member : members_) {
+  for (const Member& member : table_.members()) {
     const Endpoint& endpoint = member.endpoint;
     if (endpoint.welcome != Welcome::kListed) continue;
     const std::int64_t seconds = note(endpoint.name, endpoint.certificate);

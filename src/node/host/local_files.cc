@@ -44,6 +44,15 @@ Status SyncParent(const Path& path) {
   return fsync(directory) == 0 ? Status() : SystemError("sync", parent);
 }
 
+Status WriteAndSync(int file, std::string_view contents, const Path& path) {
+  while (!contents.empty()) {
+    const ssize_t count = write(file, contents.data(), contents.size());
+    if (count < 0) return SystemError("write", path);
+    contents.remove_prefix(static_cast<std::size_t>(count));
+  }
+  return fsync(file) == 0 ? Status() : SystemError("sync", path);
+}
+
 }  // namespace
 
 Status SystemError(std::string_view action, const Path& path) {
@@ -98,12 +107,7 @@ Status WriteNewFile(const Path& path, std::string_view contents, Secrecy secrecy
   if (file < 0) return SystemError("create", path);
   const absl::Cleanup closer = [file] { close(file); };
   absl::Cleanup remover = [&path] { unlink(path.c_str()); };
-  while (!contents.empty()) {
-    const ssize_t count = write(file, contents.data(), contents.size());
-    if (count < 0) return SystemError("write", path);
-    contents.remove_prefix(static_cast<std::size_t>(count));
-  }
-  if (fsync(file) != 0) return SystemError("sync", path);
+  TF_TRY(WriteAndSync(file, contents, path));
   std::move(remover).Cancel();
   return SyncParent(path);
 }
@@ -121,6 +125,14 @@ Status ReplaceFile(const Path& path, std::string_view contents, Secrecy secrecy)
   }
   if (rename(fresh.c_str(), target.c_str()) != 0) return SystemError("replace", target);
   return SyncParent(target);
+}
+
+Status AppendToFile(const Path& path, std::string_view contents) {
+  const int file = open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644);
+  if (file < 0) return SystemError("write", path);
+  const absl::Cleanup closer = [file] { close(file); };
+  TF_TRY(WriteAndSync(file, contents, path));
+  return SyncParent(path);
 }
 
 }  // namespace tallyfold

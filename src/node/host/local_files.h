@@ -31,5 +31,7 @@ Status WriteNewFile(const Path& path, std::string_view contents,
 // The same, but a crash leaves either the file that was there or the new one. If root calls it, the
 // file gets the owner of the old one, or else of its directory.
 Status ReplaceFile(const Path& path, std::string_view contents, Secrecy secrecy = Secrecy::kPublic);
+// Durable on return. It makes the file if need be, and several processes may call it at once.
+Status AppendToFile(const Path& path, std::string_view contents);
 
 }  // namespace tallyfold

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <functional>
 #include <memory>
 #include <optional>
 
@@ -59,7 +60,6 @@ ServerOptions ServerOptionsOf(const MemberSetup& setup, Headroom& headroom, Rece
   const std::uint64_t memory_bytes =
       std::max(setup.config.memory_bytes, setup.network.block_limit().least_memory_bytes());
   options.peers.max_reply_bytes = BlockLimit(memory_bytes).cost_bytes() / 2;
-  options.peers.validators = setup.network.Count(Role::kValidator);
   return options;
 }
 
@@ -107,6 +107,7 @@ class MemberProcess {
                            .memory_bytes = setup_.config.memory_bytes,
                            .block_limit = limit,
                            .headroom = &headroom_,
+                           .book = setup_.network.cards.get(),
                            .status = [this] { return Describe(); },
                            .ready = [this] { return IsReady(); },
                            .reload = [this] { return Reload(); }};
@@ -240,15 +241,15 @@ class MemberProcess {
     const std::vector<Endpoint> members = EndpointsOf(members_.Members());
     v1::NodeStatus status;
     status.set_name(setup_.config.name);
-    status.mutable_role()->assign(RoleName(setup_.member().role));
     status.set_ledger(setup_.network.ledger_id);
     DescribePeers(server_.transport(), members, status);
     if (replica_) {
       DescribeReplica(*replica_, members, status);
       DescribeDisk(disk(), setup_.config.data_dir, status);
     } else {
-      const std::size_t validators = setup_.network.Count(Role::kValidator);
-      DescribeOrderer(*orderer_, std::span(members).first(validators), status);
+      std::vector<Endpoint> validators = members;
+      std::erase_if(validators, std::not_fn(&Endpoint::validates));
+      DescribeOrderer(*orderer_, validators, status);
     }
     members_.Describe(status);
     v1::Process& process = *status.mutable_process();

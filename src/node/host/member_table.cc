@@ -8,11 +8,6 @@
 namespace tallyfold {
 namespace {
 
-bool IsSameMember(const Member& one, const Member& other) {
-  return one.role == other.role && one.key == other.key &&
-         (one.key || one.endpoint.name == other.endpoint.name);
-}
-
 // Its top bit keeps it apart from the validators' numbers.
 std::uint32_t TagOf(const Member& member) {
   const Hash hash = Sha256(member.key ? member.key->view() : member.endpoint.certificate);
@@ -21,12 +16,28 @@ std::uint32_t TagOf(const Member& member) {
 
 }  // namespace
 
+NodeId MemberTable::NumberOf(const Member& member) const {
+  const auto is_same = [&](const Member& known) { return IsSameMember(known, member); };
+  return static_cast<NodeId>(std::ranges::find_if(members_, is_same) - members_.begin());
+}
+
+std::vector<NodeId> MemberTable::Reserve(const std::vector<PublicKey>& validators) {
+  std::vector<NodeId> numbers;
+  for (const PublicKey& key : validators) {
+    const Member member{.endpoint = {.welcome = Welcome::kGone}, .key = key};
+    if (Number(numbers.emplace_back(NumberOf(member))) == members_.size()) members_.push_back(member);
+  }
+  return numbers;
+}
+
 void MemberTable::Replace(const std::vector<Member>& present) {
-  for (Member& member : members_) member.endpoint.welcome = Welcome::kGone;
+  for (Member& member : members_) {
+    member.endpoint.welcome = Welcome::kGone;
+    member.endpoint.validates = false;
+  }
   std::vector<PeerList::Entry> listed;
   for (const Member& member : present) {
-    const auto is_same = [&](const Member& known) { return IsSameMember(known, member); };
-    const std::size_t index = std::ranges::find_if(members_, is_same) - members_.begin();
+    const std::size_t index = Number(NumberOf(member));
     members_.resize(std::max(members_.size(), index + 1));
     members_[index] = member;
     if (member.role == Role::kValidator || member.endpoint.welcome != Welcome::kListed) continue;

@@ -16,6 +16,10 @@ class MemberTable {
   // These are the members now, and any other has gone.
   void Replace(const std::vector<Member>& present);
 
+  // Gives each key's number. A key that is new gets one, and is admitted only by Replace.
+  std::vector<NodeId> Reserve(const std::vector<PublicKey>& validators);
+  // For one that it has not known, the next number.
+  NodeId NumberOf(const Member& member) const;
   // Indexed by NodeId.
   const std::vector<Member>& members() const { return members_; }
   // The protocol's view, which follows each change.

@@ -178,7 +178,7 @@ function show(status) {
   showState(state, status.halt ? `${status.halt.reason}: ${status.reason}` : status.reason);
   const version = status.role === "stub" ? status.acknowledged : status.version;
   setText("version", version === undefined ? "none" : whole(version));
-  setText("versions", `ordered ${whole(status.ordered)}, term ${whole(status.term)}`);
+  setText("versions", `ordered ${whole(status.ordered)}, term ${whole(status.term)}, epoch ${whole(status.epoch)}`);
   showTraffic();
   showSync(status.sync);
   showStorage(status);

@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "base/coding.h"
+#include "rpc/membership.h"
 
 namespace tallyfold {
 namespace {
@@ -22,6 +23,7 @@ std::string FieldsOf(const Card& card) {
   for (const std::string* field : {&card.address, &card.content, &card.holder_signature}) {
     PutBytes(out, *field);
   }
+  if (!card.name.empty()) PutBytes(out, card.name);
   return out;
 }
 
@@ -52,6 +54,10 @@ Result<Card> Card::Decode(std::string_view bytes) {
   for (std::string* field : {&card.address, &card.content, &card.holder_signature}) {
     *field = reader.ReadBytes();
   }
+  if (reader.rest().size() > card.signature.bytes.size()) {
+    card.name = reader.ReadBytes();
+    if (!CheckMemberName(card.name).ok()) reader.Fail();
+  }
   std::ranges::copy(reader.ReadRaw(card.signature.bytes.size()), card.signature.bytes.begin());
   TF_TRY(reader.Finish("a card"));
   return card;
@@ -81,7 +87,7 @@ Result<Card> SignOwnCard(const CardSigner& signer, std::string address,
   if (signer.last_serial == UINT64_MAX) {
     return Error(Code::kInvalid, "someone else has signed the last possible card with this key");
   }
-  Card card{.address = std::move(address), .content = identity.certificate};
+  Card card{.address = std::move(address), .content = identity.certificate, .name = signer.name};
   TF_ASSIGN(card.holder_signature, SignAsHolder(identity, HolderMessage(signer.key.public_key())));
   if (card.Encode().size() > kMaxCardBytes) {
     return Error(Code::kInvalid, "the certificate is too large for a card of {} bytes",

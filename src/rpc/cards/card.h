@@ -34,6 +34,8 @@ struct Card {
   std::string content;
   // By the certificate's key, so that no member can claim another's certificate.
   std::string holder_signature;
+  // What to call a validator that is in no file. The cards of others have none.
+  std::string name;
   Signature signature;
 };
 
@@ -43,6 +45,7 @@ struct CardSigner {
   // The highest serial that is known. The next is also no lower than the clock's milliseconds, so
   // that it outranks any that has been forgotten.
   std::uint64_t last_serial = 0;
+  std::string name;
 };
 Result<Card> SignOwnCard(const CardSigner& signer, std::string address,
                          const TlsIdentity& identity);

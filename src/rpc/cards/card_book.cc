@@ -11,8 +11,10 @@ namespace {
 
 // A stranger chooses these, and each may cost a check of its signature.
 constexpr std::size_t kMostOffered = 2;
-// A question or an answer is one frame.
+// A question is one frame, and so are an answer's cards.
 constexpr std::size_t kMostBytes = 30 << 10;
+// Stands where a card has its kind.
+constexpr char kHandoverKind = 2;
 
 bool MaySign(const Member& member, Card::Kind kind) {
   return member.key && member.signs_cards &&
@@ -21,26 +23,83 @@ bool MaySign(const Member& member, Card::Kind kind) {
 
 }  // namespace
 
-CardBook::CardBook(const Hash& ledger, std::vector<Member> members) : ledger_(ledger) {
-  List(std::move(members));
+CardBook::CardBook(ValidatorSet founders, std::vector<Member> entries)
+    : ledger_(founders.ledger), chain_(std::move(founders)) {
+  List(std::move(entries));
 }
 
-void CardBook::List(std::vector<Member> members) {
+void CardBook::List(std::vector<Member> entries, std::optional<Member> own) {
   // A book that held itself would never be freed.
-  for (Member& member : members) member.endpoint.cards = nullptr;
+  for (Member& member : entries) member.endpoint.cards = nullptr;
+  if (own) own->endpoint.cards = nullptr;
   const std::lock_guard lock(mutex_);
-  members_ = std::move(members);
+  entries_ = std::move(entries);
+  own_ = std::move(own);
+  CallRollLocked();
 }
 
-void CardBook::Learn(const Card& card) {
+void CardBook::CallRollLocked() {
+  roll_ = CallRoll(entries_, own_, chain_, [this](const PublicKey& key) {
+    const Card* const card = FindLocked(key, Card::Kind::kOwn);
+    return card != nullptr ? card->name : "";
+  });
+}
+
+bool CardBook::Learn(const Card& card) {
   const std::lock_guard lock(mutex_);
-  const auto member = std::ranges::find(members_, std::optional(card.key), &Member::key);
-  if (member == members_.end() || !MaySign(*member, card.kind)) return;
+  const auto signs = [&](const Member& one) { return one.key == card.key && MaySign(one, card.kind); };
   const Card* const known = FindLocked(card.key, card.kind);
-  if (card.serial <= (known != nullptr ? known->serial : 0) || !card.IsGenuine(ledger_)) return;
+  // A leaver's first card tells a member that has restarted how to reach it. It signs no more.
+  if (std::ranges::none_of(roll_.present, signs) &&
+      (known != nullptr || std::ranges::none_of(roll_.leavers, signs))) {
+    return false;
+  }
+  if (card.serial <= (known != nullptr ? known->serial : 0) || !card.IsGenuine(ledger_)) return false;
+  const bool renames = card.name != (known != nullptr ? known->name : "");
   std::erase_if(cards_, [known](const auto& entry) { return &entry.second == known; });
   cards_.emplace(LabelOf(card.key, card.kind), card);
+  if (renames) CallRollLocked();
   ++changes_;
+  return true;
+}
+
+News CardBook::Learn(const News& news) {
+  News taken;
+  for (const std::string& handover : news.handovers) {
+    if (LearnHandover(handover)) taken.handovers.push_back(handover);
+  }
+  for (const Card& card : news.cards) {
+    if (Learn(card)) taken.cards.push_back(card);
+  }
+  if (keep_) keep_(taken);
+  return taken;
+}
+
+bool CardBook::LearnHandover(std::string_view encoded) {
+  const Result<Handover> handover = DecodeHandover(encoded);
+  // Its signatures take too long to check under the lock.
+  MemberChain longer = chain();
+  if (!handover.ok() || handover->record.epoch != Next(longer.epoch())) return false;
+  return longer.Add(*handover).ok() && Adopt(std::move(longer));
+}
+
+bool CardBook::Adopt(MemberChain chain) {
+  const std::lock_guard lock(mutex_);
+  if (chain.epoch() <= chain_.epoch()) return false;
+  chain_ = std::move(chain);
+  CallRollLocked();
+  ++changes_;
+  return true;
+}
+
+MemberChain CardBook::chain() const {
+  const std::lock_guard lock(mutex_);
+  return chain_;
+}
+
+Epoch CardBook::epoch() const {
+  const std::lock_guard lock(mutex_);
+  return chain_.epoch();
 }
 
 std::uint64_t CardBook::changes() const {
@@ -66,7 +125,7 @@ std::vector<Card> CardBook::OwnCards() const {
 std::optional<Card> CardBook::IntroductionOf(std::string_view certificate) const {
   const Hash hash = Sha256(certificate);
   const std::lock_guard lock(mutex_);
-  for (const Member& member : members_) {
+  for (const Member& member : roll_.present) {
     if (!MaySign(member, Card::Kind::kFollowers)) continue;
     const Card* const card = FindLocked(*member.key, Card::Kind::kFollowers);
     if (card != nullptr && card->Introduces(hash)) return *card;
@@ -74,16 +133,17 @@ std::optional<Card> CardBook::IntroductionOf(std::string_view certificate) const
   return std::nullopt;
 }
 
-std::vector<Member> CardBook::Members() const {
+Roll CardBook::CurrentRoll() const {
   const std::lock_guard lock(mutex_);
-  std::vector<Member> members = members_;
-  for (Member& member : members) ApplyLocked(member, member.endpoint);
-  return members;
+  Roll roll = roll_;
+  for (Member& member : roll.present) ApplyLocked(member, member.endpoint);
+  for (Member& member : roll.leavers) ApplyLocked(member, member.endpoint);
+  return roll;
 }
 
 Endpoint CardBook::Current(Endpoint endpoint) const {
   const std::lock_guard lock(mutex_);
-  for (const Member& member : members_) {
+  for (const Member& member : roll_.present) {
     if (member.endpoint.name == endpoint.name) ApplyLocked(member, endpoint);
   }
   return endpoint;
@@ -103,10 +163,13 @@ std::string CardBook::Question(std::span<const Card> offered, std::string_view f
   PutVarint(out, offered.size());
   for (const Card& card : offered) PutBytes(out, card.Encode());
   const std::lock_guard lock(mutex_);
+  out += kHandoverKind;
+  PutFixed64(out, 0);
+  PutVarint(out, Number(chain_.epoch()));
   const auto is_first = [&](const Member& member) { return member.endpoint.name == first; };
-  const std::size_t start = std::ranges::find_if(members_, is_first) - members_.begin();
-  for (std::size_t i = 0; i < members_.size() && out.size() < kMostBytes; ++i) {
-    const Member& member = members_[(start + i) % members_.size()];
+  const std::size_t start = std::ranges::find_if(roll_.present, is_first) - roll_.present.begin();
+  for (std::size_t i = 0; i < roll_.present.size() && out.size() < kMostBytes; ++i) {
+    const Member& member = roll_.present[(start + i) % roll_.present.size()];
     for (const Card::Kind kind : {Card::Kind::kOwn, Card::Kind::kFollowers}) {
       if (!MaySign(member, kind)) continue;
       const Card* const known = FindLocked(*member.key, kind);
@@ -127,23 +190,36 @@ Result<std::string> CardBook::Answer(std::string_view question) {
     Learn(card);
   }
   std::string answer;
+  std::optional<Epoch> known;
   const std::lock_guard lock(mutex_);
   while (!reader.done()) {
     const auto kind = static_cast<Card::Kind>(reader.ReadByte());
     auto [next, end] = cards_.equal_range({kind, reader.ReadFixed64()});
     const std::uint64_t serial = reader.ReadVarint();
+    if (static_cast<char>(kind) == kHandoverKind) known = Epoch{serial};
     for (; next != end && answer.size() + kMaxCardBytes <= kMostBytes; ++next) {
       if (next->second.serial > serial) PutBytes(answer, next->second.Encode());
     }
   }
   TF_TRY(reader.Finish("a question about cards"));
-  return answer;
+  std::string handovers;
+  for (; known && *known < chain_.epoch() && handovers.size() < kMostBytes; known = Next(*known)) {
+    PutBytes(handovers, kHandoverKind + EncodeHandover(chain_.HandoverInto(Next(*known))));
+  }
+  return handovers + answer;
 }
 
 void CardBook::TakeAnswer(std::string_view answer) {
+  News news;
   for (Reader reader(answer); !reader.done();) {
-    if (const Result<Card> card = Card::Decode(reader.ReadBytes()); card.ok()) Learn(*card);
+    const std::string_view item = reader.ReadBytes();
+    if (item.starts_with(kHandoverKind)) {
+      news.handovers.emplace_back(item.substr(1));
+    } else if (Result<Card> card = Card::Decode(item); card.ok()) {
+      news.cards.push_back(*std::move(card));
+    }
   }
+  Learn(news);
 }
 
 CardBook::Label CardBook::LabelOf(const PublicKey& key, Card::Kind kind) {

@@ -23,13 +23,19 @@ class CardBookTest : public testing::Test {
     return members;
   }
 
+  ValidatorSet FoundersOf(int count) const {
+    std::vector<PublicKey> keys(count - 1);
+    for (int i = 0; i + 1 < count; ++i) keys[i] = KeyOf(i).public_key();
+    return FoundingSet(ledger_, keys);
+  }
+
   Card CardOf(int member, const std::string& address, std::uint64_t last_serial = 0) const {
     return *SignOwnCard({ledger_, KeyOf(member), last_serial}, address, identity_);
   }
 
   const Hash ledger_ = Sha256("ledger");
   const TlsIdentity identity_ = *GenerateTlsIdentity("renewed");
-  CardBook book_{ledger_, MembersOf(3)};
+  CardBook book_{FoundersOf(3), MembersOf(3)};
 };
 
 TEST_F(CardBookTest, KeepsTheHighestSerialEvenWhileItsMemberIsUnlisted) {
@@ -85,8 +91,8 @@ TEST_F(CardBookTest, OnlyAValidatorsLatestListIntroducesAFollower) {
 }
 
 TEST_F(CardBookTest, AnEmptyBookLearnsOfEveryoneInBoundedAnswers) {
-  CardBook full(ledger_, MembersOf(120));
-  CardBook empty(ledger_, MembersOf(120));
+  CardBook full(FoundersOf(120), MembersOf(120));
+  CardBook empty(FoundersOf(120), MembersOf(120));
   for (int i = 0; i < 120; ++i) full.Learn(CardOf(i, "there:1"));
   for (int round = 0; round < 5; ++round) {
     const std::string answer = *full.Answer(empty.Question({}, "100"));

@@ -3,10 +3,12 @@
 #include <algorithm>
 #include <array>
 #include <condition_variable>
+#include <map>
 #include <random>
 #include <utility>
 
 #include "base/check.h"
+#include "rpc/links/lane.h"
 
 namespace tallyfold {
 namespace {
@@ -20,6 +22,9 @@ constexpr Duration kPatience = 2s;
 constexpr std::size_t kAskedAtOnce = 4;
 // Once one has answered, it waits this long for any that knows more.
 constexpr Duration kGrace = 100ms;
+// For news that a client cannot do without.
+constexpr Duration kLongPatience = 10s;
+constexpr std::size_t kMostAnswerBytes = kMaxHandoverBytes + 2 * links::kMaxPieceBytes;
 
 class Answerer final : public Strand::Owner {
  public:
@@ -30,7 +35,11 @@ class Answerer final : public Strand::Owner {
   Status OnFrame(Strand& strand, FrameKind /*kind*/, std::string_view body) override {
     if (!answer_) return Error(Code::kInvalid, "a connection carries one question");
     TF_ASSIGN(const std::string answer, std::exchange(answer_, nullptr)(body));
-    strand.Send(FrameKind::kWelcome, answer);
+    std::string_view rest = answer;
+    for (; rest.size() > links::kMaxPieceBytes; rest.remove_prefix(links::kMaxPieceBytes)) {
+      strand.Send(FrameKind::kPiece, rest.substr(0, links::kMaxPieceBytes));
+    }
+    strand.Send(FrameKind::kWelcome, rest);
     return {};
   }
 
@@ -51,8 +60,11 @@ class Asker final : public Strand::Owner {
     strand.Send(FrameKind::kHello, question_);
     return {};
   }
-  Status OnFrame(Strand& /*strand*/, FrameKind /*kind*/, std::string_view body) override {
-    if (done_) std::exchange(done_, nullptr)(std::string(body));
+  Status OnFrame(Strand& strand, FrameKind kind, std::string_view body) override {
+    std::string& answer = answers_[&strand].append(body);
+    if (answer.size() > kMostAnswerBytes) return Error(Code::kCorrupt, "the answer is too long");
+    if (kind == FrameKind::kPiece) return {};
+    if (done_) std::exchange(done_, nullptr)(std::move(answer));
     return Error(Code::kCancelled, "the question has been answered");
   }
   void OnClosed(Strand& /*strand*/, const Status& reason) override { OnFailure(reason); }
@@ -64,18 +76,52 @@ class Asker final : public Strand::Owner {
   const std::string question_;
   std::size_t strands_;
   Courier::Done done_;
+  std::map<const Strand*, std::string> answers_;
 };
 
-// The member's own comes first.
-std::vector<std::string> AddressesToAsk(const Endpoint& sought) {
-  std::vector<std::string> addresses = {Current(sought).address};
-  for (const Member& member : sought.cards->Members()) {
-    if (member.role != Role::kFollower && member.endpoint.name != sought.name) {
-      addresses.push_back(member.endpoint.address);
-    }
+// Followers come last, since they need not be reachable.
+std::vector<std::string> AddressesToAsk(const CardBook& book, std::string_view first) {
+  std::vector<Member> members = book.Members();
+  std::ranges::shuffle(members, std::mt19937(std::random_device()()));
+  std::ranges::stable_sort(members, {}, [&](const Member& member) {
+    return std::pair(member.endpoint.name != first, member.role == Role::kFollower);
+  });
+  std::vector<std::string> addresses;
+  for (const Member& member : members) {
+    if (!member.endpoint.address.empty()) addresses.push_back(member.endpoint.address);
   }
-  std::shuffle(addresses.begin() + 1, addresses.end(), std::mt19937(std::random_device()()));
   return addresses;
+}
+
+// Asks a few members at a time, until one has answered and `is_enough` holds.
+bool Seek(CardBook& book, const std::string& first, Duration patience,
+          const std::function<bool()>& is_enough) {
+  const std::vector<std::string> addresses = AddressesToAsk(book, first);
+  const auto deadline = std::chrono::steady_clock::now() + patience;
+  std::mutex mutex;  // Guards the next two.
+  std::size_t ended = 0;
+  bool answered = false;
+  std::condition_variable changed;
+  const auto done = [&](bool has_answered) {
+    const std::lock_guard lock(mutex);
+    ++ended;
+    answered = answered || has_answered;
+    changed.notify_all();
+  };
+  const auto is_over = [&] { return answered && is_enough(); };
+  const std::unique_ptr<Runtime> runtime = NewRealRuntime();
+  Courier courier(*runtime);
+  for (std::size_t asked = 0; asked < addresses.size();) {
+    const std::size_t end = std::min(asked + kAskedAtOnce, addresses.size());
+    while (asked < end) courier.Consult(addresses[asked++], book, {}, first, done);
+    std::unique_lock lock(mutex);
+    if (!changed.wait_until(lock, deadline, [&] { return is_over() || ended == asked; })) break;
+    if (!is_over()) continue;
+    changed.wait_for(lock, kGrace, [&] { return ended == asked; });
+    break;
+  }
+  const std::lock_guard lock(mutex);
+  return answered;
 }
 
 }  // namespace
@@ -107,33 +153,24 @@ void Courier::Ask(const std::string& address, std::string question, Done done) {
       });
 }
 
+void Courier::Consult(const std::string& address, CardBook& book, const std::vector<Card>& offered,
+                      const std::string& first, const std::function<void(bool)>& done) {
+  const Epoch known = book.epoch();
+  Ask(address, book.Question(offered, first), [=, this, &book](const Result<std::string>& answer) {
+    if (answer.ok()) book.TakeAnswer(*answer);
+    if (!answer.ok() || book.epoch() == known) return done(answer.ok());
+    Consult(address, book, offered, first, done);
+  });
+}
+
 void SeekCard(const Endpoint& endpoint) {
   if (!endpoint.cards || !endpoint.cards->TakeTurnToSeek(endpoint.name)) return;
-  const std::vector<std::string> addresses = AddressesToAsk(endpoint);
-  const std::string question = endpoint.cards->Question({}, endpoint.name);
-  const auto deadline = std::chrono::steady_clock::now() + kPatience;
-  std::mutex mutex;  // Guards the next two.
-  std::size_t ended = 0;
-  bool answered = false;
-  std::condition_variable changed;
-  const auto done = [&](const Result<std::string>& answer) {
-    if (answer.ok()) endpoint.cards->TakeAnswer(*answer);
-    const std::lock_guard lock(mutex);
-    ++ended;
-    answered = answered || answer.ok();
-    changed.notify_all();
-  };
-  const std::unique_ptr<Runtime> runtime = NewRealRuntime();
-  Courier courier(*runtime);
-  for (std::size_t asked = 0; asked < addresses.size();) {
-    const std::size_t end = std::min(asked + kAskedAtOnce, addresses.size());
-    while (asked < end) courier.Ask(addresses[asked++], question, done);
-    std::unique_lock lock(mutex);
-    if (!changed.wait_until(lock, deadline, [&] { return answered || ended == asked; })) return;
-    if (!answered) continue;
-    changed.wait_for(lock, kGrace, [&] { return ended == asked; });
-    return;
-  }
+  Seek(*endpoint.cards, endpoint.name, kPatience, [] { return true; });
+}
+
+bool SeekNews(CardBook& book, const std::function<bool()>& is_enough) {
+  if (is_enough) return Seek(book, "", kLongPatience, is_enough);
+  return Seek(book, "", kPatience, [] { return true; });
 }
 
 }  // namespace tallyfold

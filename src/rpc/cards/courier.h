@@ -1,7 +1,7 @@
 #pragma once
 
-// Cards travel on short connections of their own, with one question and one answer. Neither end
-// checks the other's certificate, since a card is how a new certificate comes to be known.
+// Cards and handovers travel on short connections of their own, with one question and one answer.
+// Neither end checks the other's certificate, since a card is how a new certificate comes to be known.
 
 #include <functional>
 #include <memory>
@@ -28,6 +28,10 @@ class Courier {
   // It waits only for a name server. `done` runs once on the courier's thread, within two seconds,
   // unless the courier is destroyed first.
   void Ask(const std::string& address, std::string question, Done done);
+  // The same with the book's question, whose answer the book takes. After a handover it asks again,
+  // for the next ones and for the new validators' cards. The book must outlive the courier.
+  void Consult(const std::string& address, CardBook& book, const std::vector<Card>& offered,
+               const std::string& first, const std::function<void(bool answered)>& done);
 
  private:
   const TlsContext tls_;
@@ -36,5 +40,8 @@ class Courier {
 
 // For a client that cannot connect to a member: asks it and a few others for newer cards.
 void SeekCard(const Endpoint& endpoint);
+// Asks a few members for handovers and cards, and more until any condition holds. Gives whether
+// anyone answered.
+bool SeekNews(CardBook& book, const std::function<bool()>& is_enough = {});
 
 }  // namespace tallyfold

@@ -75,6 +75,7 @@ struct Answer {
   Status status;
   bool connected = false;
   bool had_no_effect = false;
+  bool from_node = false;
   Clock::time_point at{};
 };
 
@@ -85,7 +86,7 @@ bool FailedToConnect(const grpc::Status& reported) {
 Answer AnswerOf(const Endpoint& node, const grpc::Status& reported) {
   const Status status = FromGrpc(reported);
   if (!FailedToConnect(reported)) {
-    return {status.During(node.name), true, IsFromNode(reported) && OrderedNothing(status.code())};
+    return {status.During(node.name), true, IsFromNode(reported) && OrderedNothing(status.code()), IsFromNode(reported)};
   }
   const Endpoint current = Current(node);
   if (const Result<Validity> validity = ValidityOf(current.certificate); validity.ok()) {
@@ -104,15 +105,17 @@ Answer AnswerOf(const Endpoint& node, const grpc::Status& reported) {
 // One request's way round the nodes.
 class Client::Tour {
  public:
-  Tour(Client& client, const Errand& errand)
-      : client_(client), options_(client.options_), errand_(errand), channels_(client.channels_) {
+  Tour(Client& client, const Errand& errand, Epoch epoch)
+      : client_(client), options_(client.options_), errand_(errand), epoch_(epoch), channels_(client.channels_) {
     BeginRound();
   }
 
   Verdict Run() {
     for (;;) {
       if (Clock::now() >= start_at_) StartNext();
-      if (start_at_ == kNever && attempts_.size() == 0) return {Conclusion(), in_doubt_};
+      if (start_at_ == kNever && attempts_.size() == 0) {
+        return {Conclusion(), in_doubt_, Count(std::mem_fn(&Answer::from_node)) > 0};
+      }
       const std::optional<Attempts::Ended> ended = attempts_.Await(start_at_);
       if (!ended) continue;
       Answer answer = AnswerOf(options_.nodes[ended->node], ended->status);
@@ -203,6 +206,7 @@ class Client::Tour {
 
   bool IsWorthAnotherRound(Clock::time_point now) const {
     if (Count(IsFinal) > 0 || IsBeyondTheLedger() || now + pause_ > give_up_at_) return false;
+    if (options_.follows_validators && options_.book->epoch() != epoch_) return false;
     const bool all_down = Count([](const Answer& answer) { return answer.connected; }) == 0;
     if (all_down && now - began_ > kRestartAllowance && !options_.outlast_outages) return false;
     return Count([](const Answer& answer) {
@@ -281,6 +285,7 @@ class Client::Tour {
   Client& client_;
   const ClientOptions& options_;
   const Errand& errand_;
+  const Epoch epoch_;  // That of the nodes.
   std::map<std::size_t, Channel>& channels_;
   const Clock::time_point began_ = Clock::now();
   const Clock::time_point give_up_at_ = began_ + options_.patience;
@@ -297,15 +302,63 @@ class Client::Tour {
   Attempts attempts_;
 };
 
+ClientOptions ClientOptions::Only(const Endpoint& node) const {
+  ClientOptions options = *this;
+  options.nodes = {node};
+  options.follows_validators = false;
+  return options;
+}
+
 Client::Client(ClientOptions options) : options_(std::move(options)) {
   TF_CHECK(!options_.nodes.empty());
   current_ = options_.first_node % options_.nodes.size();
 }
 
-void Client::MoveTo(std::size_t node) { current_ = node; }
+void Client::MoveTo(std::size_t node) {
+  if (node < options_.nodes.size()) current_ = node;
+}
+
+bool Client::FollowValidators() {
+  const std::shared_ptr<CardBook>& book = options_.book;
+  const std::uint64_t changes = book->changes();
+  if (std::exchange(followed_changes_, changes) == changes || book->epoch() == Epoch{0}) return false;
+  std::vector<Endpoint> nodes;
+  for (Member& member : book->Members()) {
+    Endpoint& node = member.endpoint;
+    node.cards = book;
+    const bool was_asked = std::ranges::count(options_.nodes, node.name, &Endpoint::name) > 0;
+    if (node.validates ? !node.address.empty() : was_asked) nodes.push_back(std::move(node));
+  }
+  const auto identity = [](const Endpoint& node) { return std::tie(node.name, node.certificate); };
+  if (nodes.empty() || std::ranges::equal(nodes, options_.nodes, {}, identity, identity)) return false;
+  const auto same = std::ranges::find(nodes, current_node().name, &Endpoint::name);
+  current_ = same != nodes.end() ? same - nodes.begin() : current_ % nodes.size();
+  options_.nodes = std::move(nodes);
+  channels_.clear();
+  return true;
+}
+
+Client::Verdict Client::TourEachEpoch(const Errand& errand) {
+  const auto tour = [&](Epoch epoch) {
+    errand.prepare(options_.nodes.size());
+    return Tour(*this, errand, epoch).Run();
+  };
+  if (!options_.follows_validators) return tour({});
+  CardBook& book = *options_.book;
+  for (bool in_doubt = false;;) {
+    const Epoch epoch = book.epoch();
+    FollowValidators();
+    Verdict verdict = tour(epoch);
+    in_doubt = verdict.in_doubt = verdict.in_doubt || in_doubt;
+    if (IsAboutTheLedger(verdict.status.code())) return verdict;
+    // Validators that have retired may still answer, if only to refuse.
+    if (verdict.reached_a_node && book.epoch() == epoch && book.TakeTurnToSeek("")) SeekNews(book);
+    if (book.epoch() == epoch && !FollowValidators()) return verdict;
+  }
+}
 
 Client::Verdict Client::FailOver(const Errand& errand) {
-  Verdict verdict = Tour(*this, errand).Run();
+  Verdict verdict = TourEachEpoch(errand);
   // That took every node's word, and a caller that is walking old history will need it again.
   if (verdict.status.code() == Code::kPruned) return verdict;
   for (auto next = channels_.begin(); channels_.size() > kMostAttemptsAtOnce;) {

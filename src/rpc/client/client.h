@@ -26,6 +26,9 @@ class Status;
 namespace tallyfold {
 
 struct ClientOptions {
+  // The same options, for this node and no other.
+  ClientOptions Only(const Endpoint& node) const;
+
   std::vector<Endpoint> nodes;
   TlsIdentity identity;
   std::size_t first_node = 0;
@@ -37,7 +40,10 @@ struct ClientOptions {
   bool outlast_outages = false;
   // Sends a request to a second node as well, once its answer is later than usual.
   bool hedge = false;
-  // Copies of these options share it.
+  // As the book learns of handovers, new validators join `nodes`, and retired ones leave it.
+  bool follows_validators = false;
+  // Copies of these options share these two.
+  std::shared_ptr<CardBook> book;
   std::shared_ptr<NodeRanking> ranking = std::make_shared<NodeRanking>();
 };
 
@@ -74,9 +80,10 @@ class Client {
   template <typename Stub, typename Request, typename Reply>
   Delivery<Reply> Deliver(Method<Stub, Request, Reply> method, const Request& request,
                           const Check<Reply>& check, bool may_hedge) {
-    std::vector<std::optional<Reply>> replies(options_.nodes.size());
+    std::vector<std::optional<Reply>> replies;
     const Verdict verdict = FailOver(
-        {.send =
+        {.prepare = [&](std::size_t nodes) { replies.resize(nodes); },
+         .send =
              [&](std::size_t node, const Channel& channel, grpc::ClientContext& context) {
                return (Stub(channel).*method)(&context, request, &replies[node].emplace());
              },
@@ -89,6 +96,8 @@ class Client {
 
   // The node that gave the last reply, or whose reply is being checked. It is asked first.
   std::size_t current() const { return current_; }
+  const Endpoint& current_node() const { return options_.nodes[current_]; }
+  // Only a hint, since another client's nodes may be those of another epoch.
   void MoveTo(std::size_t node);
   // A large reply takes as long as a large request, and its copies crowd a link as much.
   void ExpectRepliesOf(std::size_t bytes) { expected_reply_bytes_ = bytes; }
@@ -100,6 +109,7 @@ class Client {
  private:
   using Channel = std::shared_ptr<grpc::ChannelInterface>;
   struct Errand {
+    std::function<void(std::size_t nodes)> prepare;
     // Several threads may call it at once, each for another node.
     std::function<grpc::Status(std::size_t node, const Channel&, grpc::ClientContext&)> send;
     std::function<Status(std::size_t node)> check;
@@ -109,12 +119,17 @@ class Client {
   struct Verdict {
     Status status;
     bool in_doubt = false;
+    bool reached_a_node = false;  // Some node has said why it failed.
   };
   class Tour;
 
   Verdict FailOver(const Errand& errand);
+  Verdict TourEachEpoch(const Errand& errand);
+  // Gives whether the nodes have changed.
+  bool FollowValidators();
 
-  const ClientOptions options_;
+  ClientOptions options_;
+  std::uint64_t followed_changes_ = 0;  // Of the book.
   std::size_t current_;
   // To the current node and a few others. A handshake costs more than hundreds of requests, so a
   // client that is late because its machine is busy must not make one for each second attempt.

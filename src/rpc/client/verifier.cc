@@ -5,6 +5,7 @@
 #include "merkle/accumulator.h"
 #include "merkle/ics23.h"
 #include "merkle/verify.h"
+#include "rpc/cards/courier.h"
 #include "rpc/messages.h"
 
 namespace tallyfold {
@@ -48,6 +49,43 @@ bool SameContent(const v1::Entry& a, const v1::Entry& b) {
          same(a.owner(), b.owner()) && same(a.rules(), b.rules());
 }
 
+Verifier::Verifier(Genesis genesis, std::shared_ptr<CardBook> book)
+    : genesis_(std::move(genesis)), book_(std::move(book)), chain_(book_->chain()) {}
+
+Verifier::Verifier(Genesis genesis, MemberChain chain)
+    : genesis_(std::move(genesis)), chain_(std::move(chain)) {}
+
+Status Verifier::SeekEpochOf(const Header& header) {
+  const auto is_known = [&] { return book_->chain().NamedBy(header) != nullptr; };
+  if (header.ledger != book_->ledger() || header.validators == unknown_ || is_known()) return {};
+  if (!SeekNews(*book_, is_known)) {
+    return Error(Code::kUnavailable, "version {} has other validators, and no member says which",
+                 Number(header.version));
+  }
+  if (!is_known()) unknown_ = header.validators;
+  return {};
+}
+
+Status Verifier::CheckSignatures(const Certificate& certificate) {
+  const Header& header = certificate.header;
+  if (book_) {
+    if (chain_.NamedBy(header) == nullptr) TF_TRY(SeekEpochOf(header));
+    if (book_->epoch() != chain_.epoch()) {
+      chain_ = book_->chain();
+      certified_.reset();
+    }
+    if (header.version < chain_.floor() && chain_.NamedBy(header) != nullptr) {
+      return Error(Code::kUnavailable, "its certificate is from before the validators changed at version {}",
+                   Number(chain_.floor()));
+    }
+  }
+  if (header == certified_) return {};
+  using Trust = MemberChain::Trust;
+  TF_TRY(chain_.Check(certificate, book_ ? Trust::kNewest : Trust::kRetiredToo));
+  certified_ = header;
+  return {};
+}
+
 Result<Header> Verifier::Check(const v1::Confirmation& confirmation) {
   TF_ASSIGN(const Header header, FromMessage(confirmation.header()));
   if (!confirmation.has_certificate()) {
@@ -57,10 +95,7 @@ Result<Header> Verifier::Check(const v1::Confirmation& confirmation) {
     return header;
   }
   TF_ASSIGN(const Certificate certificate, FromMessage(confirmation.certificate()));
-  if (certificate.header != certified_) {
-    TF_TRY(CheckCertificate(genesis_, certificate));
-    certified_ = certificate.header;
-  }
+  TF_TRY(CheckSignatures(certificate));
   if (header == certificate.header) return header;
   TF_ASSIGN(const std::vector<Hash> path, FromMessage(confirmation.path()));
   TF_TRY(VerifyInclusion(HeadOf(certificate.header), header.accumulator_size,

@@ -38,7 +38,7 @@ struct PeerContext {
   Runtime& runtime;
   std::size_t queue_bytes = 0;
   std::size_t max_reply_bytes = 0;
-  std::vector<std::size_t> largest_offers;  // Each validator's, of a reply.
+  std::map<NodeId, std::size_t> largest_offers;  // Each validator's, of a reply.
   Turnstile& replies;                       // Room for large ones on their way in.
   std::optional<CallThreads> threads;       // For name servers and for the receiver's calls.
   Receiver* receiver = nullptr;

@@ -1,5 +1,6 @@
 #include "rpc/links/peer_transport.h"
 
+#include <algorithm>
 #include <array>
 #include <future>
 #include <utility>
@@ -11,7 +12,8 @@ namespace tallyfold {
 namespace {
 
 // The validators' lanes share about a thousand connections.
-std::size_t MostBlockStrands(std::size_t validators) {
+std::size_t MostBlockStrands(const std::vector<Endpoint>& members) {
+  const std::size_t validators = std::ranges::count_if(members, &Endpoint::validates);
   return std::max<std::size_t>(4, 1024 / (validators + 1));
 }
 
@@ -25,12 +27,10 @@ PeerTransport::PeerTransport(PeerTransportOptions options, Runtime& runtime)
                                  std::array{links::kProtocol}},
                          .max_record_bytes = wire::kMaxMessageBytes,
                          .arriving = &arriving_,
-                         .memory = options_.memory,
-                         .most_block_strands = MostBlockStrands(options_.validators)},
+                         .memory = options_.memory},
                .runtime = runtime,
                .queue_bytes = options_.queue_bytes,
                .max_reply_bytes = options_.max_reply_bytes,
-               .largest_offers = std::vector<std::size_t>(options_.validators),
                .replies = replies_} {
   context_.threads.emplace();
   SetPeers(options_.members);
@@ -54,7 +54,13 @@ void PeerTransport::Update(const std::vector<Endpoint>& members, const TlsIdenti
 }
 
 void PeerTransport::SetPeers(const std::vector<Endpoint>& members) {
+  context_.links.most_block_strands = MostBlockStrands(members);
   for (std::uint32_t index = 0; index < members.size(); ++index) {
+    if (members[index].validates) {
+      context_.largest_offers.try_emplace(NodeId{index});
+    } else {
+      context_.largest_offers.erase(NodeId{index});
+    }
     if (index < peers_.size()) {
       peers_[index]->Update(members[index]);
     } else {
@@ -94,10 +100,11 @@ void PeerTransport::Adopt(NodeId from, Socket socket) {
 void PeerTransport::Send(NodeId to, std::shared_ptr<const std::string> message) {
   if (Number(to) >= peer_count_) return;
   context_.NoteDeparture(message);
-  const bool is_prompt = wire::IsPrompt(*message, Number(to) < options_.validators);
-  const links::Lane lane = is_prompt ? links::Lane::kVotes : links::Lane::kBlocks;
-  loop_.Post(
-      [this, to, lane, message = std::move(message)] { peers_[Number(to)]->Send(lane, message); });
+  loop_.Post([this, to, message = std::move(message)] {
+    links::Peer& peer = *peers_[Number(to)];
+    const bool is_prompt = wire::IsPrompt(*message, peer.endpoint().validates);
+    peer.Send(is_prompt ? links::Lane::kVotes : links::Lane::kBlocks, message);
+  });
 }
 
 Result<std::string> PeerTransport::Call(NodeId to, std::string_view request, Duration timeout) {

@@ -32,7 +32,6 @@ struct PeerTransportOptions {
   // A larger reply is refused until more than a third of the validators have offered as much. One
   // of those is honest, so the ledger has a version that large.
   std::size_t max_reply_bytes = SIZE_MAX;
-  std::size_t validators = 0;  // They are the first members.
   // If set, it hears the size of each large message that begins to arrive, and must not block.
   std::function<void(std::uint64_t bytes)> on_arrival;
   LinkMemory* memory = nullptr;  // If set, it counts large messages. It outlives the transport.

@@ -325,7 +325,8 @@ TEST_F(PeerTransportTest, AReplyOverTheLimitIsTakenOnceOverAThirdOfTheValidators
   for (const std::size_t validators : {3, 2, 1}) {
     ServerOptions options = OptionsOf(kFirst);
     options.peers.max_reply_bytes = Noise().size() - 1;
-    options.peers.validators = validators;
+    options.peers.members.resize(3);
+    for (std::size_t i = 0; i < validators; ++i) options.peers.members[i].validates = true;
     TestMember first(options, *runtime_);
     for (int call = 0; call < 2; ++call) {
       EXPECT_EQ(first.transport().Call(kSecond, "large", kPatience).ok(), validators == 2);

@@ -83,7 +83,25 @@ Duration QueueingTime(const ServerCall& context) {
   return std::min(kLongestQueueing, TimeLeft(context));
 }
 
-// A stub answers only this.
+void DescribeMembers(const CardBook& book, Epoch known, v1::GetMembersReply& out) {
+  constexpr std::size_t kMostBytes = 1 << 20;
+  const Roll roll = book.CurrentRoll();
+  const MemberChain chain = book.chain();
+  out.set_epoch(Number(roll.epoch));
+  for (const Member& member : roll.present) {
+    if (member.role != Role::kValidator) continue;
+    v1::GetMembersReply::Validator& added = *out.add_validators();
+    added.mutable_public_key()->assign(member.key->view());
+    added.set_name(member.endpoint.name);
+    added.set_address(member.endpoint.address);
+    added.set_certificate(member.endpoint.certificate);
+  }
+  for (std::size_t bytes = 0; known < roll.epoch && bytes < kMostBytes; known = Next(known)) {
+    bytes += (*out.add_handovers() = EncodeHandover(chain.HandoverInto(Next(known)))).size();
+  }
+}
+
+// A stub answers only these.
 class StatusService : public Service {
  public:
   explicit StatusService(const ServiceContext& context) : status_(context.status) {
@@ -98,6 +116,13 @@ class StatusService : public Service {
             DescribeLineage(*replica, *reply.mutable_lineage());
           }
           return Status();
+        });
+    AddCall<v1::GetMembersRequest, v1::GetMembersReply>(
+        {"/tallyfold.v1.Ledger/GetMembers", Right::kRead},
+        [this, book = context.book](auto& /*call*/, auto& request, auto& reply) -> Status {
+          const Result<Turnstile::Pass> pass = questions_.Enter();
+          if (pass.ok()) DescribeMembers(*book, Epoch{request.known_epoch()}, reply);
+          return pass.status();
         });
   }
 

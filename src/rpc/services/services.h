@@ -9,6 +9,7 @@
 
 #include "replica/replica.h"
 #include "rpc/calls/service.h"
+#include "rpc/cards/card_book.h"
 #include "rpc/memory/headroom.h"
 #include "tallyfold/v1/status.pb.h"
 
@@ -19,6 +20,7 @@ struct ServiceContext {
   std::uint64_t memory_bytes = 0;  // The bound on the whole process.
   BlockLimit block_limit;
   Headroom* headroom = nullptr;
+  const CardBook* book = nullptr;
   std::function<v1::NodeStatus()> status;
   std::function<bool()> ready;
   std::function<Result<std::uint64_t>()> reload;  // Gives the serial of the member's card.

@@ -1,0 +1,148 @@
+#include "cli/operator/member_change.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+
+#include "base/check.h"
+#include "cli/operator/card_change.h"
+#include "node/config/card_files.h"
+#include "rpc/cards/courier.h"
+#include "rpc/messages.h"
+#include "rpc/submission.h"
+#include "tallyfold/v1/ledger.grpc.pb.h"
+
+namespace tallyfold {
+namespace {
+
+Result<NodeConfig> ConfigOf(const Target& target) {
+  if (target.config) return LoadNodeConfig(*target.config);
+  return Error(Code::kInvalid, "run it on the member's own machine, and give its --config");
+}
+
+Status RemoveFile(const Path& path) {
+  return unlink(path.c_str()) == 0 || errno == ENOENT ? Status() : SystemError("remove", path);
+}
+
+// A validator that is leaving may be cut off before it hears the answer.
+ClientOptions PreferringThoseWhoStay(const Target& target, const Proposal& proposal) {
+  ClientOptions options = target.FirstNodes(target.submitting_nodes);
+  const auto stays = std::ranges::find_if(options.nodes, [&](const Endpoint& node) {
+    return std::ranges::count(proposal.removed, node.name, &Proposal::Party::name) == 0;
+  });
+  options.first_node = stays - options.nodes.begin();
+  return options;
+}
+
+Status Send(Client& client, const SignedChange& change) {
+  v1::SubmitRequest request;
+  ToMessage(change, *request.add_transactions()->mutable_change());
+  const Ending ending = Submit(client, request);
+  if (const auto* const refused = std::get_if<Refused>(&ending)) return refused->cause;
+  if (const auto* const doubt = std::get_if<InDoubt>(&ending)) {
+    return Error(Code::kUnavailable, "the change may yet take effect, so submit it again: {}",
+                 doubt->cause.message());
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<Target> ResolveNewest(const TargetArguments& arguments) {
+  TF_ASSIGN(Target target, ResolveTarget(arguments));
+  SeekNews(*target.network.cards);
+  target.network.Learn();
+  return target;
+}
+
+Status SignWithKey(const Network& network, const SigningKey& key, Proposal& proposal) {
+  TF_ASSIGN(SignedChange change, proposal.ToNextChange(network));
+  const MemberChain chain = network.cards->chain();
+  if (!chain.newest().PlaceOf(key.public_key()) && !change.record.PlaceOf(key.public_key())) {
+    return Error(Code::kInvalid, "this key neither validates nor is added, so it has no say");
+  }
+  SignChange(chain.newest(), key, change);
+  proposal.signatures = std::move(change.signatures);
+  return {};
+}
+
+Status SignAsMember(const Network& network, const TargetArguments& member, Proposal& proposal) {
+  TF_ASSIGN(const Target target, ResolveMember(member));
+  TF_ASSIGN(const NodeConfig config, ConfigOf(target));
+  if (config.signing_key.empty()) return Error(Code::kInvalid, "{} has no signing key", config.name);
+  TF_ASSIGN(const SigningKey key, LoadSigningKey(config.signing_key));
+  TF_TRY(SignWithKey(network, key, proposal));
+  if (std::ranges::count(proposal.added, key.public_key(), &Proposal::Party::key) == 0) return {};
+  return ChangeCard(member, {.joins = true}).status();
+}
+
+Result<Version> SubmitProposal(const Target& target, const Proposal& proposal, Duration timeout) {
+  CardBook& book = *target.network.cards;
+  const auto has_ended = [&] { return book.epoch() >= proposal.epoch; };
+  ClientOptions options = PreferringThoseWhoStay(target, proposal);
+  options.patience = timeout;
+  // A second copy would leave a refusal in doubt.
+  options.hedge = false;
+  Client client(options);
+  const MemberChain before = book.chain();
+  TF_ASSIGN(const SignedChange change, proposal.ToChange(before));
+  bool is_acknowledged = false;
+  if (before.epoch() < proposal.epoch) {
+    TF_TRY(CheckChange(before.newest(), change));
+    const Status sent = Send(client, change);
+    is_acknowledged = sent.ok();
+    // The handover is the proof, whatever the node has said.
+    SeekNews(book, [&] { return has_ended() || !is_acknowledged; });
+    if (!has_ended()) TF_TRY(sent);
+    if (!has_ended()) return Error(Code::kUnavailable, "no member shows the handover: submit it again");
+  }
+  const Handover made = book.chain().HandoverInto(proposal.epoch);
+  if (made.record != change.record) return proposal.ToNextChange(target.network).status();
+  // A member that has been removed can no longer tell.
+  if (!is_acknowledged && options.first_node < options.nodes.size()) {
+    const Status served = client.Call(&v1::Ledger::Stub::GetHeader, v1::GetHeaderRequest()).status();
+    TF_TRY(served.During("the change is final, but its validators do not serve yet"));
+  }
+  return made.version();
+}
+
+Status Rekey(const TargetArguments& member, const Path& keys) {
+  TF_ASSIGN(const Target named, ResolveMember(member));
+  TF_ASSIGN(const NodeConfig config, ConfigOf(named));
+  TF_ASSIGN(const Target target, ResolveTarget({.config = *named.config}));
+  TF_ASSIGN(const SigningKey key, LoadSigningKey(keys / kSigningKeyFile));
+  TF_ASSIGN(const TlsIdentity identity, LoadTlsIdentity(keys / kTlsCertificateFile, keys / kTlsKeyFile));
+  for (const Path& own : {config.signing_key, config.tls_key}) {
+    if (AbsolutePath(own).parent_path() != AbsolutePath(keys)) continue;
+    return Error(Code::kInvalid, "{} holds the keys that {} has now", keys.string(), config.name);
+  }
+  CardBook& book = *target.network.cards;
+  const auto validates = [&](const PublicKey& one) { return book.chain().newest().PlaceOf(one).has_value(); };
+  const auto is_added = [&] { return validates(key.public_key()); };
+  if (!is_added()) SeekNews(book, is_added);
+  if (!is_added()) {
+    return Error(Code::kInvalid, "the key in {} does not validate: submit the change first", keys.string());
+  }
+  const Member& own = *target.network.own;
+  if (!own.key || (own.key != key.public_key() && !HasRetired(book.chain(), *own.key))) {
+    return Error(Code::kInvalid, "no change has removed the present key of {}", config.name);
+  }
+  const Status asked = Client(target.client).Call(&v1::Ledger::Stub::GetStatus, v1::GetStatusRequest()).status();
+  if (asked.code() != Code::kUnavailable) return Error(Code::kLocked, "stop {} first", config.name);
+
+  TF_ASSIGN(const Card card,
+            SignOwnCard({book.ledger(), key, book.Find(key.public_key()).serial, config.name},
+                        target.client.nodes[0].address, identity));
+  // The member cannot start until the card is written, so until then any pin is the old key's.
+  TF_TRY(ReplaceFile(config.signing_key, FormatSigningKey(key), Secrecy::kPrivate));
+  if (own.key != key.public_key()) TF_TRY(RemoveFile(config.pin));
+  TF_TRY(ReplaceFile(config.tls_key, identity.private_key, Secrecy::kPrivate));
+  TF_TRY(ReplaceFile(config.tls_certificate, identity.certificate));
+  TF_TRY(ReplaceFile(SavedCardsOf(config), FormatNews({book.chain().EncodedAfter(), book.OwnCards()})));
+  TF_TRY(ReplaceFile(OwnCardPath(config.tls_certificate), FormatNews({.cards = {card}})));
+  TF_TRY(RemoveFile(keys / kSigningKeyFile));
+  return RemoveFile(keys / kTlsKeyFile);
+}
+
+}  // namespace tallyfold
