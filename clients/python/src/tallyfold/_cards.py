@@ -1,30 +1,38 @@
 """Finds a node that has renewed its certificate or moved, by the card that its listed key signed.
+The handovers come the same way, and say which keys validate now.
 
 docs/reference/links.md has the bytes."""
 
 import io
+import logging
 import queue
 import random
 import socket
 import ssl
 import threading
 import time
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from dataclasses import replace
+from functools import partial
 from typing import NamedTuple
 
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
-from tallyfold._coding import sha256, varint
-from tallyfold.config import Endpoint, Network
+from tallyfold._coding import varint
+from tallyfold._epochs import SIGNATURE_BYTES, Epochs
+from tallyfold.config import HANDOVER_MARK, Endpoint, Network
 from tallyfold.errors import InvalidError
+
+_log = logging.getLogger("tallyfold")
 
 _PROTOCOL = "tallyfold-cards/1"
 _DOMAIN = b"tallyfold-card-1"
 _OWN_KIND = b"\0"
-_SIGNATURE_BYTES = 64
-_MAX_ANSWER_BYTES = 32 << 10
+_HANDOVER_KIND = b"\2"
+_MORE_FOLLOWS = b"\4"
+_MAX_ANSWER_BYTES = 256 << 10
 _ASKED_AT_ONCE = 4
 _PATIENCE_SECONDS = 2.0
 # Once one member has answered, any that knows more gets this long.
@@ -36,6 +44,7 @@ class _Card(NamedTuple):
     serial: int
     address: str
     certificate: bytes
+    name: str
 
 
 def _read_counted(stream: io.BytesIO) -> bytes:
@@ -63,64 +72,143 @@ def _ask(address: str, question: bytes) -> bytes:
         if secured.selected_alpn_protocol() != _PROTOCOL:
             raise ConnectionError("it knows nothing of cards")
         secured.sendall(b"\0" + len(question).to_bytes(4) + question)
-        return answer.read(min(int.from_bytes(answer.read(5)[1:]), _MAX_ANSWER_BYTES))
+        whole = b""
+        while True:
+            kind, size = answer.read(1), int.from_bytes(answer.read(4))
+            whole += (part := answer.read(min(size, _MAX_ANSWER_BYTES - len(whole))))
+            if kind != _MORE_FOLLOWS or not part:
+                return whole
 
 
 class Cards:
-    """The newest known card of each node. Any thread may call it."""
+    """The handovers, and the newest known card of each node. Any thread may call it."""
 
     def __init__(self, network: Network) -> None:
-        self._ledger = sha256(network.genesis.ledger_id.encode())
-        self._sources = list(network.endpoints)
-        listed = [*self._sources, *(each.endpoint for each in network.genesis.validators)]
+        self.epochs = Epochs(network.genesis)
+        self._network = network
+        self._founders = {each.public_key: each.endpoint for each in network.genesis.validators}
+        # A client that was given only some of the nodes keeps to those.
+        self._follows = all(founder in network.endpoints for founder in self._founders.values())
+        listed = [*network.endpoints, *self._founders.values(), *network.genesis.stubs]
+        self._listed = {endpoint.public_key: endpoint for endpoint in listed if endpoint.public_key}
         # These only grow, so they need no lock that a fork could leave held.
-        self._cards: dict[bytes, list[_Card]] = {e.public_key: [] for e in listed if e.public_key}
+        self._cards: dict[bytes, list[_Card]] = {}
         self._sought_at: dict[bytes, float] = {}
-        for card in network.cards:
-            self._learn(card)
+        self._learn(network.handovers, network.cards)
 
-    def _newest(self, endpoint: Endpoint) -> _Card | None:
-        return max(self._cards.get(endpoint.public_key, ()), default=None)
+    @property
+    def changes(self) -> int:
+        """It rises whenever `endpoints` may have changed."""
+        return self.epochs.newest.number and self.epochs.newest.number + len(self._cards)
+
+    def _newest(self, key: bytes) -> _Card | None:
+        return max(self._cards.get(key, ()), default=None)
 
     def current(self, endpoint: Endpoint) -> Endpoint:
-        if (card := self._newest(endpoint)) is None:
+        if (card := self._newest(endpoint.public_key)) is None:
             return endpoint
         return replace(endpoint, address=card.address, certificate=card.certificate)
 
-    def _learn(self, encoded: bytes) -> None:
-        fields, signature = encoded[:-_SIGNATURE_BYTES], encoded[-_SIGNATURE_BYTES:]
+    def _entry(self, key: bytes) -> Endpoint | None:
+        return self._founders.get(key) or self._listed.get(key)
+
+    def validators(self) -> list[Endpoint]:
+        """Those of the newest epoch, less any that has neither an entry nor a card."""
+        found = []
+        for key in self.epochs.newest.keys:
+            if entry := self._entry(key):
+                found.append(entry)
+            elif cards := self._cards.get(key):
+                found.append(Endpoint(cards[0].address, cards[0].certificate, cards[0].name, key))
+        return found
+
+    def endpoints(self) -> list[Endpoint]:
+        """The network's, with the newest validators in place of those that have retired."""
+        given = list(self._network.endpoints)
+        if not self._follows or self.epochs.newest.number == 0:
+            return given
+        validated = {self._entry(key) for epoch in self.epochs.all() for key in epoch.keys}
+        return self.validators() + [each for each in given if each not in validated] or given
+
+    def _learn(self, handovers: Iterable[bytes], cards: Iterable[bytes]) -> list[str]:
+        """Gives the lines that are worth saving."""
+        lines = [HANDOVER_MARK + each.hex() for each in handovers if self.epochs.learn(each)]
+        return lines + [each.hex() for each in cards if self._learn_card(each)]
+
+    def _learn_card(self, encoded: bytes) -> bool:
+        """Gives whether it is new, and of a validator that joined later."""
+        fields, signature = encoded[:-SIGNATURE_BYTES], encoded[-SIGNATURE_BYTES:]
         stream = io.BytesIO(fields)
         kind, key, serial = stream.read(1), stream.read(32), int.from_bytes(stream.read(8))
-        if kind != _OWN_KIND or key not in self._cards:
-            return
+        epoch = self.epochs.newest
+        joined = key in epoch.keys and key not in self._founders
+        if kind != _OWN_KIND or not (joined or key in self._listed):
+            return False
         with suppress(InvalidSignature, InvalidError, ValueError):
             Ed25519PublicKey.from_public_bytes(key).verify(
-                signature, _DOMAIN + self._ledger + fields
+                signature, _DOMAIN + epoch.ledger + fields
             )
-            named = Endpoint(_read_counted(stream).decode(), _read_counted(stream))
-            if all(serial > known.serial for known in self._cards[key]):
-                self._cards[key].append(_Card(serial, named.address, named.certificate))
+            address, certificate, _, name = (_read_counted(stream) for _ in range(4))
+            named = Endpoint(address.decode(), certificate, name.decode())
+            if all(serial > known.serial for known in self._cards.get(key, ())):
+                card = _Card(serial, named.address, named.certificate, named.name)
+                self._cards.setdefault(key, [card]).append(card)
+                return joined
+        return False
+
+    def _question(self, first: bytes) -> bytes:
+        epoch = self.epochs.newest
+        question = varint(0) + _HANDOVER_KIND + bytes(8) + varint(epoch.number)
+        unknown = (key for key in epoch.keys if not self._entry(key) and key not in self._cards)
+        for key in filter(None, [first, *unknown]):
+            known = self._newest(key)
+            question += _OWN_KIND + key[:8] + varint(known.serial if known else 0)
+        return question
+
+    def _consult(self, source: Endpoint, first: bytes) -> None:
+        """One answer may not hold every handover, or every new validator's card."""
+        changes = None
+        while changes != (changes := self.changes):
+            stream = io.BytesIO(_ask(self.current(source).address, self._question(first)))
+            items = list(iter(partial(_read_counted, stream), b""))
+            handovers = [item[1:] for item in items if item.startswith(_HANDOVER_KIND)]
+            self._save(self._learn(handovers, items))
+
+    def _save(self, lines: list[str]) -> None:
+        if not lines or self._network.cards_file is None:
+            return
+        try:
+            with open(self._network.cards_file, "ab", buffering=0) as file:
+                file.write("\n".join(["", *lines, ""]).encode())
+        except OSError as error:
+            _log.warning("the validators have changed, and that cannot be saved: %s", error)
 
     def seek(self, endpoint: Endpoint, seconds: float) -> None:
-        """Asks the node and a few others for its newer card, and more only if none answers."""
+        """Asks the node and a few others for its newer card, once a second at most."""
         key, now = endpoint.public_key, time.monotonic()
-        if not key or (key in self._sought_at and now < self._sought_at[key] + _PAUSE_SECONDS):
-            return
-        self._sought_at[key] = now
-        deadline = now + min(seconds, _PATIENCE_SECONDS)
-        known = self._newest(endpoint)
-        question = varint(0) + _OWN_KIND + key[:8] + varint(known.serial if known else 0)
-        answered: queue.SimpleQueue[bool] = queue.SimpleQueue()
+        if key not in self._sought_at or now >= self._sought_at[key] + _PAUSE_SECONDS:
+            self._sought_at[key] = now
+            self.seek_until(lambda: True, min(seconds, _PATIENCE_SECONDS), endpoint)
+
+    def seek_until(
+        self, is_enough: Callable[[], bool], seconds: float, first: Endpoint | None = None
+    ) -> bool:
+        """Asks a few members at a time. Gives whether any answered."""
+        deadline = time.monotonic() + seconds
+        ended: queue.SimpleQueue[bool] = queue.SimpleQueue()
 
         def ask(source: Endpoint) -> None:
             try:
-                self._learn(_read_counted(io.BytesIO(_ask(self.current(source).address, question))))
-                answered.put(True)
+                self._consult(source, first.public_key if first else b"")
+                ended.put(True)
             except (OSError, ValueError, OverflowError):
-                answered.put(False)
+                ended.put(False)
 
-        others = [source for source in self._sources if source.public_key not in (key, b"")]
-        sources = [endpoint, *random.sample(others, len(others))]
+        members = {*self.endpoints(), *(self._network.genesis.stubs if self._follows else ())}
+        sources = [each for each in members if not first or each.address != first.address]
+        random.shuffle(sources)
+        sources[:0] = [first] if first else []
+        answered = False
         with suppress(queue.Empty):
             while sources:
                 asked, sources = sources[:_ASKED_AT_ONCE], sources[_ASKED_AT_ONCE:]
@@ -129,5 +217,7 @@ class Cards:
                         target=ask, args=[source], name="tallyfold", daemon=True
                     ).start()
                 for _ in asked:
-                    if answered.get(timeout=max(deadline - time.monotonic(), 0)):
+                    answered |= ended.get(timeout=max(deadline - time.monotonic(), 0))
+                    if answered and is_enough():
                         sources, deadline = [], min(deadline, time.monotonic() + _GRACE_SECONDS)
+        return answered

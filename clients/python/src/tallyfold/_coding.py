@@ -31,7 +31,7 @@ def counted(data: bytes) -> bytes:
 
 
 class Reader:
-    """Reads bytes that have been proved, and so are well formed."""
+    """It checks nothing, so what it reads must be proved, before or after."""
 
     __slots__ = ("_at", "_data")
 
@@ -41,6 +41,9 @@ class Reader:
 
     def has_more(self) -> bool:
         return self._at < len(self._data)
+
+    def so_far(self) -> bytes:
+        return self._data[: self._at]
 
     def byte(self) -> int:
         self._at += 1

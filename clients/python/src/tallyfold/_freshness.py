@@ -22,7 +22,7 @@ from tallyfold._forks import renew_after_fork
 from tallyfold._nodes import Node, ask_each
 from tallyfold._reads import Reads
 from tallyfold._verifier import Verifier
-from tallyfold.config import Network, Validator
+from tallyfold.config import Endpoint, Network
 from tallyfold.errors import (
     NotYetCommittedError,
     TallyfoldError,
@@ -55,7 +55,7 @@ class Freshness:
         self._attempt_seconds = attempt_seconds
         self._verify = verify
         self._cards = cards
-        self.verifier = Verifier(network.genesis, cards, self._witness)
+        self.verifier = Verifier(cards, self._witness)
         # These change under _lock.
         self._newest = dict.fromkeys(Mark, 0)
         self.era = 0
@@ -97,18 +97,18 @@ class Freshness:
         return check
 
     def _is_newest_at_a_quorum(self, version: int, seconds: float) -> bool:
-        def agrees(validator: Validator) -> bool:
-            node = Node(validator.endpoint, self._network.identity, self._cards)
+        def agrees(validator: Endpoint) -> bool:
+            node = Node(validator, self._network.identity, self._cards)
             with closing(node), suppress(TallyfoldError):
                 return Reads(self.verifier).header(node, seconds, None).version == version
             return False
 
-        return self.verifier.is_quorum(sum(ask_each(agrees, self._network.genesis.validators)))
+        return self.verifier.is_quorum(sum(ask_each(agrees, self._cards.validators())))
 
     def _learn_era(self) -> None:
-        def ask(validator: Validator) -> tuple[int, Header] | None:
+        def ask(validator: Endpoint) -> tuple[int, Header] | None:
             node, seconds = (
-                Node(validator.endpoint, self._network.identity, self._cards),
+                Node(validator, self._network.identity, self._cards),
                 self._attempt_seconds,
             )
             with closing(node), suppress(TallyfoldError):
@@ -120,7 +120,7 @@ class Freshness:
             return None
 
         eras: dict[Header, list[int]] = defaultdict(list)
-        for era, header in filter(None, ask_each(ask, self._network.genesis.validators)):
+        for era, header in filter(None, ask_each(ask, self._cards.validators())):
             eras[header].append(era)
         for header, each in eras.items():
             reached = [era for era in each if self.verifier.is_quorum(sum(e >= era for e in each))]

@@ -10,7 +10,7 @@ import sys
 import threading
 import time
 import weakref
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Generator, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import contextmanager
@@ -163,7 +163,7 @@ class Node:
 
     def __init__(self, endpoint: Endpoint, identity: Identity | None, cards: Cards) -> None:
         self.name = endpoint.name or endpoint.address
-        self._endpoint = endpoint
+        self.endpoint = endpoint
         self._identity = identity
         self._cards = cards
         self._closed = False
@@ -202,7 +202,7 @@ class Node:
     def _channel(self, seconds: float) -> Iterator[grpc.Channel]:
         deadline = time.monotonic() + seconds
         if (channel := self._channels.get(os.getpid())) is None:
-            made = self._connect(self._cards.current(self._endpoint))
+            made = self._connect(self._cards.current(self.endpoint))
             channel = self._channels.setdefault(os.getpid(), made)
         if self._closed:
             channel.close()
@@ -371,22 +371,40 @@ class Nodes:
     """Stays with one node until it fails or is late. Any thread may call it."""
 
     def __init__(
-        self, nodes: Sequence[Node], timeout_seconds: float, attempt_seconds: float
+        self, cards: Cards, identity: Identity | None, timeout_seconds: float, attempt_seconds: float
     ) -> None:
-        self.all = nodes
+        self._cards = cards
+        self._identity = identity
+        changes = cards.changes
+        nodes = [Node(endpoint, identity, cards) for endpoint in cards.endpoints()]
+        self._ever = list(nodes)
+        self._present = changes, nodes
         # However short the timeout, a silent node leaves time for others.
         self._attempt_seconds = min(attempt_seconds, timeout_seconds / min(len(nodes), 3))
         self._timeout_seconds = timeout_seconds
         self._closed = False
         # Clients start at different nodes, which spreads them over the network.
         self._current = random.choice(nodes)
-        self._slow_until = dict.fromkeys(nodes, 0.0)
+        self._slow_until = defaultdict[Node, float](float)
+
+    @property
+    def all(self) -> Sequence[Node]:
+        if (changes := self._cards.changes) != self._present[0] and not self._closed:
+            known = {node.endpoint: node for node in self._ever}
+            nodes = [
+                known.get(endpoint) or Node(endpoint, self._identity, self._cards)
+                for endpoint in self._cards.endpoints()
+            ]
+            self._ever += [node for node in nodes if node.endpoint not in known]
+            self._present = changes, nodes
+        return self._present[1]
 
     def _in_turn(self) -> list[Node]:
         """The others follow at random, so that a failed node's clients do not crowd one neighbour.
         Those that were slow come last."""
         now, current = time.monotonic(), self._current
-        shuffled = random.sample(self.all, len(self.all))
+        nodes = self.all
+        shuffled = random.sample(nodes, len(nodes))
         return sorted(
             shuffled, key=lambda node: (max(self._slow_until[node], now), node is not current)
         )
@@ -427,7 +445,8 @@ class Nodes:
         tries = doubt or Doubt()
         tries.attempt_seconds = max(tries.attempt_seconds, self._attempt_seconds + work_seconds)
         pause_seconds = 0.02
-        failures = _Failures(len(self.all), version)
+        nodes = self.all
+        failures = _Failures(len(nodes), version)
         attempts = _Attempts(attempt, on_threads=pace is not None)
         to_ask = self._in_turn()
         while True:
@@ -469,6 +488,15 @@ class Nodes:
                 used_it_all = is_silence and start_at - began > 0.75 * tries.attempt_seconds
                 if used_it_all and (pace or isinstance(error, TooSlowError)):
                     tries.attempt_seconds *= 2
+                # Validators that have retired may still answer, if only to refuse.
+                is_last = len(failures.by_node) == len(nodes) - 1 and node not in failures.by_node
+                if is_last and isinstance(error, errors.DeniedError | errors.UnavailableError):
+                    with _keeping_interrupts():
+                        self._cards.seek(node.endpoint, deadline - start_at)
+                if nodes != (nodes := self.all):
+                    failures, to_ask = _Failures(len(nodes), version), []
+                if node not in nodes:
+                    continue
                 # An attempt that the deadline cut short says less than the one before it.
                 if start_at < deadline or node not in failures.by_node:
                     failures.by_node[node] = error

@@ -120,8 +120,7 @@ class Client:
             network, cards, min(attempt_seconds, timeout_seconds / 3), verify=verify
         )
         self._reads = Reads(self._freshness.verifier if verify else None)
-        nodes = [Node(endpoint, network.identity, cards) for endpoint in network.endpoints]
-        self._nodes = Nodes(nodes, timeout_seconds, attempt_seconds)
+        self._nodes = Nodes(cards, network.identity, timeout_seconds, attempt_seconds)
         self._submitter = Submitter(self._nodes, self._reads, self._freshness, name, covers)
 
     @property

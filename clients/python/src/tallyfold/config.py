@@ -16,6 +16,7 @@ from tallyfold.errors import InvalidError
 
 StrPath = str | os.PathLike[str]
 
+HANDOVER_MARK = "handover:"
 _PUBLIC_KEY_BYTES = 32
 
 
@@ -68,11 +69,13 @@ class Validator:
 @dataclass(frozen=True)
 class Genesis:
     ledger_id: str
-    validators: Sequence[Validator]
+    validators: Sequence[Validator]  # The first. The client follows their handovers.
+    stubs: Sequence[Endpoint] = ()  # They are asked only for cards and handovers.
 
     def __post_init__(self) -> None:
         _require("the ledger's id", self.ledger_id, str)
         _require_each("validator", self.validators, Validator)
+        _require_each("stub", self.stubs, Endpoint)
 
     @classmethod
     def load(cls, path: StrPath) -> Self:
@@ -82,7 +85,8 @@ class Genesis:
                 Validator(bytes.fromhex(entry["public_key"]), _endpoint_of(entry))
                 for entry in file["validator"]
             ]
-            return cls(file.get("ledger", "tallyfold-dev"), validators)
+            stubs = list(map(_endpoint_of, file.get("stub", [])))
+            return cls(file.get("ledger", "tallyfold-dev"), validators, stubs)
 
 
 @dataclass(frozen=True)
@@ -91,11 +95,15 @@ class Network:
     endpoints: Sequence[Endpoint]  # The validators and followers to ask.
     identity: Identity | None = None  # Needed unless the nodes let anyone read.
     cards: Sequence[bytes] = field(default=(), repr=False)  # Any that the members have signed.
+    handovers: Sequence[bytes] = field(default=(), repr=False)  # In order, from the genesis on.
+    # The client adds each handover that it learns of to this file, as `load` reads them.
+    cards_file: StrPath | None = field(default=None, repr=False)
 
     def __post_init__(self) -> None:
         _require("the genesis", self.genesis, Genesis)
         _require_each("endpoint", self.endpoints, Endpoint)
         _require_each("card", self.cards, bytes)
+        _require_each("handover", self.handovers, bytes)
         if self.identity is not None:
             _require("the identity", self.identity, Identity)
 
@@ -111,7 +119,9 @@ class Network:
             with _naming(followers):
                 endpoints += map(_endpoint_of, _read_toml(followers).get("follower", []))
         identity = Identity.load(key.with_name("tls.crt"), key) if has_key else None
-        return cls(genesis, endpoints, identity, _read_cards(Path(directory, "members.cards")))
+        saved = Path(directory, "members.cards").absolute()
+        cards, handovers = _read_cards(saved, ""), _read_cards(saved, HANDOVER_MARK)
+        return cls(genesis, endpoints, identity, cards, handovers, saved)
 
 
 def _require(what: str, value: object, kind: type) -> None:
@@ -140,10 +150,11 @@ def _read_toml(path: StrPath) -> dict[str, Any]:
     return tomllib.loads(Path(path).read_text(encoding="utf-8-sig"))
 
 
-def _read_cards(path: Path) -> list[bytes]:
+def _read_cards(path: Path, mark: str) -> list[bytes]:
     with _naming(path):
         lines = path.read_text(errors="replace").split() if path.exists() else []
-    return [bytes.fromhex(line) for line in lines if re.fullmatch("([0-9a-f]{2})+", line)]
+    whole = (line for line in lines if re.fullmatch(mark + "([0-9a-f]{2})+", line))
+    return [bytes.fromhex(line.removeprefix(mark)) for line in whole]
 
 
 def _endpoint_of(entry: dict[str, Any]) -> Endpoint:

@@ -9,7 +9,7 @@ from typing import Generic, Self, TypeVar
 from tallyfold._outcomes import Outcome as Outcome
 from tallyfold._outcomes import Receipt as Receipt
 from tallyfold.errors import InvalidError
-from tallyfold.operations import Cover, Tick
+from tallyfold.operations import Change, Cover, Tick
 from tallyfold.operations import Open as Open
 from tallyfold.operations import Operation as Operation
 from tallyfold.operations import Transfer as Transfer
@@ -18,6 +18,7 @@ from tallyfold.operations import Write as Write
 T = TypeVar("T")
 
 _HEADER = struct.Struct(">32s32sQ32s32s32s32sQ")
+HEADER_BYTES = _HEADER.size
 
 
 class EventKind(enum.Enum):
@@ -29,6 +30,7 @@ class EventKind(enum.Enum):
     HELD = 6
     RELEASED = 7
     OWNED = 8
+    CHANGED = 9
 
     @property
     def has_amount(self) -> bool:
@@ -48,7 +50,7 @@ class Transaction:
 
     version: int
     index: int
-    operation: Operation | Tick | Cover
+    operation: Operation | Tick | Cover | Change
     client: str | None
     sequence: int | None
     outcome: Outcome

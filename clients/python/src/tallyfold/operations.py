@@ -1,6 +1,6 @@
 """What a transaction can do. Fields are in the order of the ledger's bytes.
 
-All but the first three need settlement rules 1. Times are milliseconds since 1970.
+All but the first three and the last need settlement rules 1. Times are milliseconds since 1970.
 """
 
 from collections.abc import Mapping, Sequence
@@ -98,6 +98,19 @@ class Cover:
     expires: int
     keys: Sequence[bytes]
     signatures: Sequence[bytes]
+
+
+@dataclass(frozen=True, slots=True)
+class Change:
+    """Gives the next epoch's validators and rules. Only `tallyfold members` makes one."""
+
+    epoch: int
+    validators: Sequence[bytes]
+    rules: int
+    registrar_threshold: int
+    registrar_keys: Sequence[bytes]
+    previous: Sequence[bytes]  # The validators of the epoch that it ends.
+    consents: Sequence[bytes]  # Each is a key and its signature.
 
 
 Operation = Step | Group
