@@ -54,8 +54,8 @@ def test_followers_are_added_rotated_and_removed_with_no_restart(bank):
     bank.manage("rotate", "f1")
     bank.submit([[open_account("late", 1)]], "--node", "f1")
     assert list(bank.nodes()) == ["v0", "f1"] and bank.balance("alice", "--node", "f1") == 1000
-    for refused in (("add", "--role", "validator"), ("remove", "v0"), ("rotate", "v0")):
-        assert "cannot change yet" in bank.manage(*refused, code=harness.INVALID).stderr
+    for refused in (("remove", "v0"), ("remove", "stub0"), ("rotate", "stub0")):
+        bank.manage(*refused, code=harness.INVALID)
     assert (bank.pid("v0"), (bank.directory / "genesis.toml").read_text()) == (pid, genesis)
 
 

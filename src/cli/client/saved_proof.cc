@@ -10,6 +10,7 @@
 #include "cli/client/read_output.h"
 #include "cli/program.h"
 #include "node/config/network.h"
+#include "node/host/console.h"
 #include "rpc/client/verifier.h"
 #include "tallyfold/v1/saved_proof.pb.h"
 

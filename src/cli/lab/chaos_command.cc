@@ -6,12 +6,14 @@
 
 #include "base/check.h"
 #include "base/text.h"
+#include "cli/lab/cluster_change.h"
 #include "cli/operator/survey.h"
 #include "cli/program.h"
 #include "lab/chaos/ending.h"
 #include "lab/chaos/host_rounds.h"
 #include "lab/chaos/nemesis.h"
 #include "lab/chaos/readers.h"
+#include "node/config/card_files.h"
 
 namespace tallyfold::chaos {
 namespace {
@@ -30,6 +32,7 @@ struct Arguments {
   Duration gap = 1s;
   Duration round = 90s;
   std::vector<std::string> faults;
+  bool change_members = false;
 };
 
 // With `all`, a member that runs on another host is an error.
@@ -67,6 +70,10 @@ Status DescribeRun(const Arguments& arguments, const Network& network, const Wor
                        {"role", RoleName(member.role)},
                        {"key", member.key ? ToHex(member.key->view()) : ""}});
   }
+  Json founders = Json::array();
+  for (const Member& entry : network.entries) {
+    if (entry.role == Role::kValidator) founders.push_back(ToHex(entry.key->view()));
+  }
   const Rules& rules = network.opening.rules;
   const Json run = {{"format", 1},
                     {"seed", arguments.seed},
@@ -78,7 +85,7 @@ Status DescribeRun(const Arguments& arguments, const Network& network, const Wor
                     {"balance", network.opening.generated_balance},
                     {"digits", network.opening.generated_names.digits},
                     {"rules", rules.number > 0 ? ToHex(EncodeRules(rules)) : ""},
-                    {"members", members}};
+                    {"founders", founders}, {"members", members}};
   TF_TRY(MakeDirectories(arguments.record));
   return WriteNewFile(Path(arguments.record) / "run.json", run.dump() + "\n");
 }
@@ -102,7 +109,33 @@ std::vector<FaultKind> ChosenKinds(const Arguments& arguments) {
       kinds.push_back(kind);
     }
   }
+  if (arguments.change_members) kinds.push_back(NewKeyFault());
   return kinds;
+}
+
+KeyChanger KeyChangerOf(const Path& cluster, CardBook& book) {
+  return {.change =
+              [cluster](const std::string& name) -> Status {
+                TF_ASSIGN(const ClusterChange change, ClusterChange::OfKey(cluster, name));
+                return change.Submit(kCallTimeout);
+              },
+          .install = [cluster, &book](const std::string& name) -> Result<PublicKey> {
+            TF_ASSIGN(const ClusterChange change, ClusterChange::OfKey(cluster, name));
+            TF_TRY(change.Rekey());
+            TF_ASSIGN(const News news, LoadNews(cluster / kCardsFile));
+            book.Learn(news);
+            TF_ASSIGN(const SigningKey key, LoadSigningKey(cluster / name / kSigningKeyFile));
+            return key.public_key();
+          }};
+}
+
+// A change to the same validators takes every step of any other, and leaves them all to the faults.
+void EndEpochs(Arena& arena, const Path& cluster, Duration gap, Dice dice) {
+  while (!arena.session.Await(dice.Between(0s, 6 * gap), [&] { return arena.healing.load(); })) {
+    const Result<ClusterChange> change = ClusterChange::OfMembers(cluster, {}, {});
+    const Status status = change.ok() ? change->Submit(kCallTimeout) : change.status();
+    arena.session.notes().Add("change", "", {{"result", status.ToString()}});
+  }
 }
 
 // The first signal ends the run as if its time were up, and a second ends the process.
@@ -174,11 +207,19 @@ Status Run(const Arguments& arguments, bool injects) {
   {
     const Readers readers(session, workload, writers, arguments.read_rate, dice.Fork());
     Arena arena{session, machines, &writers, arguments.patience};
+    arena.keys = KeyChangerOf(arguments.cluster, *session.network().cards);
     std::optional<Nemesis> nemesis;
     if (injects) nemesis.emplace(arena, ChosenKinds(arguments), arguments.gap, dice.Fork());
+    std::unique_ptr<Thread> changes;
+    if (arguments.change_members) {
+      changes = session.runtime().Spawn("changes", [&, own = dice.Fork()] {
+        EndEpochs(arena, arguments.cluster, arguments.gap, own);
+      });
+    }
     WatchUntilDone(session, writers, ledger, arguments.seconds);
     session.notes().Add("healing", "");
     nemesis.reset();
+    changes.reset();
     session.notes().Add("healed", "");
     writers.Finish(arguments.patience);
     last = AwaitConvergence(session, arguments.patience);
@@ -270,6 +311,7 @@ void AddChaosCommands(Command program) {
   AddRunOptions(run, *arguments);
   AddClientOptions(run, *arguments);
   AddFaultOptions(run, *arguments);
+  run.AddFlag("--change-members", arguments->change_members, "End epochs and replace keys amid the faults");
   run.Run([arguments] { return chaos::Run(*arguments, true); });
 
   Command observe = declare("observe", "Only run the clients, while others inject the faults");

@@ -6,6 +6,8 @@
 #include <array>
 #include <csignal>
 
+#include "base/text.h"
+
 namespace tallyfold::chaos {
 namespace {
 
@@ -169,6 +171,25 @@ void ExecuteWrongly(Strike& strike) {
   strike.arena.session.Await(strike.arena.patience, [&] { return victim.State() != "halted"; });
 }
 
+// The validator is lost from the change until its new key has healed.
+void ReplaceKey(Strike& strike) {
+  Victim& victim = strike.victim;
+  Arena& arena = strike.arena;
+  const std::string name = victim.machine().directory().filename();
+  if (Number(*arena.session.network().Find(name)) >= arena.session.validator_count()) return;
+  // A change that is in doubt may yet take effect, so it is never given up.
+  Status changed;
+  const auto holds = [&] { return (changed = arena.keys.change(name)).ok(); };
+  while (!arena.session.Await(arena.patience, holds, 200ms) && !arena.healing) continue;
+  victim.Expect(changed);
+  victim.Hold(strike.dice.Between(0s, 500ms));
+  victim.Kill();
+  const Result<PublicKey> key = arena.keys.install(name);
+  victim.Expect(key.status());
+  if (key.ok()) victim.Note("new-key", {{"key", ToHex(key->view())}});
+  Restart(strike);
+}
+
 void KillStub(Strike& strike) {
   strike.victim.Kill();
   strike.victim.Hold(strike.duration);
@@ -203,5 +224,7 @@ constexpr auto kKinds = std::to_array<FaultKind>({
 }  // namespace
 
 std::span<const FaultKind> FaultKinds() { return kKinds; }
+
+FaultKind NewKeyFault() { return {"new-key", Aim::kNodesThatLoseData, 10, ReplaceKey}; }
 
 }  // namespace tallyfold::chaos

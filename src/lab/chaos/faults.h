@@ -39,5 +39,7 @@ struct FaultKind {
 };
 
 std::span<const FaultKind> FaultKinds();
+// It is not among those, since it needs every validator's key and the arena's KeyChanger.
+FaultKind NewKeyFault();
 
 }  // namespace tallyfold::chaos

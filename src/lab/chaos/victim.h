@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <string>
 #include <string_view>
 
@@ -8,6 +9,13 @@
 #include "lab/chaos/writers.h"
 
 namespace tallyfold::chaos {
+
+// The two steps that replace a validator's keys. Each may be repeated until it succeeds.
+struct KeyChanger {
+  std::function<Status(const std::string& name)> change;
+  // The member has stopped by then.
+  std::function<Result<PublicKey>(const std::string& name)> install;
+};
 
 // What every fault works with.
 struct Arena {
@@ -17,6 +25,7 @@ struct Arena {
       nullptr;  // Null where the clients, and other faults, run on other hosts.
   Duration patience{};
   std::atomic<bool> healing = false;  // Faults now undo themselves without delay.
+  KeyChanger keys;
 
   // Those of the members that run on this host.
   std::vector<MemberIndex> Local(std::vector<MemberIndex> members) const;

@@ -42,7 +42,7 @@ from tallyfold.ledger import (
     Versioned,
     Write,
 )
-from tallyfold.operations import Cover, Group, Hold, OpenAsset, Post, SetOwner, Step, Tick, Void
+from tallyfold.operations import Change, Cover, Group, Hold, OpenAsset, Post, SetOwner, Step, Tick, Void
 from tallyfold.signing import Batch, Signer, SigningKey
 
 __all__ = [
@@ -50,6 +50,7 @@ __all__ = [
     "Batch",
     "Block",
     "BlockedError",
+    "Change",
     "Client",
     "Cover",
     "DeniedError",
