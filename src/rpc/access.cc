@@ -38,7 +38,8 @@ Result<NodeId> Caller::RequireMember() const {
 Result<NodeId> Caller::RequirePeer() const {
   if (!member_) {
     return Error(Code::kDenied,
-                 "this certificate is in neither the genesis nor the followers file, or is of a validator that has retired");
+                 "this certificate is in neither the genesis nor the followers file, or is of a "
+                 "validator that has retired");
   }
   TF_TRY(CheckDates());
   return *member_;

@@ -28,6 +28,7 @@ Result<Header> FromMessage(const v1::Header& header);
 void ToMessage(const Certificate& certificate, v1::Certificate& out);
 Result<Certificate> FromMessage(const v1::Certificate& certificate);
 
+void ToMessage(const SignedChange& change, v1::Change& out);
 void ToMessage(const Transaction& transaction, v1::Transaction& out);
 // Checks the limits. The result points into the message.
 Result<Transaction> FromMessage(const v1::Transaction& transaction);

@@ -78,7 +78,9 @@ void SetOperation(const SetOwner& set, auto& out) {
   SetRawList(set.owner.keys, *message.mutable_keys());
 }
 
-void SetOperation(const ChangeMembers& /*members*/, v1::Transaction& /*out*/) {}
+void SetOperation(const ChangeMembers& members, v1::Transaction& out) {
+  ToMessage(*members.change, *out.mutable_change());
+}
 
 void SetOperation(const Tick& tick, v1::Transaction& out) {
   out.mutable_tick()->set_time(tick.time);
@@ -130,7 +132,37 @@ Status ReadStep(const auto& message, Transaction::Operation& out) {
   return {};
 }
 
+// The message's fields are the canonical bytes' own, so the one decoder checks them.
+Result<SignedChange> ReadChange(const v1::Change& message) {
+  std::string bytes;
+  const auto put_list = [&bytes](std::string_view what, const HashList& items, std::size_t size) {
+    PutVarint(bytes, items.size());
+    for (const std::string& item : items) {
+      if (item.size() != size)
+        return Error(Code::kInvalid, "each of \"{}\" must have {} bytes", what, size);
+      bytes += item;
+    }
+    return Status();
+  };
+  PutByte(bytes, ChangeMembers::kKind);
+  PutVarint(bytes, message.epoch());
+  TF_TRY(put_list("validators", message.validators(), sizeof(PublicKey)));
+  PutVarint(bytes, message.rules());
+  PutVarint(bytes, message.registrar_threshold());
+  TF_TRY(put_list("registrar_keys", message.registrar_keys(), sizeof(OwnerKey)));
+  TF_TRY(put_list("previous", message.previous(), sizeof(PublicKey)));
+  TF_TRY(put_list("consents", message.consents(), sizeof(SignedChange::Consent)));
+  Result<SignedChange> change = DecodeChange(bytes);
+  if (change.ok()) return change;
+  return Error(Code::kInvalid, "one of the change's lists is too long");
+}
+
 Status ReadOperation(const v1::Transaction& message, Transaction::Operation& out) {
+  if (message.has_change()) {
+    TF_ASSIGN(SignedChange change, ReadChange(message.change()));
+    out = ChangeMembers{std::make_shared<const SignedChange>(std::move(change))};
+    return {};
+  }
   if (message.has_tick()) {
     out = Tick{message.tick().time()};
     return {};
@@ -153,6 +185,21 @@ Status ReadOperation(const v1::Transaction& message, Transaction::Operation& out
 }
 
 }  // namespace
+
+void ToMessage(const SignedChange& change, v1::Change& out) {
+  const MemberRecord& record = change.record;
+  out.set_epoch(Number(record.epoch));
+  for (const PublicKey& key : record.validators) out.add_validators()->assign(key.view());
+  out.set_rules(record.rules.number);
+  if (const auto& registrar = record.rules.registrar) {
+    out.set_registrar_threshold(registrar->threshold);
+    SetRawList(registrar->keys, *out.mutable_registrar_keys());
+  }
+  for (const PublicKey& key : change.previous) out.add_previous()->assign(key.view());
+  for (const auto& [key, signature] : change.signatures) {
+    out.add_consents()->assign(key.view()).append(signature.view());
+  }
+}
 
 void ToMessage(const Transaction& transaction, v1::Transaction& out) {
   std::visit([&](const auto& operation) { SetOperation(operation, out); }, transaction.operation);

@@ -83,7 +83,8 @@ Status Get(const ReadArguments& arguments) {
   TF_ASSIGN(const Target target, ResolveTarget(arguments.target));
   TF_ASSIGN(const auto reply, Ask(target, &Ledger::GetBatch, request));
   if (reply.entries_size() != 1) return Error(Code::kCorrupt, "the reply has no single entry");
-  if (!arguments.save.empty()) TF_TRY(SaveProof(arguments.save, target.network.cards->chain(), request.keys(0), reply));
+  if (!arguments.save.empty())
+    TF_TRY(SaveProof(arguments.save, target.network.cards->chain(), request.keys(0), reply));
   PrintEntry(request.keys(0), reply, {.json = arguments.json, .verified = arguments.proves()});
   return {};
 }
@@ -250,7 +251,8 @@ Status ShowTransaction(const ReadArguments& arguments) {
   request.set_prove(arguments.proves());
   TF_ASSIGN(const Target target, ResolveTarget(arguments.target));
   TF_ASSIGN(const auto reply, Ask(target, &Ledger::GetTransaction, request));
-  if (!arguments.save.empty()) TF_TRY(SaveProof(arguments.save, target.network.cards->chain(), reply));
+  if (!arguments.save.empty())
+    TF_TRY(SaveProof(arguments.save, target.network.cards->chain(), reply));
   return PrintTransaction(reply, {.json = arguments.json, .verified = arguments.proves()});
 }
 

@@ -96,7 +96,8 @@ Status Verify(const VerifyArguments& arguments) {
 
 }  // namespace
 
-Status SaveProof(const Path& file, const MemberChain& chain, const v1::Key& key, const v1::GetBatchReply& reply) {
+Status SaveProof(const Path& file, const MemberChain& chain, const v1::Key& key,
+                 const v1::GetBatchReply& reply) {
   v1::SavedProof proof;
   *proof.mutable_read()->mutable_key() = key;
   *proof.mutable_read()->mutable_reply() = reply;

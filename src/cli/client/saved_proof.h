@@ -9,7 +9,8 @@
 namespace tallyfold {
 
 // The caller has checked the reply. A file that is there already is kExists.
-Status SaveProof(const Path& file, const MemberChain& chain, const v1::Key& key, const v1::GetBatchReply& reply);
+Status SaveProof(const Path& file, const MemberChain& chain, const v1::Key& key,
+                 const v1::GetBatchReply& reply);
 Status SaveProof(const Path& file, const MemberChain& chain, const v1::GetTransactionReply& reply);
 
 }  // namespace tallyfold

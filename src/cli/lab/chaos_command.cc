@@ -85,7 +85,8 @@ Status DescribeRun(const Arguments& arguments, const Network& network, const Wor
                     {"balance", network.opening.generated_balance},
                     {"digits", network.opening.generated_names.digits},
                     {"rules", rules.number > 0 ? ToHex(EncodeRules(rules)) : ""},
-                    {"founders", founders}, {"members", members}};
+                    {"founders", founders},
+                    {"members", members}};
   TF_TRY(MakeDirectories(arguments.record));
   return WriteNewFile(Path(arguments.record) / "run.json", run.dump() + "\n");
 }
@@ -114,11 +115,10 @@ std::vector<FaultKind> ChosenKinds(const Arguments& arguments) {
 }
 
 KeyChanger KeyChangerOf(const Path& cluster, CardBook& book) {
-  return {.change =
-              [cluster](const std::string& name) -> Status {
-                TF_ASSIGN(const ClusterChange change, ClusterChange::OfKey(cluster, name));
-                return change.Submit(kCallTimeout);
-              },
+  return {.change = [cluster](const std::string& name) -> Status {
+            TF_ASSIGN(const ClusterChange change, ClusterChange::OfKey(cluster, name));
+            return change.Submit(kCallTimeout);
+          },
           .install = [cluster, &book](const std::string& name) -> Result<PublicKey> {
             TF_ASSIGN(const ClusterChange change, ClusterChange::OfKey(cluster, name));
             TF_TRY(change.Rekey());
@@ -311,7 +311,8 @@ void AddChaosCommands(Command program) {
   AddRunOptions(run, *arguments);
   AddClientOptions(run, *arguments);
   AddFaultOptions(run, *arguments);
-  run.AddFlag("--change-members", arguments->change_members, "End epochs and replace keys amid the faults");
+  run.AddFlag("--change-members", arguments->change_members,
+              "End epochs and replace keys amid the faults");
   run.Run([arguments] { return chaos::Run(*arguments, true); });
 
   Command observe = declare("observe", "Only run the clients, while others inject the faults");

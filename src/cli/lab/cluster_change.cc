@@ -16,7 +16,8 @@ Status PublishCard(const Path& directory, const std::string& name) {
 
 }  // namespace
 
-Result<ClusterChange> ClusterChange::OfMembers(const Path& directory, const std::vector<std::string>& added,
+Result<ClusterChange> ClusterChange::OfMembers(const Path& directory,
+                                               const std::vector<std::string>& added,
                                                const std::vector<std::string>& removed) {
   TF_ASSIGN(Target target, ResolveNewest({.cluster = directory}));
   ClusterChange change(directory, std::move(target));
@@ -24,7 +25,8 @@ Result<ClusterChange> ClusterChange::OfMembers(const Path& directory, const std:
   TF_TRY(change.List(removed, change.proposal_.removed));
   TF_TRY(change.SignAsEach());
   for (const std::string& name : added) {
-    TF_TRY(SignAsMember(change.target_.network, {.config = directory / name / kConfigFile}, change.proposal_));
+    TF_TRY(SignAsMember(change.target_.network, {.config = directory / name / kConfigFile},
+                        change.proposal_));
     TF_TRY(PublishCard(directory, name));
   }
   return change;
@@ -64,7 +66,8 @@ Status ClusterChange::Rekey() const {
   return PublishCard(directory_, rekeyed_);
 }
 
-Status ClusterChange::List(const std::vector<std::string>& names, std::vector<Proposal::Party>& parties) const {
+Status ClusterChange::List(const std::vector<std::string>& names,
+                           std::vector<Proposal::Party>& parties) const {
   for (const std::string& name : names) {
     TF_ASSIGN(const NodeId place, target_.network.Find(name));
     parties.push_back({name, target_.network.members[Number(place)].key.value_or(PublicKey())});

@@ -15,7 +15,8 @@ inline constexpr std::string_view kNewKeysDirectory = "new-keys";
 class ClusterChange {
  public:
   // These have every validator in the directory sign. The added are followers there.
-  static Result<ClusterChange> OfMembers(const Path& directory, const std::vector<std::string>& added,
+  static Result<ClusterChange> OfMembers(const Path& directory,
+                                         const std::vector<std::string>& added,
                                          const std::vector<std::string>& removed);
   // The new keys wait in the member's directory, where a change that was cut short finds them.
   static Result<ClusterChange> OfKey(const Path& directory, const std::string& name);
@@ -26,7 +27,9 @@ class ClusterChange {
 
  private:
   ClusterChange(Path directory, Target target)
-      : directory_(std::move(directory)), target_(std::move(target)), proposal_(Proposal::After(target_.network)) {}
+      : directory_(std::move(directory)),
+        target_(std::move(target)),
+        proposal_(Proposal::After(target_.network)) {}
 
   Status List(const std::vector<std::string>& names, std::vector<Proposal::Party>& parties) const;
   Status SignAsEach();

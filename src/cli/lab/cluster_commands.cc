@@ -379,7 +379,8 @@ Status Remove(const ClusterArguments& arguments) {
   TF_ASSIGN(const Member* member, cluster.FindLocal(arguments.name));
   TF_TRY(RefuseStub(*member));
   if (member->role == Role::kValidator) {
-    TF_ASSIGN(const ClusterChange change, ClusterChange::OfMembers(cluster.directory, {}, {arguments.name}));
+    TF_ASSIGN(const ClusterChange change,
+              ClusterChange::OfMembers(cluster.directory, {}, {arguments.name}));
     TF_TRY(SubmitOnceHeard(change, arguments.timeout));
   }
   TF_TRY(cluster.Stop({member}));
@@ -419,7 +420,9 @@ Status AwaitCard(const Cluster& cluster, const Card& card, Duration timeout) {
 
 Status Rotate(const ClusterArguments& arguments) {
   TF_ASSIGN(const Cluster before, Cluster::Open(arguments.directory));
-  const auto replace_keys = [&] { return ReplaceKeys(before.directory, arguments.name, arguments.timeout); };
+  const auto replace_keys = [&] {
+    return ReplaceKeys(before.directory, arguments.name, arguments.timeout);
+  };
   // Between the change and its new card, no member has that name.
   if (Exists(before.directory / arguments.name / kNewKeysDirectory)) return replace_keys();
   TF_ASSIGN(const Member* member, before.FindLocal(arguments.name));
@@ -518,7 +521,8 @@ void AddClusterCommands(Command program) {
   Command add = declare("add", "Add a member to the running cluster, and print its name", Add);
   add.Add("--role", arguments->role, "What it is").OneOf({"validator", "follower"}).Required();
   Command remove = declare("remove", "Take a node out of the running cluster, and stop it", Remove);
-  Command rotate = declare("rotate", "Give a validator new keys, or a follower a new TLS key", Rotate);
+  Command rotate =
+      declare("rotate", "Give a validator new keys, or a follower a new TLS key", Rotate);
   for (Command* command : {&remove, &rotate}) {
     command->Add("name", arguments->name, "Such as v0 or f0").Named("").Required();
   }

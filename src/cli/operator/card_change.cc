@@ -108,8 +108,9 @@ Result<Card> SignNextCard(const NodeConfig& config, const Member& own, const Car
       return Error(Code::kExists, "{} has that address or certificate", other.endpoint.name);
     }
   }
-  return SignOwnCard({own.endpoint.cards->ledger(), key, newest.serial, change.joins ? config.name : newest.name},
-                     change.address.value_or(own.endpoint.address), identity);
+  return SignOwnCard(
+      {own.endpoint.cards->ledger(), key, newest.serial, change.joins ? config.name : newest.name},
+      change.address.value_or(own.endpoint.address), identity);
 }
 
 // Moves the key that the member's card names into place, if a renewal has yet to.

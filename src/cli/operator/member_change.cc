@@ -70,7 +70,8 @@ Status SignWithKey(const Network& network, const SigningKey& key, Proposal& prop
 Status SignAsMember(const Network& network, const TargetArguments& member, Proposal& proposal) {
   TF_ASSIGN(const Target target, ResolveMember(member));
   TF_ASSIGN(const NodeConfig config, ConfigOf(target));
-  if (config.signing_key.empty()) return Error(Code::kInvalid, "{} has no signing key", config.name);
+  if (config.signing_key.empty())
+    return Error(Code::kInvalid, "{} has no signing key", config.name);
   TF_ASSIGN(const SigningKey key, LoadSigningKey(config.signing_key));
   TF_TRY(SignWithKey(network, key, proposal));
   if (std::ranges::count(proposal.added, key.public_key(), &Proposal::Party::key) == 0) return {};
@@ -95,13 +96,15 @@ Result<Version> SubmitProposal(const Target& target, const Proposal& proposal, D
     // The handover is the proof, whatever the node has said.
     SeekNews(book, [&] { return has_ended() || !is_acknowledged; });
     if (!has_ended()) TF_TRY(sent);
-    if (!has_ended()) return Error(Code::kUnavailable, "no member shows the handover: submit it again");
+    if (!has_ended())
+      return Error(Code::kUnavailable, "no member shows the handover: submit it again");
   }
   const Handover made = book.chain().HandoverInto(proposal.epoch);
   if (made.record != change.record) return proposal.ToNextChange(target.network).status();
   // A member that has been removed can no longer tell.
   if (!is_acknowledged && options.first_node < options.nodes.size()) {
-    const Status served = client.Call(&v1::Ledger::Stub::GetHeader, v1::GetHeaderRequest()).status();
+    const Status served =
+        client.Call(&v1::Ledger::Stub::GetHeader, v1::GetHeaderRequest()).status();
     TF_TRY(served.During("the change is final, but its validators do not serve yet"));
   }
   return made.version();
@@ -112,23 +115,28 @@ Status Rekey(const TargetArguments& member, const Path& keys) {
   TF_ASSIGN(const NodeConfig config, ConfigOf(named));
   TF_ASSIGN(const Target target, ResolveTarget({.config = *named.config}));
   TF_ASSIGN(const SigningKey key, LoadSigningKey(keys / kSigningKeyFile));
-  TF_ASSIGN(const TlsIdentity identity, LoadTlsIdentity(keys / kTlsCertificateFile, keys / kTlsKeyFile));
+  TF_ASSIGN(const TlsIdentity identity,
+            LoadTlsIdentity(keys / kTlsCertificateFile, keys / kTlsKeyFile));
   for (const Path& own : {config.signing_key, config.tls_key}) {
     if (AbsolutePath(own).parent_path() != AbsolutePath(keys)) continue;
     return Error(Code::kInvalid, "{} holds the keys that {} has now", keys.string(), config.name);
   }
   CardBook& book = *target.network.cards;
-  const auto validates = [&](const PublicKey& one) { return book.chain().newest().PlaceOf(one).has_value(); };
+  const auto validates = [&](const PublicKey& one) {
+    return book.chain().newest().PlaceOf(one).has_value();
+  };
   const auto is_added = [&] { return validates(key.public_key()); };
   if (!is_added()) SeekNews(book, is_added);
   if (!is_added()) {
-    return Error(Code::kInvalid, "the key in {} does not validate: submit the change first", keys.string());
+    return Error(Code::kInvalid, "the key in {} does not validate: submit the change first",
+                 keys.string());
   }
   const Member& own = *target.network.own;
   if (!own.key || (own.key != key.public_key() && !HasRetired(book.chain(), *own.key))) {
     return Error(Code::kInvalid, "no change has removed the present key of {}", config.name);
   }
-  const Status asked = Client(target.client).Call(&v1::Ledger::Stub::GetStatus, v1::GetStatusRequest()).status();
+  const Status asked =
+      Client(target.client).Call(&v1::Ledger::Stub::GetStatus, v1::GetStatusRequest()).status();
   if (asked.code() != Code::kUnavailable) return Error(Code::kLocked, "stop {} first", config.name);
 
   TF_ASSIGN(const Card card,
@@ -139,7 +147,8 @@ Status Rekey(const TargetArguments& member, const Path& keys) {
   if (own.key != key.public_key()) TF_TRY(RemoveFile(config.pin));
   TF_TRY(ReplaceFile(config.tls_key, identity.private_key, Secrecy::kPrivate));
   TF_TRY(ReplaceFile(config.tls_certificate, identity.certificate));
-  TF_TRY(ReplaceFile(SavedCardsOf(config), FormatNews({book.chain().EncodedAfter(), book.OwnCards()})));
+  TF_TRY(ReplaceFile(SavedCardsOf(config),
+                     FormatNews({book.chain().EncodedAfter(), book.OwnCards()})));
   TF_TRY(ReplaceFile(OwnCardPath(config.tls_certificate), FormatNews({.cards = {card}})));
   TF_TRY(RemoveFile(keys / kSigningKeyFile));
   return RemoveFile(keys / kTlsKeyFile);

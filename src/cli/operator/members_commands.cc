@@ -45,9 +45,9 @@ void PrintMembers(const Network& network, bool json) {
                       {"quorum", set.quorum()},
                       {"validators", list}});
   }
-  PrintLine(fmt::format("Epoch {}, since version {}: {} validators, a quorum of {}, and settlement rules {}",
-                        Number(set.epoch), Number(chain.floor()), validators.size(), set.quorum(),
-                        set.rules.number));
+  PrintLine(fmt::format(
+      "Epoch {}, since version {}: {} validators, a quorum of {}, and settlement rules {}",
+      Number(set.epoch), Number(chain.floor()), validators.size(), set.quorum(), set.rules.number));
   for (const Member& member : validators) {
     const std::string& address = member.endpoint.address;
     PrintLine(fmt::format("{:20} {:21} {}", member.endpoint.name,
@@ -85,7 +85,8 @@ Status Propose(const MembersArguments& arguments) {
   if (wanted.number == 0) wanted.number = network.cards->chain().newest().rules.number;
   TF_ASSIGN(const Rules rules, wanted.Parse());
   proposal.registrar = rules.registrar;
-  if (proposal.added.empty() && proposal.removed.empty() && !proposal.rules && !proposal.registrar) {
+  if (proposal.added.empty() && proposal.removed.empty() && !proposal.rules &&
+      !proposal.registrar) {
     return Error(Code::kInvalid, "give --add, --remove, --rules or --registrar");
   }
   TF_TRY(proposal.ToNextChange(network).status());
@@ -100,7 +101,8 @@ Status Sign(const MembersArguments& arguments) {
   const Network& network = target.network;
   TF_TRY(proposal.ToNextChange(network).status());
   PrintLine(proposal.Describe(network));
-  TF_TRY(Confirm("A signature cannot be taken back, and holds until some change takes effect.", arguments.yes));
+  TF_TRY(Confirm("A signature cannot be taken back, and holds until some change takes effect.",
+                 arguments.yes));
   if (arguments.keys.empty()) {
     TF_TRY(SignAsMember(network, arguments.target, proposal));
   } else {

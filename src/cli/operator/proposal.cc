@@ -21,7 +21,8 @@ Raw ReadHex(TomlTable& table, std::string_view key) {
   std::string hex;
   table.Require(key, hex);
   Raw raw;
-  if (const Result<std::string> bytes = FromHex(hex); bytes.ok() && bytes->size() == raw.bytes.size()) {
+  if (const Result<std::string> bytes = FromHex(hex);
+      bytes.ok() && bytes->size() == raw.bytes.size()) {
     std::ranges::copy(*bytes, raw.bytes.begin());
   } else {
     table.Check(key, Error(Code::kInvalid, "it must be {} hex digits", 2 * raw.bytes.size()));
@@ -138,8 +139,8 @@ std::string Proposal::Format() const {
   list("remove", removed);
   list("add", added);
   for (const auto& [key, signature] : signatures) {
-    text += fmt::format("\n[[signed]]\npublic_key = \"{}\"\nsignature = \"{}\"\n", ToHex(key.view()),
-                        ToHex(signature.view()));
+    text += fmt::format("\n[[signed]]\npublic_key = \"{}\"\nsignature = \"{}\"\n",
+                        ToHex(key.view()), ToHex(signature.view()));
   }
   return text;
 }
@@ -154,11 +155,13 @@ Result<SignedChange> Proposal::ToChange(const MemberChain& chain) const {
   TF_TRY(CheckProposal(present, next));
   for (const Party& party : removed) {
     if (std::erase(next.validators, party.key) > 0) continue;
-    return Error(Code::kInvalid, "the proposal removes {}, whose key does not validate", Quote(party.name));
+    return Error(Code::kInvalid, "the proposal removes {}, whose key does not validate",
+                 Quote(party.name));
   }
   for (const Party& party : added) {
     if (present.PlaceOf(party.key)) {
-      return Error(Code::kInvalid, "the proposal adds {}, whose key already validates", Quote(party.name));
+      return Error(Code::kInvalid, "the proposal adds {}, whose key already validates",
+                   Quote(party.name));
     }
     next.validators.push_back(party.key);
   }
@@ -169,9 +172,11 @@ Result<SignedChange> Proposal::ToChange(const MemberChain& chain) const {
   const std::string message = ChangeMessage(present, next);
   for (const auto& [key, signature] : signatures) {
     if (IsSignedBy(key, message, signature)) continue;
-    return Error(Code::kInvalid, "the proposal has been altered since {} signed it", ToHex(key.view()));
+    return Error(Code::kInvalid, "the proposal has been altered since {} signed it",
+                 ToHex(key.view()));
   }
-  return SignedChange{.record = std::move(next), .previous = present.validators, .signatures = signatures};
+  return SignedChange{
+      .record = std::move(next), .previous = present.validators, .signatures = signatures};
 }
 
 Result<SignedChange> Proposal::ToNextChange(const Network& network) const {
@@ -182,7 +187,8 @@ Result<SignedChange> Proposal::ToNextChange(const Network& network) const {
     if (made.record == change.record) {
       return Error(Code::kExists, "the change took effect at version {}", Number(made.version()));
     }
-    return Error(Code::kInvalid, "another change has begun epoch {}: propose this one again", Number(epoch));
+    return Error(Code::kInvalid, "another change has begun epoch {}: propose this one again",
+                 Number(epoch));
   }
   TF_TRY(CheckNames(*this, network));
   return change;
@@ -193,8 +199,10 @@ std::string Proposal::Describe(const Network& network) const {
   const MemberRecord& present = chain.Of(Epoch{Number(epoch) - 1});
   const MemberRecord next = ToChange(chain)->record;
   std::string text = fmt::format("Epoch {} of the ledger {}:\n", Number(epoch), Quote(ledger_id));
-  for (const auto& [name, key] : removed) text += fmt::format("  removes {} ({})\n", Escape(name), ToHex(key.view()));
-  for (const auto& [name, key] : added) text += fmt::format("  adds {} ({})\n", name, ToHex(key.view()));
+  for (const auto& [name, key] : removed)
+    text += fmt::format("  removes {} ({})\n", Escape(name), ToHex(key.view()));
+  for (const auto& [name, key] : added)
+    text += fmt::format("  adds {} ({})\n", name, ToHex(key.view()));
   if (next.rules.number != present.rules.number) {
     text += fmt::format("  switches on settlement rules {}, for good\n", next.rules.number);
   }
@@ -202,15 +210,19 @@ std::string Proposal::Describe(const Network& network) const {
     text += fmt::format("  makes any {} of these keys the registrar:\n", registrar->threshold);
     for (const OwnerKey& key : registrar->keys) text += fmt::format("    {}\n", ToHex(ViewOf(key)));
   }
-  const auto spare = [](const MemberRecord& list) { return list.validators.size() - list.quorum(); };
-  text += fmt::format("  has {} validators, of which {} may fail (now {} and {})\n",
-                      next.validators.size(), spare(next), present.validators.size(), spare(present));
+  const auto spare = [](const MemberRecord& list) {
+    return list.validators.size() - list.quorum();
+  };
+  text +=
+      fmt::format("  has {} validators, of which {} may fail (now {} and {})\n",
+                  next.validators.size(), spare(next), present.validators.size(), spare(present));
 
   const auto signers = [this](const MemberRecord& list) {
     return std::ranges::count_if(list.validators, std::bind_front(HasSigned, std::cref(*this)));
   };
-  text += fmt::format("Signed by {} of the present validators ({} needed), and {} of the new list ({} needed).",
-                      signers(present), present.quorum(), signers(next), next.quorum());
+  text += fmt::format(
+      "Signed by {} of the present validators ({} needed), and {} of the new list ({} needed).",
+      signers(present), present.quorum(), signers(next), next.quorum());
   for (const auto& [name, key] : added) {
     if (!HasSigned(*this, key)) text += fmt::format("\nThe added key of {} must sign.", name);
   }

@@ -69,7 +69,8 @@ Status Keygen(const MemberArguments& arguments) {
                         arguments.name, (directory / kEntryFile).string(),
                         role == Role::kValidator ? "a new network's" : "the network's",
                         role == Role::kFollower ? kFollowersFile : kGenesisFile));
-  if (role == Role::kValidator) PrintLine("For a ledger that has started, give it to `members propose --add` instead.");
+  if (role == Role::kValidator)
+    PrintLine("For a ledger that has started, give it to `members propose --add` instead.");
   return {};
 }
 

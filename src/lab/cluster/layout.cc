@@ -230,7 +230,8 @@ Result<std::vector<Path>> PlanCluster(const Path& directory, const ClusterShape&
   return std::vector<Path>(shares.begin(), shares.end());
 }
 
-Result<Member> CreateFollower(const Path& directory, const Network& network, const Member& model, const std::string& prefix) {
+Result<Member> CreateFollower(const Path& directory, const Network& network, const Member& model,
+                              const std::string& prefix) {
   std::string name = prefix + "0";
   for (int index = 1; network.Find(name).ok() || Exists(directory / name); ++index) {
     name = prefix + std::to_string(index);
@@ -241,7 +242,8 @@ Result<Member> CreateFollower(const Path& directory, const Network& network, con
   for (const auto* list : {&network.entries, &network.members}) {
     for (const Member& member : *list) {
       const Result<HostAndPort> taken = ParseAddress(member.endpoint.address);
-      if (taken.ok() && taken->host == beside.host) port = std::max(port, taken->port + kPortsPerMember);
+      if (taken.ok() && taken->host == beside.host)
+        port = std::max(port, taken->port + kPortsPerMember);
     }
   }
   while (FirstBusyPort(port, kPortsPerMember)) port += kPortsPerMember;

@@ -53,7 +53,8 @@ Result<std::vector<Path>> PlanCluster(const Path& directory, const ClusterShape&
 
 // Makes the directory of a new follower on this machine, with the settings of the local node
 // `model`, and gives its entry. It lists it nowhere.
-Result<Member> CreateFollower(const Path& directory, const Network& network, const Member& model, const std::string& prefix);
+Result<Member> CreateFollower(const Path& directory, const Network& network, const Member& model,
+                              const std::string& prefix);
 
 // Fails if something that the shape sets differs from the cluster that is there.
 Status CheckSameShape(const Path& directory, const Network& network, const ClusterShape& shape);

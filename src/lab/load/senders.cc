@@ -71,7 +71,8 @@ Status Payer::Audit(Verifier& verifier) {
                name_, sequence_, reply.version(), reply.entries(0).sequence());
 }
 
-Prover::Prover(const ClientOptions& options, Genesis genesis, const Accounts& accounts, std::uint64_t seed)
+Prover::Prover(const ClientOptions& options, Genesis genesis, const Accounts& accounts,
+               std::uint64_t seed)
     : client_(options),
       verifier_(std::move(genesis), options.book),
       accounts_(accounts),

@@ -51,7 +51,8 @@ class Payer {
 // Makes fresh reads of balances, and verifies every proof.
 class Prover {
  public:
-  Prover(const ClientOptions& options, Genesis genesis, const Accounts& accounts, std::uint64_t seed);
+  Prover(const ClientOptions& options, Genesis genesis, const Accounts& accounts,
+         std::uint64_t seed);
 
   Status Read(std::uint64_t count);
 

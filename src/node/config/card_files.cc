@@ -47,7 +47,8 @@ void KeepNewsIn(const Path& path, CardBook& book) {
     if (text.empty()) return;
     // The first newline ends any line that a crash cut short.
     if (const Status added = AppendToFile(path, '\n' + text); !added.ok()) {
-      PrintNote(added.During("The validators have changed, and the next command will not know").message());
+      PrintNote(added.During("The validators have changed, and the next command will not know")
+                    .message());
     }
   });
 }

@@ -78,7 +78,8 @@ std::size_t MaxMessageBytes(Role from, Role to) {
 }  // namespace
 
 std::vector<Member> PeersIn(Roll roll, const Member& own) {
-  const Role own_role = std::ranges::find_if(roll.present, std::bind_front(IsSameMember, own))->role;
+  const Role own_role =
+      std::ranges::find_if(roll.present, std::bind_front(IsSameMember, own))->role;
   std::vector<Member> peers = std::move(roll.present);
   peers.insert(peers.end(), roll.leavers.begin(), roll.leavers.end());
   for (Member& peer : peers) {

@@ -1,6 +1,7 @@
 #pragma once
 
-// Who is in a network, from the genesis file, the followers file, and the handovers and cards that are known.
+// Who is in a network, from the genesis file, the followers file, and the handovers and cards that
+// are known.
 
 #include <cstdint>
 #include <optional>
@@ -33,7 +34,7 @@ struct Network {
   std::optional<std::uint64_t> least_memory_bytes;
   std::vector<Member> entries;  // As the files have them: the founders, the stubs, the followers.
   std::vector<Member> members;  // As Roll::present.
-  std::optional<Member> own;  // The member whose files these are, if any.
+  std::optional<Member> own;    // The member whose files these are, if any.
   std::shared_ptr<CardBook> cards;  // Loading sets it.
 
   // Brings the members up to date with this, and with whatever else the book has learnt.

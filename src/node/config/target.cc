@@ -21,7 +21,8 @@ Result<Network> LoadClusterNetwork(const Path& directory) {
             LoadNetwork(directory / kGenesisFile, Exists(followers) ? followers : Path()));
   News local;
   for (const Member& member : network.members) {
-    TF_ASSIGN(const News own, LoadNews(OwnCardPath(directory / member.endpoint.name / kTlsCertificateFile)));
+    TF_ASSIGN(const News own,
+              LoadNews(OwnCardPath(directory / member.endpoint.name / kTlsCertificateFile)));
     local.cards.insert(local.cards.end(), own.cards.begin(), own.cards.end());
   }
   network.Learn(local);
@@ -74,7 +75,8 @@ Result<Target> ResolveTarget(const TargetArguments& arguments) {
       if (member.role == Role::kValidator) target.trusted_nodes = client.nodes.size();
     }
     if (client.nodes.empty() || !client.nodes[0].validates) {
-      return Error(Code::kUnavailable, "no validator's address is known: put a member's cards in {}", kCardsFile);
+      return Error(Code::kUnavailable,
+                   "no validator's address is known: put a member's cards in {}", kCardsFile);
     }
     client.follows_validators = true;
     target.submitting_nodes = client.nodes.size();

@@ -23,7 +23,8 @@ constexpr std::chrono::sys_days kNever = std::chrono::year(9999) / 1 / 1;
 
 Status CheckIsSameMember(const MemberSetup& running, const MemberSetup& read) {
   if (read.network.ledger_id != running.network.ledger_id ||
-      read.network.cards->chain().founders().hash != running.network.cards->chain().founders().hash) {
+      read.network.cards->chain().founders().hash !=
+          running.network.cards->chain().founders().hash) {
     return Error(Code::kMismatch, "{} has another ledger id or other validators",
                  read.config.genesis.string());
   }
@@ -156,9 +157,12 @@ void LiveMembers::FollowCards(const std::set<std::string>& refused) {
   const std::lock_guard lock(changing_);
   if (stopped_) return;
   const std::size_t guests = guests_.size();
-  if (Members()[Number(setup_.self)].role == Role::kValidator) guests_.insert(refused.begin(), refused.end());
+  if (Members()[Number(setup_.self)].role == Role::kValidator)
+    guests_.insert(refused.begin(), refused.end());
   IntroduceFollowers();
-  if (book_.changes() != applied_changes_ || guests_.size() != guests || NeedsLeavers() != has_leavers_) return Apply();
+  if (book_.changes() != applied_changes_ || guests_.size() != guests ||
+      NeedsLeavers() != has_leavers_)
+    return Apply();
   SaveCardsIfNew();
 }
 
@@ -231,8 +235,11 @@ void LiveMembers::IntroduceFollowers() {
 void LiveMembers::SaveCardsIfNew() {
   const std::vector<Card> cards = book_.OwnCards();
   const MemberChain chain = book_.chain();
-  if (std::ranges::equal(cards, saved_, {}, &Card::signature) && Number(chain.epoch()) == saved_handovers_) return;
-  const Status status = ReplaceFile(SavedCardsOf(setup_.config), FormatNews({chain.EncodedAfter(), cards}));
+  if (std::ranges::equal(cards, saved_, {}, &Card::signature) &&
+      Number(chain.epoch()) == saved_handovers_)
+    return;
+  const Status status =
+      ReplaceFile(SavedCardsOf(setup_.config), FormatNews({chain.EncodedAfter(), cards}));
   NoteProblem(save_problem_, status.During("it cannot save the members' cards"));
   if (!status.ok()) return;
   saved_handovers_ = Number(chain.epoch());
@@ -272,7 +279,8 @@ void LiveMembers::Describe(v1::NodeStatus& status) {
   const MemberChain chain = book_.chain();
   const std::lock_guard lock(mutex_);
   const Member& self = table_.members()[Number(setup_.self)];
-  status.mutable_role()->assign(self.key && HasRetired(chain, *self.key) ? "retired" : RoleName(self.role));
+  status.mutable_role()->assign(self.key && HasRetired(chain, *self.key) ? "retired"
+                                                                         : RoleName(self.role));
   status.set_epoch(Number(chain.epoch()));
   std::vector<std::string> problems = {card_problem_, reload_problem_, save_problem_};
   std::erase(problems, "");

@@ -1,8 +1,8 @@
 #pragma once
 
-// Who a running process knows, and what each may do. Three things change that: its operator's files,
-// when they are reloaded, cards and handovers. All end in Apply, which tells the protocol, the transport and
-// the door.
+// Who a running process knows, and what each may do. Three things change that: its operator's
+// files, when they are reloaded, cards and handovers. All end in Apply, which tells the protocol,
+// the transport and the door.
 
 #include <cstdint>
 #include <map>
@@ -74,8 +74,8 @@ class LiveMembers {
   std::uint64_t own_serial_saved_ = 0;
   Protocol protocol_;
 
-  std::mutex changing_;  // Held through each change, and guards the next group.
-  ServerOptions files_;  // As they were last taken.
+  std::mutex changing_;           // Held through each change, and guards the next group.
+  ServerOptions files_;           // As they were last taken.
   std::set<std::string> guests_;  // Their certificates.
   std::uint64_t applied_changes_ = 0;
   Epoch applied_epoch_{};

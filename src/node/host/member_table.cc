@@ -25,7 +25,8 @@ std::vector<NodeId> MemberTable::Reserve(const std::vector<PublicKey>& validator
   std::vector<NodeId> numbers;
   for (const PublicKey& key : validators) {
     const Member member{.endpoint = {.welcome = Welcome::kGone}, .key = key};
-    if (Number(numbers.emplace_back(NumberOf(member))) == members_.size()) members_.push_back(member);
+    if (Number(numbers.emplace_back(NumberOf(member))) == members_.size())
+      members_.push_back(member);
   }
   return numbers;
 }

@@ -104,7 +104,8 @@ void AddStanding(const v1::NodeStatus& status, Metrics& metrics) {
   metrics.Gauge("certified_version", "The newest certificate held.", status.certified());
   metrics.Gauge("acknowledged_version", "The newest marker known to be on a quorum.",
                 status.acknowledged());
-  metrics.Gauge("epoch", "How many changes of the validators or rules it knows of.", status.epoch());
+  metrics.Gauge("epoch", "How many changes of the validators or rules it knows of.",
+                status.epoch());
   metrics.Gauge("term", "The ordering term.", status.term());
   metrics.Gauge("linked_peers", "Peers with an open connection.",
                 std::ranges::count_if(status.peers(), &v1::PeerStatus::linked));

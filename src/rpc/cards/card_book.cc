@@ -47,14 +47,17 @@ void CardBook::CallRollLocked() {
 
 bool CardBook::Learn(const Card& card) {
   const std::lock_guard lock(mutex_);
-  const auto signs = [&](const Member& one) { return one.key == card.key && MaySign(one, card.kind); };
+  const auto signs = [&](const Member& one) {
+    return one.key == card.key && MaySign(one, card.kind);
+  };
   const Card* const known = FindLocked(card.key, card.kind);
   // A leaver's first card tells a member that has restarted how to reach it. It signs no more.
   if (std::ranges::none_of(roll_.present, signs) &&
       (known != nullptr || std::ranges::none_of(roll_.leavers, signs))) {
     return false;
   }
-  if (card.serial <= (known != nullptr ? known->serial : 0) || !card.IsGenuine(ledger_)) return false;
+  if (card.serial <= (known != nullptr ? known->serial : 0) || !card.IsGenuine(ledger_))
+    return false;
   const bool renames = card.name != (known != nullptr ? known->name : "");
   std::erase_if(cards_, [known](const auto& entry) { return &entry.second == known; });
   cards_.emplace(LabelOf(card.key, card.kind), card);

@@ -1,7 +1,8 @@
 #pragma once
 
 // Cards and handovers travel on short connections of their own, with one question and one answer.
-// Neither end checks the other's certificate, since a card is how a new certificate comes to be known.
+// Neither end checks the other's certificate, since a card is how a new certificate comes to be
+// known.
 
 #include <functional>
 #include <memory>

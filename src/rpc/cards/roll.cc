@@ -27,7 +27,8 @@ bool HasRetired(const MemberChain& chain, const PublicKey& key) {
 }
 
 Roll CallRoll(std::span<const Member> entries, const std::optional<Member>& own,
-              const MemberChain& chain, const std::function<std::string(const PublicKey&)>& name_of) {
+              const MemberChain& chain,
+              const std::function<std::string(const PublicKey&)>& name_of) {
   const auto is_own = [&](const Member& one) { return own && IsSameMember(*own, one); };
   std::vector<Member> listed(entries.begin(), entries.end());
   if (own && std::ranges::none_of(listed, is_own)) listed.push_back(*own);

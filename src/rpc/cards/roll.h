@@ -27,7 +27,8 @@ struct Roll {
 // `own` is the member whose files these are. It keeps its name, and is at least a follower. One
 // that has no name, or whose name is taken, is called by the start of its key.
 Roll CallRoll(std::span<const Member> entries, const std::optional<Member>& own,
-              const MemberChain& chain, const std::function<std::string(const PublicKey&)>& name_of);
+              const MemberChain& chain,
+              const std::function<std::string(const PublicKey&)>& name_of);
 
 // Whether the key validated in some epoch, and does not in the newest.
 bool HasRetired(const MemberChain& chain, const PublicKey& key);

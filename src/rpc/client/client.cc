@@ -86,7 +86,8 @@ bool FailedToConnect(const grpc::Status& reported) {
 Answer AnswerOf(const Endpoint& node, const grpc::Status& reported) {
   const Status status = FromGrpc(reported);
   if (!FailedToConnect(reported)) {
-    return {status.During(node.name), true, IsFromNode(reported) && OrderedNothing(status.code()), IsFromNode(reported)};
+    return {status.During(node.name), true, IsFromNode(reported) && OrderedNothing(status.code()),
+            IsFromNode(reported)};
   }
   const Endpoint current = Current(node);
   if (const Result<Validity> validity = ValidityOf(current.certificate); validity.ok()) {
@@ -106,7 +107,11 @@ Answer AnswerOf(const Endpoint& node, const grpc::Status& reported) {
 class Client::Tour {
  public:
   Tour(Client& client, const Errand& errand, Epoch epoch)
-      : client_(client), options_(client.options_), errand_(errand), epoch_(epoch), channels_(client.channels_) {
+      : client_(client),
+        options_(client.options_),
+        errand_(errand),
+        epoch_(epoch),
+        channels_(client.channels_) {
     BeginRound();
   }
 
@@ -321,7 +326,8 @@ void Client::MoveTo(std::size_t node) {
 bool Client::FollowValidators() {
   const std::shared_ptr<CardBook>& book = options_.book;
   const std::uint64_t changes = book->changes();
-  if (std::exchange(followed_changes_, changes) == changes || book->epoch() == Epoch{0}) return false;
+  if (std::exchange(followed_changes_, changes) == changes || book->epoch() == Epoch{0})
+    return false;
   std::vector<Endpoint> nodes;
   for (Member& member : book->Members()) {
     Endpoint& node = member.endpoint;
@@ -330,7 +336,8 @@ bool Client::FollowValidators() {
     if (node.validates ? !node.address.empty() : was_asked) nodes.push_back(std::move(node));
   }
   const auto identity = [](const Endpoint& node) { return std::tie(node.name, node.certificate); };
-  if (nodes.empty() || std::ranges::equal(nodes, options_.nodes, {}, identity, identity)) return false;
+  if (nodes.empty() || std::ranges::equal(nodes, options_.nodes, {}, identity, identity))
+    return false;
   const auto same = std::ranges::find(nodes, current_node().name, &Endpoint::name);
   current_ = same != nodes.end() ? same - nodes.begin() : current_ % nodes.size();
   options_.nodes = std::move(nodes);

@@ -75,7 +75,8 @@ Status Verifier::CheckSignatures(const Certificate& certificate) {
       certified_.reset();
     }
     if (header.version < chain_.floor() && chain_.NamedBy(header) != nullptr) {
-      return Error(Code::kUnavailable, "its certificate is from before the validators changed at version {}",
+      return Error(Code::kUnavailable,
+                   "its certificate is from before the validators changed at version {}",
                    Number(chain_.floor()));
     }
   }

@@ -19,12 +19,14 @@ Result<TransactionRecords> ReadLeaf(std::string_view leaf);
 // Whether two entries say the same of a key, whatever their proofs.
 bool SameContent(const v1::Entry& a, const v1::Entry& b);
 
-// Checks a node's replies against the genesis and the handovers that follow from it, trusting nothing else. A reply that fails is
-// kCorrupt, or kUnavailable if its node may only be an epoch behind. One thread at a time may call it.
+// Checks a node's replies against the genesis and the handovers that follow from it, trusting
+// nothing else. A reply that fails is kCorrupt, or kUnavailable if its node may only be an epoch
+// behind. One thread at a time may call it.
 class Verifier {
  public:
   // The genesis state is read only for a ledger that is still at version 0.
-  // It asks the book's members for any handover that it lacks, and trusts only the newest epoch (M8).
+  // It asks the book's members for any handover that it lacks, and trusts only the newest epoch
+  // (M8).
   Verifier(Genesis genesis, std::shared_ptr<CardBook> book);
   // For what was saved long ago. It asks nobody, and trusts each epoch for its own versions.
   Verifier(Genesis genesis, MemberChain chain);

@@ -244,7 +244,9 @@ bool Peer::Wants(const RecordHeader& header, std::size_t bytes) {
 bool Peer::IsVouchedFor(std::size_t reply_bytes) {
   std::map<NodeId, std::size_t>& offers = context_.largest_offers;
   if (offers.contains(id_)) offers[id_] = std::max(offers[id_], reply_bytes);
-  const auto as_large = [&](const auto& offer) { return offer.second + kReplySlackBytes >= reply_bytes; };
+  const auto as_large = [&](const auto& offer) {
+    return offer.second + kReplySlackBytes >= reply_bytes;
+  };
   return std::cmp_greater(3 * std::ranges::count_if(offers, as_large), offers.size());
 }
 

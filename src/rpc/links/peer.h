@@ -39,8 +39,8 @@ struct PeerContext {
   std::size_t queue_bytes = 0;
   std::size_t max_reply_bytes = 0;
   std::map<NodeId, std::size_t> largest_offers;  // Each validator's, of a reply.
-  Turnstile& replies;                       // Room for large ones on their way in.
-  std::optional<CallThreads> threads;       // For name servers and for the receiver's calls.
+  Turnstile& replies;                            // Room for large ones on their way in.
+  std::optional<CallThreads> threads;            // For name servers and for the receiver's calls.
   Receiver* receiver = nullptr;
   // The replies that were given up as too slow, until one as large has come from any peer.
   struct {

@@ -42,7 +42,18 @@ from tallyfold.ledger import (
     Versioned,
     Write,
 )
-from tallyfold.operations import Change, Cover, Group, Hold, OpenAsset, Post, SetOwner, Step, Tick, Void
+from tallyfold.operations import (
+    Change,
+    Cover,
+    Group,
+    Hold,
+    OpenAsset,
+    Post,
+    SetOwner,
+    Step,
+    Tick,
+    Void,
+)
 from tallyfold.signing import Batch, Signer, SigningKey
 
 __all__ = [

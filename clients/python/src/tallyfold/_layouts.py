@@ -5,7 +5,9 @@ from typing import Any, Literal
 
 from tallyfold import operations
 
-Form = Literal["name", "number", "reference", "puts", "names", "keys", "signatures", "consents", "steps"]
+Form = Literal[
+    "name", "number", "reference", "puts", "names", "keys", "signatures", "consents", "steps"
+]
 RAW_BYTES = {"keys": 32, "signatures": 64, "consents": 96}
 HAS_SENDER = 0x80  # Added to the kind of a numbered transaction.
 
@@ -30,7 +32,18 @@ _LAYOUTS = (
     _layout(1, "open", operations.Open, "name", "number"),
     _layout(2, "transfer", operations.Transfer, "name", "name", "number"),
     _layout(3, "write", operations.Write, "puts", "names"),
-    _layout(4, "change", operations.Change, "number", "keys", "number", "number", "keys", "keys", "consents"),
+    _layout(
+        4,
+        "change",
+        operations.Change,
+        "number",
+        "keys",
+        "number",
+        "number",
+        "keys",
+        "keys",
+        "consents",
+    ),
     _layout(5, "tick", operations.Tick, "number"),
     _layout(6, "cover", operations.Cover, "number", "number", "keys", "signatures"),
     _layout(7, "group", operations.Group, "reference", "steps"),

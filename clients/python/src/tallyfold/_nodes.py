@@ -371,7 +371,11 @@ class Nodes:
     """Stays with one node until it fails or is late. Any thread may call it."""
 
     def __init__(
-        self, cards: Cards, identity: Identity | None, timeout_seconds: float, attempt_seconds: float
+        self,
+        cards: Cards,
+        identity: Identity | None,
+        timeout_seconds: float,
+        attempt_seconds: float,
     ) -> None:
         self._cards = cards
         self._identity = identity

@@ -30,9 +30,7 @@ def tree_of(header: Header) -> TreeHead:
 class Verifier:
     """Any thread may call it."""
 
-    def __init__(
-        self, cards: Cards, witness: Callable[[Header, int], None]
-    ) -> None:
+    def __init__(self, cards: Cards, witness: Callable[[Header, int], None]) -> None:
         """`witness` gets the header and term of each sound certificate, and may refuse it."""
         self._witness = witness
         self._cards = cards
@@ -97,9 +95,7 @@ class Verifier:
             request = pb.GetHeaderRequest(version=0)
             try:
                 with closing(Node(validator, None, self._cards)) as node:
-                    reply = node.call(
-                        "GetHeader", request, pb.GetHeaderReply, _ASKING_SECONDS
-                    )
+                    reply = node.call("GetHeader", request, pb.GetHeaderReply, _ASKING_SECONDS)
             except TallyfoldError:
                 return None
             return from_header(reply.confirmation.header)
