@@ -250,6 +250,8 @@ class Engine {
   virtual Phase phase() const = 0;
   virtual std::optional<Committed> committed() const = 0;
   virtual CommitPoint floor() const = 0;
+  // The `validators` of version 0.
+  virtual Hash founders() const = 0;
   virtual Result<std::shared_ptr<const Snapshot>> ReadAt(Version version) const = 0;
   virtual Result<Header> HeaderAt(Version version) const = 0;
   // It works after version 0 has gone, unless the engine was restored and never given the proof, or

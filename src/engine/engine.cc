@@ -24,6 +24,7 @@ class LocalEngine final : public Engine {
   EngineStatistics statistics() const override { return lifecycle_.statistics(); }
   WorkerPool& workers() override { return *lifecycle_.site().workers; }
   CommitPoint floor() const override { return gate().Summarize().floor; }
+  Hash founders() const override { return lifecycle_.site().options.validators; }
 
   std::optional<Committed> committed() const override {
     const std::shared_ptr<const OverallMarker> marker = gate().marker();

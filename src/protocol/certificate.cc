@@ -3,9 +3,9 @@
 #include <algorithm>
 
 #include "base/check.h"
-#include "engine/marker.h"
 #include "merkle/accumulator.h"
 #include "merkle/ledger_leaves.h"
+#include "tallyfold/directory.h"
 
 namespace tallyfold {
 namespace {

@@ -6,7 +6,6 @@
 #include "base/check.h"
 #include "disk/files.h"
 #include "disk/side_file.h"
-#include "engine/marker.h"
 
 namespace tallyfold {
 namespace {
@@ -18,8 +17,7 @@ std::array<SideFile, 2> CopiesIn(Disk& disk, const std::string& directory) {
           SideFile(disk, JoinPath(directory, "handovers.b"), kFormat)};
 }
 
-Result<std::vector<std::string>> ReadCopy(const SideFile& copy, const ValidatorSet& founders) {
-  const Identity expected{founders.ledger, founders.hash};
+Result<std::vector<std::string>> ReadCopy(const SideFile& copy, const Identity& expected) {
   Identity found = expected;
   std::vector<std::string> handovers;
   TF_TRY(copy.Read([&](Reader& reader, std::uint8_t /*format*/) {
@@ -35,37 +33,52 @@ Result<std::vector<std::string>> ReadCopy(const SideFile& copy, const ValidatorS
 
 }  // namespace
 
+Result<StoredHandovers> ReadStoredHandovers(Disk& disk, const std::string& directory,
+                                            const Identity& identity) {
+  StoredHandovers stored;
+  for (const SideFile& copy : CopiesIn(disk, directory)) {
+    Result<std::vector<std::string>> held = ReadCopy(copy, identity);
+    if (held.status().code() != Code::kCorrupt) TF_TRY(held.status());
+    if (!held.ok()) {
+      stored.damage = held.status();
+    } else if (held->size() > stored.encoded.size()) {
+      stored.encoded = *std::move(held);
+    }
+  }
+  return stored;
+}
+
+Status WriteHandovers(Disk& disk, const std::string& directory, const Identity& identity,
+                      const std::vector<std::string>& encoded) {
+  if (encoded.empty()) return {};
+  std::string fields;
+  PutHash(fields, identity.ledger);
+  PutHash(fields, identity.validators);
+  PutVarint(fields, encoded.size());
+  for (const std::string& handover : encoded) PutBytes(fields, handover);
+  for (const SideFile& copy : CopiesIn(disk, directory)) {
+    const Result<std::vector<std::string>> held = ReadCopy(copy, identity);
+    if (held.status().code() != Code::kCorrupt) TF_TRY(held.status());
+    if (!held.ok() || (held->size() <= encoded.size() && *held != encoded))
+      TF_TRY(copy.Write(fields));
+  }
+  // An earlier run may have been killed before it synced a name.
+  return disk.SyncDirectory(directory);
+}
+
 Result<MemberChain> ReadHandovers(Disk& disk, const std::string& directory,
                                   const ValidatorSet& founders, WorkerPool* workers) {
+  TF_ASSIGN(const StoredHandovers stored,
+            ReadStoredHandovers(disk, directory, {founders.ledger, founders.hash}));
+  if (stored.encoded.empty()) TF_TRY(stored.damage);
   MemberChain chain(founders);
-  Status damage;
-  for (const SideFile& copy : CopiesIn(disk, directory)) {
-    const Result<std::vector<std::string>> handovers = ReadCopy(copy, founders);
-    if (handovers.status().code() == Code::kCorrupt) {
-      damage = handovers.status();
-      continue;
-    }
-    TF_TRY(handovers.status());
-    TF_TRY(chain.AddEncoded(*handovers, workers).During(copy.path()));
-  }
-  if (chain.epoch() == Epoch{0}) TF_TRY(damage);
+  TF_TRY(chain.AddEncoded(stored.encoded, workers).During(directory));
   return chain;
 }
 
 Status WriteHandovers(Disk& disk, const std::string& directory, const MemberChain& chain) {
-  if (chain.epoch() == Epoch{0}) return {};
-  std::string fields;
-  PutHash(fields, chain.founders().ledger);
-  PutHash(fields, chain.founders().hash);
-  PutVarint(fields, Number(chain.epoch()));
-  for (const std::string& handover : chain.EncodedAfter()) PutBytes(fields, handover);
-  for (const SideFile& copy : CopiesIn(disk, directory)) {
-    const Result<std::vector<std::string>> held = ReadCopy(copy, chain.founders());
-    if (held.status().code() != Code::kCorrupt) TF_TRY(held.status());
-    if (!held.ok() || held->size() < Number(chain.epoch())) TF_TRY(copy.Write(fields));
-  }
-  // An earlier run may have been killed before it synced a name.
-  return disk.SyncDirectory(directory);
+  const ValidatorSet& founders = chain.founders();
+  return WriteHandovers(disk, directory, {founders.ledger, founders.hash}, chain.EncodedAfter());
 }
 
 }  // namespace tallyfold

@@ -92,6 +92,15 @@ const ValidatorSet* MemberChain::NamedBy(const Header& header) const {
   return nullptr;
 }
 
+bool MemberChain::Voids(const Header& header) const {
+  const ValidatorSet* set = NamedBy(header);
+  if (set == nullptr) return false;
+  if (&At(header.version) != set) return true;
+  if (set->epoch == epoch()) return false;
+  const Header& last = HandoverInto(Next(set->epoch)).header();
+  return header.version == last.version && header != last;
+}
+
 Status MemberChain::Add(const Handover& handover, WorkerPool* workers) {
   const Epoch opened = handover.record.epoch;
   if (opened == Epoch{0}) return Error(Code::kCorrupt, "only the genesis opens epoch 0");
@@ -141,15 +150,10 @@ Status MemberChain::Check(const Certificate& certificate, Trust trust, WorkerPoo
   const ValidatorSet* set = NamedBy(header);
   if (set == nullptr)
     return refuse("belongs to another genesis, or to an epoch whose handover is missing");
-  if (&At(header.version) != set) {
-    return refuse(
-        fmt::format("is by epoch {}, which did not have that version", Number(set->epoch)));
-  }
-  if (set->epoch < epoch()) {
-    const Header& last = HandoverInto(Next(set->epoch)).header();
-    if (header != last && (trust == Trust::kNewest || header.version == last.version)) {
-      return refuse(fmt::format("is by epoch {}, which has handed over", Number(set->epoch)));
-    }
+  if (Voids(header)) return refuse("is of a history that a handover has ruled out");
+  if (trust == Trust::kNewest && set->epoch < epoch() &&
+      header != HandoverInto(Next(set->epoch)).header()) {
+    return refuse(fmt::format("is by epoch {}, which has handed over", Number(set->epoch)));
   }
   return CheckCertificate(*set, certificate, workers);
 }

@@ -68,6 +68,8 @@ class MemberChain {
   const ValidatorSet& At(Version version) const;
   // Whom the header names. It is null for another ledger's header, or a later epoch's.
   const ValidatorSet* NamedBy(const Header& header) const;
+  // Whether a handover rules the header out, though it names a known epoch (M4).
+  bool Voids(const Header& header) const;
 
   // Verifies the next handover and adds it. One that is already known changes nothing. One that
   // skips an epoch is kNotReady, a forged one kCorrupt, and a genuine rival of a known one

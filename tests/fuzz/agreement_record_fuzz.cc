@@ -1,11 +1,12 @@
 #include "base/check.h"
 #include "protocol/halt_record.h"
+#include "protocol/members.h"
 #include "replica/voting/vote_log.h"
 
 using namespace tallyfold;
 
-// Certificates, markers' evidence, vote log frames and halt records. Whatever decodes must encode
-// to the same bytes, and nothing that a fuzzer can make is a good certificate.
+// Certificates, markers' evidence, changes, handovers, vote log frames and halt records. Whatever
+// decodes must encode to the same bytes, and nothing that a fuzzer can make is a good certificate.
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   const std::string_view bytes(reinterpret_cast<const char*>(data), size);
   static const Genesis genesis{"fuzz", {SigningKey::Insecure("validator").public_key()}};
@@ -17,6 +18,14 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   if (const auto confirmation = DecodeConfirmation(bytes); confirmation.ok()) {
     TF_CHECK(EncodeConfirmation(confirmation->certificate, confirmation->path) == bytes);
     TF_CHECK(!CheckCommitted(genesis, {{}, std::string(bytes)}).ok());
+  }
+  if (const auto change = DecodeChange(bytes); change.ok()) {
+    TF_CHECK(EncodeChange(*change) == bytes);
+    TF_CHECK(!CheckChange(genesis.Founders(), *change).ok());
+  }
+  if (const auto handover = DecodeHandover(bytes); handover.ok()) {
+    TF_CHECK(EncodeHandover(*handover) == bytes && size <= kMaxHandoverBytes);
+    TF_CHECK(!MemberChain(genesis.Founders()).Add(*handover).ok());
   }
   if (const auto record = replica::DecodeVoteRecord(bytes); record.ok()) {
     // Its format may be an earlier one, and zstd has many spellings of a block.

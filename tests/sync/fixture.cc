@@ -171,11 +171,15 @@ ByteList ServingLedger::RandomTransactions() {
 }
 
 void ServingLedger::Grow(std::size_t versions) {
-  for (std::size_t i = 0; i < versions; ++i) {
-    const Header header = *CommitBlock(node_.engine(), RandomTransactions());
-    const BlockRecords records = *(*node_.engine().ReadAt(header.version))->Records();
-    TF_CHECK(model_.Apply({.hash = header.block, .records = records}) == header);
-  }
+  for (std::size_t i = 0; i < versions; ++i) Commit(RandomTransactions());
+}
+
+void ServingLedger::Commit(ByteList transactions) {
+  const Header header = *CommitBlock(node_.engine(), std::move(transactions));
+  TestBlock block{header.block, *(*node_.engine().ReadAt(header.version))->Records()};
+  if (const Value record = model_.Get(model_.tip(), kMembersKey))
+    block.validators = ModelSha256(*record);
+  TF_CHECK(model_.Apply(block) == header);
 }
 
 Status ServingLedger::Feed(Engine& engine, Version last) const {

@@ -82,6 +82,7 @@ class ServingLedger {
 
   // Commits more versions, and gives them to the model.
   void Grow(std::size_t versions);
+  void Commit(ByteList transactions);
   // Commits, on another engine, the versions after its commit point up to `last`.
   Status Feed(Engine& engine, Version last) const;
 

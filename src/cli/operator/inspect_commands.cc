@@ -6,6 +6,7 @@
 #include "engine/history/opening_proof.h"
 #include "node/host/console.h"
 #include "node/host/process.h"
+#include "protocol/handover_store.h"
 #include "tallyfold/directory.h"
 
 namespace tallyfold {
@@ -72,6 +73,23 @@ Status Inspect(const DirectoryOptions& options, const ProgramContext& context) {
   return {};
 }
 
+Status VerifyHandovers(const std::string& directory, const Header& newest) {
+  const std::unique_ptr<Disk> disk = NewRealDisk();
+  TF_ASSIGN(const std::optional<Identity> identity, ReadIdentity(directory, *disk));
+  if (!identity) return {};
+  TF_ASSIGN(const StoredHandovers stored, ReadStoredHandovers(*disk, directory, *identity));
+  const auto opens_its_epoch = [&](const std::string& bytes) {
+    const Result<Handover> handover = DecodeHandover(bytes);
+    return handover.ok() && SetOf(newest.ledger, handover->record).hash == newest.validators;
+  };
+  if (stored.damage.ok() && (newest.validators == identity->validators ||
+                             std::ranges::any_of(stored.encoded, opens_its_epoch)))
+    return {};
+  return Error(Code::kCorrupt,
+               "a file of handovers is missing or damaged. The rest is whole, and the next start "
+               "mends it from the other copy or from a peer");
+}
+
 Status Verify(const DirectoryOptions& options, const ProgramContext& context) {
   TF_ASSIGN(const EngineOptions engine, ToEngineOptions(options, context));
   TF_ASSIGN(const Verification verified,
@@ -103,6 +121,7 @@ Status Verify(const DirectoryOptions& options, const ProgramContext& context) {
     return {};
   }
   const Header& header = verified.committed->header;
+  TF_TRY(VerifyHandovers(options.directory, header));
   PrintLine(fmt::format("whole: versions {} to {}, {} transactions, state root {}",
                         ToJson(verified.floor).dump(), Number(header.version),
                         verified.transactions, ToHex(header.state_root)));

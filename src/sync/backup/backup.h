@@ -14,6 +14,7 @@
 #include <string>
 #include <vector>
 
+#include "sync/backup/succession.h"
 #include "sync/history_replay.h"
 #include "sync/reply_room.h"
 #include "sync/session.h"
@@ -32,6 +33,10 @@ struct BackupContext {
   // Without it, new backups hold each version's records, and ones that hold blocks do not restore.
   RunExecutor execute;
   CertificateCheck check_certificate;
+  // Unless these are set, the validators never change. The first gives what a new backup needs for
+  // its newest header. The second gets a backup's, before its certificate is checked.
+  std::function<Result<Succession>(const Header& newest)> succession_to;
+  std::function<Status(const Succession&)> learn_succession;
   // If set, succeeds only for the ledger's own version 0, which no certificate vouches for.
   std::function<Status(const Header&)> check_genesis;
   // Makes the marker's certificate for an earlier version, from its path in a confirmed one.

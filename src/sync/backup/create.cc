@@ -110,13 +110,24 @@ class Writer {
 
   Version version() const { return origin_.newest().header.version; }
 
+  // A manifest that says only whose ledger the source has, and how far.
+  Result<Manifest> BareManifest() const {
+    Manifest manifest{.newest = origin_.newest()};
+    if (!context_.succession_to) return manifest;
+    TF_ASSIGN(Succession succession, context_.succession_to(manifest.newest.header));
+    if (succession != Succession{manifest.newest.header.validators})
+      manifest.succession = std::move(succession);
+    return manifest;
+  }
+
   // Checks that the source belongs to the directory, and finishes or gives up an interrupted
   // backup.
   Status TakeUpLast() {
+    TF_ASSIGN(const Manifest source, BareManifest());
     for (const Folder& folder : folders_) {
       if (folder.damage.code() == Code::kNewerFormat) return folder.damage;
       if (!folder.manifest) continue;
-      TF_TRY(CheckSameLedger(folder.manifest->newest.header, origin_.newest().header, folder.path));
+      TF_TRY(CheckSameLedger(folder.manifest->identity(), source.identity(), folder.path));
     }
     TF_TRY(SetAsideIfGivenUp());
     if (folders_.empty()) return {};
@@ -327,10 +338,10 @@ class Writer {
   }
 
   Result<Manifest> Plan(const std::optional<Base>& base, Version floor) {
-    Manifest plan{.newest = origin_.newest(),
-                  .piece_bytes = origin_.session().piece_bytes(),
-                  .with_records = !context_.execute,
-                  .source_had_eras = source_has_eras_};
+    TF_ASSIGN(Manifest plan, BareManifest());
+    plan.piece_bytes = origin_.session().piece_bytes();
+    plan.with_records = !context_.execute;
+    plan.source_had_eras = source_has_eras_;
     CreateOptions options = options_;
     const bool follows_gap = directory_ != context_.directory;
     if (follows_gap) options.since = std::min(floor, version());

@@ -42,7 +42,8 @@ Result<std::unique_ptr<Pin>> HoldHistory(const Engine& engine, Runtime& runtime)
 
 Result<BackupSummary> CreateBackup(const Backups& backups, const Engine& source,
                                    const CreateOptions& options) {
-  TF_ASSIGN(const BackupContext context, ContextOf(backups));
+  TF_ASSIGN(BackupContext context, ContextOf(backups));
+  context.succession_to = [&](const Header&) { return Succession{source.founders()}; };
   TF_ASSIGN(const std::unique_ptr<Pin> history, HoldHistory(source, *backups.runtime));
   return CreateBackup(context, OneSource(std::make_unique<EngineSource>("the engine", source)),
                       options);

@@ -17,7 +17,8 @@ constexpr std::string_view kMagic = "tallyfold-backup";
 constexpr std::uint32_t kFirstFormat = 1;
 constexpr std::uint32_t kFormatWithGenesis = 2;
 constexpr std::uint32_t kFormatWithCut = 3;
-constexpr std::uint32_t kNewestFormat = 4;
+constexpr std::uint32_t kFormatWithEras = 4;
+constexpr std::uint32_t kNewestFormat = 5;
 constexpr std::string_view kHalfWrittenEnd = ".new";
 constexpr std::string_view kFolderStart = "backup-";
 constexpr std::string_view kHistoryStart = "history-";
@@ -25,7 +26,8 @@ constexpr std::size_t kVersionDigits = 20;
 
 // A manifest is written in the lowest format that can hold it.
 std::uint32_t FormatOf(const Manifest& manifest) {
-  if (manifest.source_had_eras) return kNewestFormat;
+  if (manifest.succession) return kNewestFormat;
+  if (manifest.source_had_eras) return kFormatWithEras;
   if (manifest.cut_at) return kFormatWithCut;
   return manifest.genesis || manifest.with_records ? kFormatWithGenesis : kFirstFormat;
 }
@@ -100,8 +102,13 @@ std::string EncodeManifest(const Manifest& manifest) {
   if (FormatOf(manifest) == kFirstFormat) return out;
   PutBytes(out, manifest.genesis ? wire::Encode(*manifest.genesis) : "");
   PutByte(out, manifest.with_records);
-  if (manifest.source_had_eras) PutByte(out, manifest.cut_at.has_value());
+  if (FormatOf(manifest) >= kFormatWithEras) PutByte(out, manifest.cut_at.has_value());
   if (manifest.cut_at) PutVarint(out, Number(*manifest.cut_at));
+  if (!manifest.succession) return out;
+  PutByte(out, manifest.source_had_eras);
+  PutHash(out, manifest.succession->founders);
+  PutVarint(out, manifest.succession->handovers.size());
+  for (const std::string& handover : manifest.succession->handovers) PutBytes(out, handover);
   return out;
 }
 
@@ -124,10 +131,17 @@ Result<Manifest> DecodeManifest(std::string_view bytes) {
     manifest.with_records = reader.ReadBool();
   }
   if (format == kFormatWithGenesis && genesis.empty() && !manifest.with_records) reader.Fail();
-  manifest.source_had_eras = format > kFormatWithCut;
-  if (manifest.source_had_eras ? reader.ReadBool() : format == kFormatWithCut) {
+  manifest.source_had_eras = format == kFormatWithEras;
+  if (format >= kFormatWithEras ? reader.ReadBool() : format == kFormatWithCut) {
     manifest.cut_at = Version{reader.ReadVarint()};
     if (manifest.cut_at < manifest.after || manifest.cut_at >= manifest.version()) reader.Fail();
+  }
+  if (format == kNewestFormat) {
+    manifest.source_had_eras = reader.ReadBool();
+    Succession& succession = manifest.succession.emplace(reader.ReadHash());
+    for (std::size_t left = reader.ReadCount(); left > 0 && reader.ok(); --left) {
+      succession.handovers.emplace_back(reader.ReadBytes());
+    }
   }
   if (format < kFirstFormat || manifest.after > manifest.version()) reader.Fail();
   TF_TRY(reader.Finish("backup manifest"));
@@ -227,7 +241,7 @@ bool ReadFolder(Disk& disk, Folder& folder) {
 Result<std::vector<Folder>> ReadFolders(Disk& disk, const std::string& directory) {
   TF_ASSIGN(const std::vector<std::string> names, disk.List(directory));
   std::vector<Folder> folders;
-  std::optional<Header> first;
+  std::optional<Identity> first;
   for (const std::string& name : names) {
     const std::uint64_t number = NumberIn(name, kFolderStart.size() + kVersionDigits + 1);
     Folder folder{.version = VersionIn(name, kFolderStart.size()),
@@ -235,8 +249,8 @@ Result<std::vector<Folder>> ReadFolders(Disk& disk, const std::string& directory
                   .path = JoinPath(directory, name)};
     if (folder.name() != name || !ReadFolder(disk, folder)) continue;
     if (folder.manifest) {
-      if (!first) first = folder.manifest->newest.header;
-      TF_TRY(CheckSameLedger(folder.manifest->newest.header, *first, folder.path));
+      if (!first) first = folder.manifest->identity();
+      TF_TRY(CheckSameLedger(folder.manifest->identity(), *first, folder.path));
     }
     folders.push_back(std::move(folder));
   }
@@ -297,11 +311,11 @@ Status RemoveHalfWritten(Disk& disk, const Folder& folder) {
   return RemoveOwnFiles(disk, folder.path, IsHalfWritten);
 }
 
-Status CheckSameLedger(const Header& header, const Header& expected, std::string_view what) {
-  if (header.ledger != expected.ledger) {
+Status CheckSameLedger(const Identity& found, const Identity& expected, std::string_view what) {
+  if (found.ledger != expected.ledger) {
     return Error(Code::kMismatch, "{} belongs to another ledger", what);
   }
-  if (header.validators != expected.validators) {
+  if (found.validators != expected.validators) {
     return Error(Code::kMismatch, "{} belongs to a ledger with other validators", what);
   }
   return {};

@@ -14,7 +14,9 @@
 #include <string_view>
 #include <vector>
 
+#include "sync/backup/succession.h"
 #include "sync/source.h"
+#include "tallyfold/directory.h"
 #include "tallyfold/disk.h"
 
 namespace tallyfold::backup {
@@ -37,7 +39,11 @@ struct Manifest {
   // Set if its source pruned the rest before it was whole. Its blocks end at this version.
   std::optional<Version> cut_at;
   bool source_had_eras = false;  // So the ledger cannot have gone back on it within its era.
+  std::optional<Succession> succession;  // Set once the validators have changed.
 
+  Identity identity() const {
+    return {newest.header.ledger, succession ? succession->founders : newest.header.validators};
+  }
   Version version() const { return newest.header.version; }
   // The header of version 0, if the manifest has it anywhere.
   std::optional<Header> first_header() const;
@@ -107,7 +113,7 @@ Status CutShort(Disk& disk, Folder& folder);
 // Removes the files that an interrupted run had not yet given their names.
 Status RemoveHalfWritten(Disk& disk, const Folder& folder);
 
-// kMismatch, naming `what`, unless the two headers have one ledger and one validator set.
-Status CheckSameLedger(const Header& header, const Header& expected, std::string_view what);
+// kMismatch, naming `what`, unless the two have one ledger and the same founders.
+Status CheckSameLedger(const Identity& found, const Identity& expected, std::string_view what);
 
 }  // namespace tallyfold::backup

@@ -136,6 +136,9 @@ Status CheckManifest(const BackupContext& context, Folder& folder) {
   if (!folder.manifest) return {};
   const Manifest& manifest = *folder.manifest;
   const auto check = [&, &anchor = manifest.newest.header]() -> Status {
+    if (manifest.succession && context.learn_succession) {
+      TF_TRY(context.learn_succession(*manifest.succession));
+    }
     TF_TRY(context.check_certificate(manifest.newest));
     if (const auto& head = manifest.snapshot) {
       TF_TRY(CheckSnapshotHead(*head, head->header.version, anchor));

@@ -128,18 +128,16 @@ class Restorer {
 
   // A foreign backup is refused whatever the user agrees to.
   Status SettleIdentity() {
-    const Header& backed_up = first_header();
-    const auto check = [&](const Hash& ledger, const Hash& validators) {
-      return CheckSameLedger(backed_up, {.ledger = ledger, .validators = validators},
-                             route_.start->path);
+    const Identity backed_up = route_.start->manifest->identity();
+    const auto check = [&](const Identity& expected) {
+      return CheckSameLedger(backed_up, expected, route_.start->path);
     };
     if (engine_options_.ledger != Hash{}) {
-      TF_TRY(check(engine_options_.ledger, engine_options_.validators));
+      TF_TRY(check({engine_options_.ledger, engine_options_.validators}));
     }
     const auto found = ReadIdentity(directory_, disk_);
     if (found.ok() && *found) {
-      TF_TRY(check((*found)->ledger, (*found)->validators)
-                 .During(fmt::format("restoring into {}", directory_)));
+      TF_TRY(check(**found).During(fmt::format("restoring into {}", directory_)));
     }
     engine_options_.ledger = backed_up.ledger;
     engine_options_.validators = backed_up.validators;
