@@ -63,7 +63,7 @@ type audit struct {
 	acknowledged highWater
 }
 
-func runAudit(recorded *record) (*audit, error) {
+func newAudit(recorded *record) *audit {
 	a := &audit{
 		record: recorded, model: newModel(&recorded.run),
 		diaries: map[string]*diary{}, batches: map[fingerprint]*batch{},
@@ -74,6 +74,11 @@ func runAudit(recorded *record) (*audit, error) {
 	for _, member := range a.run.Members {
 		a.diaries[member.Name] = &diary{}
 	}
+	return a
+}
+
+func runAudit(recorded *record) (*audit, error) {
+	a := newAudit(recorded)
 	if err := a.replayLedger(); err != nil {
 		return nil, err
 	}

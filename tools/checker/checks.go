@@ -47,7 +47,7 @@ var checkTexts = [checkCount]struct{ name, promises, claim string }{
 	onlySubmitted:       {"only-submitted", "P3", "The ledger holds nothing that no client sent"},
 	readsMatch:          {"reads", "P4", "Every answer equals the model at its version"},
 	proofsHold:          {"proofs", "P4", "Every proof verifies with the stock libraries"},
-	certificatesHold:    {"certificates", "A1", "Every certificate has a quorum of good signatures from one term"},
+	certificatesHold:    {"certificates", "A1", "Every certificate has a quorum of good signatures from one term, by its version's validators"},
 	readsFresh:          {"fresh", "A7", "No fresh read is older than a commit acknowledged before it began"},
 	commitPointKept:     {"commit-point", "P1", "A node's commit point never falls, through any restart"},
 	historyKept:         {"history", "H1", "A node gives up versions only under its retention window, or when it is told to"},

@@ -39,6 +39,8 @@ type execution struct {
 	before    func(key string) []byte
 	signers   [][]byte           // The keys of its cover, if that is good.
 	following []*api.Transaction // The rest of its block.
+	alone     bool
+	epoch     *epoch
 	result    *api.ExecutedTransaction
 }
 
@@ -76,6 +78,8 @@ func (e *execution) run(transaction *api.Transaction) api.Outcome {
 	}
 	defer e.sortWritesFrom(len(e.result.WriteSet))
 	switch {
+	case transaction.GetChange() != nil:
+		return e.changeMembers(transaction.GetChange())
 	case e.read(rulesKey) == nil:
 		return api.Outcome_OUTCOME_INVALID
 	case transaction.GetTick() != nil:

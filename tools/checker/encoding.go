@@ -43,6 +43,9 @@ func encodeTransaction(transaction *api.Transaction) []byte {
 		out[0] = 0x80
 		out = binary.AppendUvarint(appendString(out, transaction.GetClient()), transaction.GetSequence())
 	}
+	if change := transaction.GetChange(); change != nil {
+		return appendList(appendList(append(begin(out, 4), memberRecord(change)...), change.Previous), change.Consents)
+	}
 	if tick := transaction.GetTick(); tick != nil {
 		return appendNumbers(begin(out, 5), tick.Time)
 	}
@@ -119,7 +122,7 @@ func encodeLeaf(executed *api.ExecutedTransaction) []byte {
 	events, writes := make([]byte, 0, 64), make([]byte, 0, 96)
 	for _, event := range executed.GetEvents() {
 		events = appendString(append(events, byte(event.Kind)), event.Name)
-		if event.Kind <= api.Event_KIND_CREDITED || event.Kind == api.Event_KIND_HELD || event.Kind == api.Event_KIND_RELEASED {
+		if event.Kind != api.Event_KIND_PUT && event.Kind != api.Event_KIND_DELETED && event.Kind != api.Event_KIND_OWNED {
 			events = binary.AppendUvarint(events, event.Amount)
 		}
 	}

@@ -35,6 +35,7 @@ type change struct {
 type model struct {
 	run      *run
 	versions []modelVersion
+	epochs   []epoch
 	changes  map[string][]change // The genesis's accounts are apart, in opening.
 	receipts map[string][]place  // For each client, where sequence 1 and up ran.
 
@@ -46,6 +47,7 @@ type model struct {
 func newModel(described *run) *model {
 	m := &model{
 		run:      described,
+		epochs:   []epoch{firstEpoch(described)},
 		changes:  map[string][]change{"m/ledger": {{0, []byte(described.Ledger)}}},
 		receipts: map[string][]place{},
 		opening:  map[string][]byte{},
@@ -135,7 +137,11 @@ func (m *model) append(block []*api.Transaction) {
 	encoded := make([][]byte, len(block))
 	signers := make([][][]byte, len(block))
 	for index, transaction := range block {
-		executed := (&execution{before: read, signers: signers[index], following: block[index+1:]}).execute(transaction)
+		context := execution{before: read, signers: signers[index], following: block[index+1:], alone: len(block) == 1, epoch: m.epochAt(number)}
+		executed := context.execute(transaction)
+		if change := transaction.GetChange(); change != nil && executed.Outcome == api.Outcome_OUTCOME_OK {
+			m.epochs = append(m.epochs, epoch{change.Epoch, number + 1, change.Validators, sha256.Sum256(memberRecord(change))})
+		}
 		if cover := transaction.GetCover(); cover != nil && executed.Outcome == api.Outcome_OUTCOME_OK {
 			for offset := 1; offset <= int(cover.Count); offset++ {
 				signers[index+offset] = cover.Keys
@@ -167,13 +173,10 @@ func (m *model) append(block []*api.Transaction) {
 }
 
 func (m *model) nextHeader(parent, block hash) *api.Header {
-	validators := sha256.New()
-	for _, validator := range m.run.validators() {
-		validators.Write(validator.Key)
-	}
+	validators := m.epochAt(uint64(len(m.versions))).name
 	ledger, stateRoot, accumulatorRoot := sha256.Sum256([]byte(m.run.Ledger)), m.state.root(), m.accumulator.root()
 	return &api.Header{
-		Ledger: ledger[:], Validators: validators.Sum(nil), Version: uint64(len(m.versions)),
+		Ledger: ledger[:], Validators: validators[:], Version: uint64(len(m.versions)),
 		Parent: parent[:], Block: block[:], StateRoot: stateRoot[:],
 		AccumulatorRoot: accumulatorRoot[:], AccumulatorSize: m.accumulator.size,
 	}

@@ -61,20 +61,24 @@ func (a *audit) testConfirmation(who witness, version uint64, confirmation *api.
 	}
 }
 
+func voteMessage(certificate *api.Certificate) []byte {
+	return append(append([]byte("tallyfold-vote-1"), encodeHeader(certificate.GetHeader())...), numberValue(certificate.GetTerm())...)
+}
+
 func (a *audit) testCertificate(who witness, certificate *api.Certificate) {
 	encoded, _ := proto.Marshal(certificate)
 	if _, tested := a.testedCertificates.LoadOrStore(sha256.Sum256(encoded), true); tested {
 		return
 	}
-	header, validators := certificate.GetHeader(), a.run.validators()
-	message := append(append([]byte("tallyfold-vote-1"), encodeHeader(header)...), numberValue(certificate.GetTerm())...)
+	header, validators := certificate.GetHeader(), a.model.epochAt(certificate.GetHeader().GetVersion()).keys
+	message := voteMessage(certificate)
 	signers := map[uint32]bool{}
 	for _, vote := range certificate.GetVotes() {
-		if int(vote.Validator) < len(validators) && ed25519.Verify([]byte(validators[vote.Validator].Key), message, vote.Signature) {
+		if int(vote.Validator) < len(validators) && ed25519.Verify(validators[vote.Validator], message, vote.Signature) {
 			signers[vote.Validator] = true
 		}
 	}
-	a.expect(certificatesHold, len(signers) >= a.run.quorum() && len(signers) == len(certificate.GetVotes()),
+	a.expect(certificatesHold, len(signers) >= quorumOf(len(validators)) && len(signers) == len(certificate.GetVotes()),
 		"%v certifies version %d with %d good votes of %d", who, header.GetVersion(), len(signers), len(certificate.GetVotes()))
 	a.testHeader(who, encodeHeader(header))
 	a.testOneBlock(who, certificate.GetTerm(), header.GetVersion(), header.GetBlock())

@@ -41,9 +41,10 @@ type run struct {
 	Ledger   string
 	Accounts uint64
 	Balance  uint64
-	Digits   int // Of each generated name, or 0 if they are numbered.
-	Members  []member
-	Rules    hexBytes // As the state holds them, if there are any.
+	Digits   int        // Of each generated name, or 0 if they are numbered.
+	Members  []member   // At the start of the run.
+	Founders []hexBytes // Unset if they are the validators among those.
+	Rules    hexBytes   // As the state holds them, if there are any.
 }
 
 func (r *run) withRole(roles ...string) (members []member) {
@@ -57,7 +58,7 @@ func (r *run) withRole(roles ...string) (members []member) {
 
 func (r *run) validators() []member { return r.withRole("validator") }
 func (r *run) nodes() []member      { return r.withRole("validator", "follower") }
-func (r *run) quorum() int          { return len(r.validators())*2/3 + 1 }
+func (r *run) quorum() int          { return quorumOf(len(r.validators())) }
 
 type loggedVote struct {
 	Term, Version uint64
