@@ -19,13 +19,18 @@ from ..record import Record
 from ..verdicts import PATIENCE_SECONDS, require, wait_for
 from .audit import Audit
 from .deals import KEYS, set_up
+from .operators import Operators
 from .senders import Bank, Meddler
 
 SENDS_BETWEEN_KILLS = 10
 
 
 def send_through_kills(
-    cluster: Cluster, senders: Sequence[Bank | Meddler], kills: int, random: Random
+    cluster: Cluster,
+    senders: Sequence[Bank | Meddler],
+    operators: Operators,
+    kills: int,
+    random: Random,
 ) -> None:
     stop = threading.Event()
     sent = Counter(dict.fromkeys(senders, 0))
@@ -47,6 +52,7 @@ def send_through_kills(
         try:
             let_all_send()
             for kill in range(kills):
+                operators.change()
                 cluster.restart(*random.sample(MEMBERS, (1, 3, len(MEMBERS))[kill % 3]))
                 let_all_send()
         finally:
@@ -62,7 +68,8 @@ def run(cluster: Cluster, seed: int, kills: int) -> Counter[str]:
         require(receipt.ok, "rules", str(receipt))
         banks = [Bank(cluster, label, Random(f"{seed}/{label}")) for label in "AB"]
         senders: list[Bank | Meddler] = [*banks, Meddler(cluster, Random(f"{seed}/meddler"))]
-        send_through_kills(cluster, senders, kills, Random(seed))
+        operators = Operators(cluster, Random(f"{seed}/operators"))
+        send_through_kills(cluster, senders, operators, kills, Random(seed))
         last = registrar.header()
     for sender in senders:
         sender.client.close()
@@ -73,7 +80,7 @@ def run(cluster: Cluster, seed: int, kills: int) -> Counter[str]:
 
     wait_for(are_level, "every node to catch up")
     for node in NODES:
-        audit = Audit(cluster.connections[node], last.version)
+        audit = Audit(cluster.connections[node], last.version, operators.founders)
         for bank in banks:
             audit.check_told(bank, last.ledger)
     cluster.check_logs()

@@ -1,7 +1,7 @@
 """Compares a node's whole history with the model, and what the banks were told with both."""
 
 from collections import Counter
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 
 import tallyfold as tf
 from tallyfold.v1 import ledger_pb2 as pb
@@ -36,9 +36,10 @@ def _versions(node: Connection, last: int) -> Iterator[pb.VersionPart]:
 
 
 class Audit:
-    def __init__(self, node: Connection, last: int) -> None:
+    def __init__(self, node: Connection, last: int, founders: Sequence[bytes]) -> None:
         opening = genesis_state(LEDGER, GENESIS_ACCOUNTS, GENESIS_BALANCE)
-        self._model = Ledger({**opening, b"m/rules": bytes([1, 1, 1]) + KEYS["R"].public_key})
+        rules = bytes([1, 1, 1]) + KEYS["R"].public_key
+        self._model = Ledger({**opening, b"m/rules": rules}, founders)
         # From the node's own write sets, so that the totals do not rest on the model.
         self._written, self._issued = opening, _totals(opening)
         self._places: dict[tuple[int, int], tuple[pb.Transaction, Ended]] = {}
@@ -47,6 +48,8 @@ class Audit:
             self._check_version(version)
 
     def _check_version(self, version: pb.VersionPart) -> None:
+        where = f"version {version.version}"
+        require(version.header.validators == self._model.validators_hash, "one-ledger", where)
         endings = self._model.run_block([each.transaction for each in version.transactions])
         for index, (each, ended) in enumerate(zip(version.transactions, endings, strict=True)):
             if ended != (outcome_of(each.outcome), each.step if each.HasField("step") else None):
@@ -58,7 +61,6 @@ class Audit:
                 for step in each.transaction.group.steps or [each.transaction]:
                     minted = step.open.balance + step.open_asset.balance
                     self._issued[step.open_asset.asset.encode()] += minted
-        where = f"version {version.version}"
         require(state_root(self._model.state) == version.header.state_root, "one-ledger", where)
         require(_totals(self._written) == self._issued, "totals", where)
 

@@ -40,6 +40,27 @@ def cover_message(ledger: bytes, cover: pb.Cover, batch: Sequence[pb.Transaction
     return b"tallyfold-cover-1" + hashlib.sha256(ledger).digest() + hashlib.sha256(signed).digest()
 
 
+def member_record(change: pb.Change) -> bytes:
+    return encode(change.epoch) + encode(change.validators) + _rules_in(change)
+
+
+def _rules_in(change: pb.Change) -> bytes:
+    return b"".join(map(encode, (change.rules, change.registrar_threshold, change.registrar_keys)))
+
+
+def change_message(ledger: bytes, validators_hash: bytes, change: pb.Change) -> bytes:
+    named = hashlib.sha256(ledger).digest() + validators_hash
+    return b"tallyfold-change-1" + named + member_record(change)
+
+
+def _is_signed(key: bytes, signature: bytes, message: bytes) -> bool:
+    try:
+        Ed25519PublicKey.from_public_bytes(key).verify(signature, message)
+    except InvalidSignature:
+        return False
+    return True
+
+
 def parties(operation: Any) -> tuple[str, str]:
     return getattr(operation, "from"), operation.to
 
@@ -58,8 +79,10 @@ def _fail_if(condition: object, outcome: str) -> None:
 
 
 class Ledger:
-    def __init__(self, state: dict[bytes, bytes]) -> None:
+    def __init__(self, state: dict[bytes, bytes], founders: Sequence[bytes]) -> None:
         self.state = state
+        self.validators_hash = hashlib.sha256(b"".join(founders)).digest()  # For the next header.
+        self._members = pb.Change(validators=founders)
         # The running transaction's writes are in front. An empty value is a deleted key.
         self._view = ChainMap({}, state)
         self._signers: Sequence[bytes] = ()
@@ -70,6 +93,7 @@ class Ledger:
         for index, transaction in enumerate(block):
             self._signers, self._step, self._view.maps[0] = covered.get(index, ()), None, {}
             try:
+                _fail_if(transaction.HasField("change") and len(block) > 1, "invalid")
                 self._run(transaction, block[index + 1 :])
             except _Failure as failure:
                 yield str(failure), self._step
@@ -103,11 +127,8 @@ class Ledger:
         for sequence, each in enumerate(batch, first):
             _fail_if((each.client, each.sequence) != (client, sequence), "invalid")
         message = cover_message(self.state[b"m/ledger"], cover, batch)
-        try:
-            for key, signature in zip(cover.keys, cover.signatures, strict=True):
-                Ed25519PublicKey.from_public_bytes(key).verify(signature, message)
-        except InvalidSignature:
-            raise _Failure("unauthorized") from None
+        for key, signature in zip(cover.keys, cover.signatures, strict=True):
+            _fail_if(not _is_signed(key, signature, message), "unauthorized")
         self._signers = cover.keys
         _fail_if(not self._has_signed(self._owner_of(client)), "unauthorized")
         _fail_if(first <= self._number(client_key(client)), "duplicate")
@@ -171,6 +192,24 @@ class Ledger:
         deciders = self._owner_of(f"{owner.prefix}/"), self._owner_of("/")
         _fail_if(not any(map(self._has_signed, deciders)), "unauthorized")
         self._view[b"o/" + owner.prefix.encode()] = encode(owner.threshold) + encode(owner.keys)
+
+    def _run_change(self, change: pb.Change) -> None:
+        before, after = set(change.previous), set(change.validators)
+        message = change_message(self.state[b"m/ledger"], self.validators_hash, change)
+        signers = {one[:32] for one in change.consents if _is_signed(one[:32], one[32:], message)}
+        is_valid = (
+            change.epoch == self._members.epoch + 1
+            and change.previous == self._members.validators
+            and len(after) == len(change.validators)
+            and len(signers) == len(change.consents)
+            and after - before <= signers <= after | before
+            and all(3 * len(signers & keys) > 2 * len(keys) for keys in (before, after))
+            and change.rules >= self.state[b"m/rules"][0]
+            and (change.registrar_keys or not self._owner_of("/"))
+        )
+        _fail_if(not is_valid, "invalid")
+        self._members, self.validators_hash = change, hashlib.sha256(member_record(change)).digest()
+        self._view.update({b"m/members": member_record(change), b"m/rules": _rules_in(change)})
 
     def _checked_parties(self, payment: pb.Transfer | pb.Hold) -> tuple[str, str]:
         source, target = parties(payment)
