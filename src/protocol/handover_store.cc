@@ -1,5 +1,6 @@
 #include "protocol/handover_store.h"
 
+#include <algorithm>
 #include <array>
 #include <vector>
 
@@ -64,6 +65,13 @@ Status WriteHandovers(Disk& disk, const std::string& directory, const Identity& 
   }
   // An earlier run may have been killed before it synced a name.
   return disk.SyncDirectory(directory);
+}
+
+bool LeadTo(const Hash& founders, std::span<const std::string> handovers, const Header& header) {
+  return header.validators == founders || std::ranges::any_of(handovers, [&](const auto& bytes) {
+           const Result<Handover> handover = DecodeHandover(bytes);
+           return handover.ok() && SetOf(header.ledger, handover->record).hash == header.validators;
+         });
 }
 
 Result<MemberChain> ReadHandovers(Disk& disk, const std::string& directory,

@@ -31,5 +31,7 @@ Result<StoredHandovers> ReadStoredHandovers(Disk& disk, const std::string& direc
                                             const Identity& identity);
 Status WriteHandovers(Disk& disk, const std::string& directory, const Identity& identity,
                       const std::vector<std::string>& encoded);
+// Whether the header names the founders, or the record of one of the handovers.
+bool LeadTo(const Hash& founders, std::span<const std::string> handovers, const Header& header);
 
 }  // namespace tallyfold

@@ -11,6 +11,7 @@
 #include "base/check.h"
 #include "base/text.h"
 #include "cli/common/target_options.h"
+#include "cli/operator/backup_members.h"
 #include "cli/operator/export_call.h"
 #include "cli/operator/outlook.h"
 #include "cli/operator/reach.h"
@@ -23,6 +24,7 @@
 #include "protocol/certificate.h"
 #include "protocol/era.h"
 #include "protocol/fence.h"
+#include "protocol/handover_store.h"
 #include "replica/lifecycle/earlier_versions.h"
 #include "replica/lifecycle/restored_node.h"
 #include "replica/lifecycle/resync_request.h"
@@ -60,17 +62,6 @@ struct Arguments {
 
   bool names_a_network() const { return !target.cluster.empty() || !target.config.empty(); }
 };
-
-// With no genesis, a certificate has only its file's checksum to protect it.
-Status CheckAgainst(const std::optional<Genesis>& genesis, const Committed& committed) {
-  if (!genesis) return {};
-  const Header& header = committed.header;
-  if (header.ledger != genesis->LedgerHash() || header.validators != genesis->ValidatorsHash()) {
-    return Error(Code::kMismatch, "it belongs to another ledger than the genesis of {}",
-                 Quote(genesis->ledger_id));
-  }
-  return header.version == Version{0} ? Status() : CheckCommitted(*genesis, committed);
-}
 
 // A restore that stops here goes on when it is run again with more memory.
 Result<std::vector<Header>> ExecuteWithin(const BlockLimit& limit, Engine& engine,
@@ -167,6 +158,10 @@ class BackupCommand {
         .full = arguments_.full, .since = ChosenVersion(), .quick = arguments_.quick};
     if (target_) {
       context_.read_current = [this] { return ReadFresh(target_->client); };
+      context_.check_certificate = [this](const Committed& committed) {
+        members_.SeekEpochOf(committed.header);
+        return CheckCertified(committed);
+      };
       return CreateFrom(RunningNodes(), options);
     }
 
@@ -179,6 +174,7 @@ class BackupCommand {
     TF_TRY(lock.status());
     const EngineOptions data = ForThisProcess({.directory = arguments_.data});
     TF_ASSIGN(const auto engine, Engine::OpenReadOnly(data, *disk_, *runtime_));
+    members_.LearnFrom(*disk_, arguments_.data);
     context_.sync.pool.patience = Duration::zero();
     const ReplyRoom room(arguments_.memory_bytes);
     return CreateFrom(OneSource(std::make_unique<EngineSource>(arguments_.data, *engine, room)),
@@ -214,6 +210,7 @@ class BackupCommand {
     RestoreOptions options{.version = ChosenVersion(), .go_back = arguments_.go_back};
     TF_ASSIGN(options.engine, Destination());
     const std::string& directory = options.engine.directory;
+    members_.LearnFrom(*disk_, directory);
     options.confirm_overwrite = [this](std::string_view consequence) {
       return Confirm(consequence, arguments_.yes);
     };
@@ -223,6 +220,8 @@ class BackupCommand {
     options.before_discard = std::bind_front(replica::KeepCommitPoint, std::ref(*disk_), directory);
     CommitPoint awaited;
     options.before_finish = [&](const Restored& restored) -> Status {
+      const auto [founders, handovers] = members_.known();
+      TF_TRY(WriteHandovers(*disk_, directory, {restored.header.ledger, founders}, handovers));
       TF_ASSIGN(const std::uint64_t pin_mark, MarkOfNamedPin());
       TF_ASSIGN(awaited, replica::SettleRestoredNode(*disk_, directory, restored, options.go_back,
                                                      pin_mark));
@@ -255,31 +254,38 @@ class BackupCommand {
     if (arguments_.names_a_network()) {
       TF_ASSIGN(target_, ResolveTarget(arguments_.target));
       TF_ASSIGN(genesis_, target_->network.ToGenesis());
+      members_ = BackupMembers(target_->network.cards);
     }
     if (!arguments_.genesis.empty()) {
       TF_ASSIGN(const Network network, LoadNetwork(arguments_.genesis, {}));
       TF_ASSIGN(genesis_, network.ToGenesis());
+      members_ = BackupMembers(network.cards);
     }
     if (genesis_) verifier_.emplace(*genesis_);
-    context_ = {
-        .disk = disk_.get(),
-        .runtime = runtime_.get(),
-        .directory = arguments_.backups,
-        .sync = {.memory_bytes = usable_bytes_ / 4,
-                 .requests = DefaultThreads(arguments_.memory_bytes) + 2,
-                 .pool = {.patience = arguments_.target.timeout}},
-        .room = ReplyRoom(arguments_.memory_bytes),
-        .execute = std::bind_front(ExecuteWithin, BlockLimit(arguments_.memory_bytes)),
-        .check_certificate = [this](const Committed& c) { return CheckAgainst(genesis_, c); },
-        .check_genesis = std::bind_front(CheckGenesisHeader, std::ref(verifier_)),
-        .confirm_earlier = ConfirmEarlier,
-        .has_own_certificate = HasOwnCertificate,
-        // Every going back, and every round of permits, begins an era (A10).
-        .era_of = [](const Committed& committed) { return EraOf(TermOf(committed)); },
-        .show_progress = [this](const SyncProgress& progress) { Show(progress); },
-        .accept_unproved_opening = arguments_.accept_unproved_opening,
-        .accept_unproved_gap = arguments_.accept_unproved_gap};
+    context_ = {.disk = disk_.get(),
+                .runtime = runtime_.get(),
+                .directory = arguments_.backups,
+                .sync = {.memory_bytes = usable_bytes_ / 4,
+                         .requests = DefaultThreads(arguments_.memory_bytes) + 2,
+                         .pool = {.patience = arguments_.target.timeout}},
+                .room = ReplyRoom(arguments_.memory_bytes),
+                .execute = std::bind_front(ExecuteWithin, BlockLimit(arguments_.memory_bytes)),
+                .check_certificate = std::bind_front(&BackupCommand::CheckCertified, this),
+                .succession_to = std::bind_front(&BackupMembers::SuccessionTo, &members_),
+                .learn_succession = std::bind_front(&BackupMembers::Learn, &members_),
+                .check_genesis = std::bind_front(CheckGenesisHeader, std::ref(verifier_)),
+                .confirm_earlier = ConfirmEarlier,
+                .has_own_certificate = HasOwnCertificate,
+                // Every going back, and every round of permits, begins an era (A10).
+                .era_of = [](const Committed& committed) { return EraOf(TermOf(committed)); },
+                .show_progress = [this](const SyncProgress& progress) { Show(progress); },
+                .accept_unproved_opening = arguments_.accept_unproved_opening,
+                .accept_unproved_gap = arguments_.accept_unproved_gap};
     return {};
+  }
+
+  Status CheckCertified(const Committed& committed) const {
+    return genesis_ ? members_.Check(committed, genesis_->ledger_id) : Status();
   }
 
   // Eras came with release 0.3.1 and its data format. Its nodes do not run beside earlier ones.
@@ -426,6 +432,7 @@ class BackupCommand {
   std::uint64_t usable_bytes_ = 0;
   std::optional<Target> target_;
   std::optional<Genesis> genesis_;
+  BackupMembers members_;
   std::optional<Verifier> verifier_;
   std::optional<Fence> fence_;
   BackupContext context_;

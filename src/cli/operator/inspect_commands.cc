@@ -78,13 +78,7 @@ Status VerifyHandovers(const std::string& directory, const Header& newest) {
   TF_ASSIGN(const std::optional<Identity> identity, ReadIdentity(directory, *disk));
   if (!identity) return {};
   TF_ASSIGN(const StoredHandovers stored, ReadStoredHandovers(*disk, directory, *identity));
-  const auto opens_its_epoch = [&](const std::string& bytes) {
-    const Result<Handover> handover = DecodeHandover(bytes);
-    return handover.ok() && SetOf(newest.ledger, handover->record).hash == newest.validators;
-  };
-  if (stored.damage.ok() && (newest.validators == identity->validators ||
-                             std::ranges::any_of(stored.encoded, opens_its_epoch)))
-    return {};
+  if (stored.damage.ok() && LeadTo(identity->validators, stored.encoded, newest)) return {};
   return Error(Code::kCorrupt,
                "a file of handovers is missing or damaged. The rest is whole, and the next start "
                "mends it from the other copy or from a peer");
