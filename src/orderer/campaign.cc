@@ -15,7 +15,9 @@ wire::BlockId BaseOf(const wire::Grant& grant) {
   return grant.confirmed ? wire::IdOf(grant.confirmed->header) : wire::BlockId{};
 }
 
-Status CheckBase(const Genesis& genesis, const wire::Grant& grant, WorkerPool& workers) {
+Status CheckBase(const EpochView& view, const wire::Grant& grant, WorkerPool& workers) {
+  if (view.epoch() > Epoch{0} && BaseOf(grant).version <= view.floor()) return {};
+  const Genesis& genesis = view.genesis();
   if (grant.certificate) return CheckCertificate(genesis, *grant.certificate, &workers);
   return grant.confirmed ? CheckCommitted(genesis, *grant.confirmed, &workers) : Status();
 }
@@ -27,9 +29,13 @@ auto HighestOf(const std::map<NodeId, wire::Grant>& grants) {
 
 }  // namespace
 
-Inheritance Inherit(Term term, const std::map<NodeId, wire::Grant>& grants) {
+Inheritance Inherit(Term term, const std::map<NodeId, wire::Grant>& grants,
+                    const Certificate* floor) {
   const wire::Grant& highest = HighestOf(grants)->second;
   Inheritance inheritance{term, BaseOf(highest), highest.certificate};
+  if (floor != nullptr && inheritance.base.version <= floor->header.version) {
+    inheritance = {term, wire::IdOf(floor->header), *floor};
+  }
   for (const auto& [validator, grant] : grants) {
     inheritance.granters.push_back(validator);
     inheritance.fence = std::max(inheritance.fence, grant.fence);
@@ -106,7 +112,7 @@ void Campaign::Postpone(Time now) {
 }
 
 Canvass<wire::Answer> Campaign::NewQuestion() {
-  return {context_.genesis, context_.options.self, context_.NewAsk(), context_.timing.retry,
+  return {context_.genesis, context_.self(), context_.NewAsk(), context_.timing.retry,
           context_.timing.heartbeat};
 }
 
@@ -149,7 +155,7 @@ void Campaign::Claim(Time now) {
 }
 
 Canvass<wire::Grant> Campaign::NewClaim(bool again) {
-  return {context_.genesis, context_.options.self,
+  return {context_.genesis, context_.self(),
           wire::Claim{claimed_, context_.runtime.Random(), again, context_.badge},
           context_.timing.retry, context_.timing.heartbeat};
 }
@@ -160,8 +166,8 @@ std::optional<Inheritance> Campaign::DriveClaiming(Time now) {
     const std::optional<Grants> chosen = ChooseQuorum(grants, now);
     if (!chosen) break;
     const auto& [validator, grant] = *HighestOf(*chosen);
-    if (CheckBase(context_.genesis, grant, context_.workers).ok()) {
-      Inheritance inheritance = Inherit(claimed_, *chosen);
+    if (CheckBase(*context_.view, grant, context_.workers).ok()) {
+      Inheritance inheritance = Inherit(claimed_, *chosen, context_.view->floor_certificate());
       const std::optional<Certificate> returned = std::exchange(context_.returned, std::nullopt);
       if (returned && returned->header.version > inheritance.head() &&
           !inheritance.fence.Voids(*returned)) {

@@ -45,15 +45,20 @@ struct Inheritance {
 };
 
 // Above the highest commit point, takes at each version the block that was voted in the highest
-// term, as far as those chain. The grants are a quorum's.
-Inheritance Inherit(Term term, const std::map<NodeId, wire::Grant>& grants);
+// term, as far as those chain. The grants are a quorum's. No commit point is below the epoch's
+// `floor`.
+Inheritance Inherit(Term term, const std::map<NodeId, wire::Grant>& grants,
+                    const Certificate* floor = nullptr);
 
 // Runs on the stub's loop.
 class Campaign {
  public:
   // It stays quiet until `not_before`.
   Campaign(StubContext& context, Time not_before, std::optional<wire::BlockId> avoided = {})
-      : context_(context), ask_at_(not_before), highest_(context.status.term), avoided_(avoided) {}
+      : context_(context),
+        ask_at_(not_before),
+        highest_(std::max(context.status.term, context.view->floor_term())),
+        avoided_(avoided) {}
 
   // Another stub has shown that it is ordering.
   void StandBy(Time now);

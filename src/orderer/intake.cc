@@ -36,19 +36,23 @@ void Intake::OnOffer(NodeId from, wire::Offer offer) {
   // Its replica has checked it too, but perhaps against another genesis file.
   const bool over_limit = !context_.genesis.block_limit.Check(cost).ok();
   const bool era_ended = offer.era && *offer.era < EraOf(term_);
-  if (over_limit || era_ended) {
-    stream->placements.push_back(
-        {.number = offer.number, .over_limit = over_limit, .era_ended = era_ended});
-    ++stream->unreported;
-    has_news_ = true;
-    return;
-  }
   const Original::Waiter waiter{{from, offer.stream.id}, offer.number};
+  if (over_limit || era_ended) {
+    return Refuse(waiter, {.over_limit = over_limit, .era_ended = era_ended});
+  }
+
   if (const std::shared_ptr<Original> original = originals_.Find(offer)) {
     ++context_.status.retries_shared;
     if (original->block) return Tell(waiter, *original, /*shared=*/true);
     original->waiters.push_back(waiter);
     bytes_ += sizeof(waiter);
+    return;
+  }
+  if (epoch_ends_) return Refuse(waiter, {.deferred = true});
+  if (IsLoneChange(offer.transactions)) {
+    changes_.push_back(
+        std::make_shared<Original>(Original{std::move(offer), {waiter}, cost.memory_bytes}));
+    bytes_ += SizeOf(*changes_.back());
     return;
   }
   // Whatever its sender says, what can expire never runs by an old time.
@@ -116,6 +120,33 @@ Intake::NewBlock Intake::Cut(const wire::BlockId& parent) {
 
 void Intake::PlaceFront(const wire::BlockId& block) { Place(*Pop(), block, /*is_new=*/false); }
 
+void Intake::RefuseChange(std::string reason) {
+  bytes_ -= SizeOf(*changes_.front());
+  Refuse(changes_.front()->waiters.front(), {.refusal = std::move(reason)});
+  changes_.pop_front();
+}
+
+Intake::NewBlock Intake::CutChange(const wire::BlockId& parent) {
+  const std::shared_ptr<Original> change = std::move(changes_.front());
+  changes_.pop_front();
+  bytes_ -= SizeOf(*change);
+  BlockPointer block = MakeBlock(Next(parent.version), parent.hash, change->offer.transactions);
+  Place(*change, wire::IdOf(*block), /*is_new=*/true);
+  Origin origin{term_, block->version, std::nullopt, {{0, change->offer.request}}};
+  return {std::move(block), std::move(origin), change->cost_bytes};
+}
+
+void Intake::EndEpoch() {
+  epoch_ends_ = true;
+  for (auto* const waiting : {&queue_, &changes_}) {
+    for (const std::shared_ptr<Original>& original : std::exchange(*waiting, {})) {
+      originals_.Remove(*original);
+      for (const Original::Waiter& waiter : original->waiters) Refuse(waiter, {.deferred = true});
+    }
+  }
+  transactions_ = bytes_ = 0;
+}
+
 void Intake::Report(Version acknowledged) {
   if (!std::exchange(has_news_, false) && acknowledged == acknowledged_) return;
   acknowledged_ = acknowledged;
@@ -169,6 +200,15 @@ void Intake::AddTick(ByteList& transactions) {
   const Time now = context_.runtime.Now();
   transactions.Add(EncodeTransaction({Tick{context_.clock.NowMs(now)}}));
   tick_due_at_ = now + kLongestWithoutTick;
+}
+
+void Intake::Refuse(const Original::Waiter& waiter, Placement why) {
+  const auto found = streams_.find(waiter.stream);
+  if (found == streams_.end()) return;
+  why.number = waiter.number;
+  found->second.placements.push_back(std::move(why));
+  ++found->second.unreported;
+  has_news_ = true;
 }
 
 std::shared_ptr<Original> Intake::Pop() {

@@ -30,7 +30,7 @@ class Intake {
   bool empty() const { return queue_.empty(); }
   std::size_t transactions() const { return transactions_; }
   const wire::Offer& front() const { return queue_.front()->offer; }
-  std::uint64_t front_cost_bytes() const { return queue_.front()->cost_bytes; }
+  std::uint64_t front_cost_bytes() const { return empty() ? 0 : queue_.front()->cost_bytes; }
   bool HasFullBlock() const;
 
   struct NewBlock {
@@ -44,6 +44,14 @@ class Intake {
   NewBlock Cut(const wire::BlockId& parent);
   // Answers the first offer with a block that is already ordered, or with version 0 to refuse it.
   void PlaceFront(const wire::BlockId& block);
+
+  // Changes wait beside the other offers, so that judging one holds up nothing.
+  bool has_change() const { return !changes_.empty(); }
+  std::string_view change() const { return changes_.front()->offer.transactions[0]; }
+  void RefuseChange(std::string reason);
+  NewBlock CutChange(const wire::BlockId& parent);
+  // Sends back every offer that has no place, and every later one (M2.3).
+  void EndEpoch();
 
   // Tells replicas of their new placements, and of acknowledgements that they are waiting for.
   void Report(Version acknowledged);
@@ -66,6 +74,7 @@ class Intake {
   // Null for another term's stream, or one that has been forgotten.
   Stream* StreamOf(NodeId from, const wire::Stream& named);
   void AddTick(ByteList& transactions);
+  void Refuse(const Original::Waiter& waiter, Placement why);
   std::shared_ptr<Original> Pop();
   void Place(Original& original, const wire::BlockId& block, bool is_new);
   void Tell(const Original::Waiter& waiter, const Original& placed, bool shared);
@@ -78,6 +87,8 @@ class Intake {
   std::uint64_t streams_opened_ = 0;
   Originals originals_;
   std::deque<std::shared_ptr<Original>> queue_;
+  std::deque<std::shared_ptr<Original>> changes_;
+  bool epoch_ends_ = false;
   std::deque<std::shared_ptr<Original>> remembered_;          // Those that are in blocks, in order.
   std::multimap<Time, std::shared_ptr<Original>> lingering_;  // By when each is forgotten.
   std::size_t transactions_ = 0;

@@ -2,12 +2,13 @@
 
 #include <map>
 #include <mutex>
+#include <set>
 #include <utility>
 
 #include "orderer/campaign.h"
-#include "orderer/handover.h"
 #include "orderer/retriever.h"
 #include "orderer/sequencer.h"
+#include "orderer/yielder.h"
 #include "protocol/event_loop.h"
 #include "settlement/transaction.h"
 
@@ -49,36 +50,36 @@ class ThreadedOrderer final : public Orderer {
     loop_.Start("orderer", [this] { return Drive(); });
   }
 
-  void OnMessage(NodeId from, std::shared_ptr<const std::string> bytes) override {
+  void OnMessage(NodeId link, std::shared_ptr<const std::string> bytes) override {
+    const std::shared_ptr<const EpochView> view = View();
+    const NodeId from = view->MemberAt(link);
     Result<wire::Message> message =
-        context_.messenger.Receive(context_.genesis, context_.runtime, from, *bytes);
+        context_.messenger.Receive(view->genesis(), context_.runtime, from, *bytes);
     if (!message.ok()) return;
     // One malformed transaction in a block would stop every replica.
     if (const auto* offer = std::get_if<wire::Offer>(&*message);
         offer != nullptr &&
-        (!context_.genesis.MaySubmit(from) || !CheckBlock(offer->transactions).ok() ||
+        (!view->genesis().MaySubmit(from) || !CheckBlock(offer->transactions).ok() ||
          !CheckSubmitted(offer->transactions, offer->whole_block_after.has_value()).ok())) {
       return;
     }
-    loop_.Offer(wire::PlainSize(*bytes), [this, from, message = *std::move(message)]() mutable {
-      if (const auto* bulletin = std::get_if<wire::Bulletin>(&message)) {
-        OnBulletin(*bulletin);
-      } else if (const auto* echo = std::get_if<wire::Echo>(&message)) {
-        handover_.OnEcho(from, *echo);
-      } else if (std::holds_alternative<wire::Unlisted>(message)) {
-        if (context_.genesis.IsValidator(from)) unlisted_by_[from] = context_.runtime.Now();
-      } else if (const auto* pace = std::get_if<wire::Pace>(&message)) {
-        handover_.OnPace(from, *pace, context_.runtime.Now());
-      } else if (const auto* seated = std::get_if<wire::Seated>(&message)) {
-        if (!context_.genesis.IsFollower(from)) context_.seats.Learn({&seated->seating, 1});
-      } else if (const auto* supply = std::get_if<wire::Supply>(&message)) {
-        retriever_.OnSupply(*supply, context_.runtime.Now());
-      } else if (sequencer_) {
-        PassToSequencer(from, message);
-      } else {
-        PassToCampaign(from, message);
-      }
+    const std::size_t size = wire::PlainSize(*bytes);
+    const Epoch epoch = wire::EpochOf(*bytes);
+    if (epoch != view->epoch()) {
+      loop_.Offer(size, [this, link, epoch, bytes, message = *std::move(message)] {
+        context_.succession.OnStranger(link, epoch, message, bytes);
+      });
+      return;
+    }
+    loop_.Offer(size, [this, from, epoch, message = *std::move(message)]() mutable {
+      if (epoch == context_.view->epoch()) Dispatch(from, message);
     });
+  }
+
+  MemberChain members() const override { return View()->chain(); }
+
+  void LearnMembers(MemberChain chain) override {
+    loop_.Post([this, chain = std::move(chain)] { context_.succession.Learn(chain); });
   }
 
   Result<std::string> OnCall(NodeId /*from*/, std::string_view /*request*/) override {
@@ -94,17 +95,44 @@ class ThreadedOrderer final : public Orderer {
   }
 
  private:
+  std::shared_ptr<const EpochView> View() const {
+    const std::lock_guard lock(mutex_);
+    return published_view_;
+  }
+
+  void Dispatch(NodeId from, wire::Message& message) {
+    if (const auto* bulletin = std::get_if<wire::Bulletin>(&message)) {
+      OnBulletin(*bulletin);
+    } else if (const auto* echo = std::get_if<wire::Echo>(&message)) {
+      yielder_->OnEcho(from, *echo);
+    } else if (std::holds_alternative<wire::Unlisted>(message)) {
+      if (context_.genesis.IsValidator(from)) unlisted_by_[from] = context_.runtime.Now();
+    } else if (const auto* pace = std::get_if<wire::Pace>(&message)) {
+      yielder_->OnPace(from, *pace, context_.runtime.Now());
+    } else if (const auto* seated = std::get_if<wire::Seated>(&message)) {
+      if (!context_.genesis.IsFollower(from)) context_.seats.Learn({&seated->seating, 1});
+    } else if (const auto* supply = std::get_if<wire::Supply>(&message)) {
+      retriever_->OnSupply(*supply, context_.runtime.Now());
+    } else if (const auto* closing = std::get_if<wire::Closing>(&message)) {
+      context_.succession.AddClosing(closing->closing);
+    } else if (sequencer_) {
+      PassToSequencer(from, message);
+    } else {
+      PassToCampaign(from, message);
+    }
+  }
+
   void OnBulletin(const wire::Bulletin& bulletin) {
     OrdererStatus& status = context_.status;
     const std::pair id{bulletin.term, bulletin.serial};
-    if (bulletin.stub == context_.options.self || bulletin.term < status.term || id <= heard_) {
+    if (bulletin.stub == context_.self() || bulletin.term < status.term || id <= heard_) {
       return;
     }
     heard_ = id;
     if (bulletin.ready) ready_at_ = context_.runtime.Now();
     if (sequencer_) EndTerm(fmt::format("another stub has term {}", Number(bulletin.term)));
     campaign_->StandBy(context_.runtime.Now());
-    retriever_.ForgetThrough(bulletin.certified);
+    retriever_->ForgetThrough(bulletin.certified);
     status.term = bulletin.term;
     status.ordered = bulletin.head.version;
     status.certified = bulletin.certified;
@@ -132,6 +160,9 @@ class ThreadedOrderer final : public Orderer {
       sequencer_->OnWant(from, *want);
     } else if (const auto* trace = std::get_if<wire::Trace>(&message)) {
       sequencer_->OnTrace(from, *trace);
+    } else if (const auto* mustered = std::get_if<wire::Mustered>(&message)) {
+      if (context_.seats.Refuse(from, mustered->seat, context_.messenger)) return;
+      sequencer_->OnMustered(from, *mustered);
     }
   }
 
@@ -143,7 +174,7 @@ class ThreadedOrderer final : public Orderer {
         ready_at_ = context_.runtime.Now();
       }
       campaign_->OnAnswer(from, *answer);
-      handover_.OnAnswer(from, *answer);
+      yielder_->OnAnswer(from, *answer);
     } else if (const auto* grant = std::get_if<wire::Grant>(&message)) {
       if (grant->granted) NoteClock(from, grant->clock_ms);
       campaign_->OnGrant(from, *grant);
@@ -157,6 +188,10 @@ class ThreadedOrderer final : public Orderer {
   Time Drive() {
     const Time now = context_.runtime.Now();
     Time next = now + context_.timing.retry / 4;
+    if (context_.succession.chain().epoch() > context_.view->epoch() &&
+        context_.options.epochs.link) {
+      Enter(now);
+    }
     if (sequencer_ && sequencer_->ended()) EndTerm(*sequencer_->ended());
     if (campaign_) {
       if (std::optional<orderer::Inheritance> won = campaign_->Drive(now)) {
@@ -166,10 +201,44 @@ class ThreadedOrderer final : public Orderer {
     if (sequencer_) {
       next = sequencer_->Drive(now);
     } else {
-      handover_.DriveStandingBy(now);
+      yielder_->DriveStandingBy(now);
     }
     Publish(now);
     return next;
+  }
+
+  // The stub that ordered the change tells everyone of the handover, and goes on at once.
+  void Enter(Time now) {
+    const bool was_ordering = sequencer_.has_value();
+    if (was_ordering) EndTerm("its epoch has ended");
+    campaign_.reset();
+    const std::shared_ptr<const EpochView> earlier = context_.view;
+    context_.Enter();
+    const EpochView& view = *context_.view;
+    context_.Log(Severity::kInfo, "entered epoch {} at version {}, with {} validators",
+                 Number(view.epoch()), Number(view.floor()), context_.genesis.validators.size());
+    context_.status.term = view.floor_term();
+    heard_ = {};
+    unlisted_by_.clear();
+    yielder_.emplace(context_);
+    retriever_.emplace(context_);
+    campaign_.emplace(context_, now);
+    if (was_ordering) {
+      std::set<NodeId> links;
+      for (const EpochView* const one : {&view, earlier.get()}) {
+        for (std::size_t i = 0; i < one->genesis().validators.size(); ++i) {
+          links.insert(one->LinkOf(Genesis::Validator(i)));
+        }
+      }
+      context_.succession.Announce({links.begin(), links.end()});
+    } else {
+      campaign_->StandBy(now);
+    }
+    {
+      const std::lock_guard lock(mutex_);
+      published_view_ = context_.view;
+    }
+    for (const auto& [link, bytes] : context_.succession.TakeKept()) OnMessage(link, bytes);
   }
 
   void Publish(Time now) {
@@ -178,6 +247,7 @@ class ThreadedOrderer final : public Orderer {
       return now > entry.second + kUnlistedMemory * context_.timing.takeover;
     });
     OrdererStatus status = context_.status;
+    status.epoch = context_.view->epoch();
     status.blocked_for = now - ready_at_;
     status.unlisted_by = unlisted_by_.size();
     if (status.obstacle.empty() && !unlisted_by_.empty()) {
@@ -203,7 +273,7 @@ class ThreadedOrderer final : public Orderer {
     context_.status.term = inheritance.term;
     ++context_.status.terms_taken;
     campaign_.reset();
-    sequencer_.emplace(context_, handover_, retriever_, std::move(inheritance));
+    sequencer_.emplace(context_, *yielder_, *retriever_, std::move(inheritance));
   }
 
   void EndTerm(const std::string& reason) {
@@ -214,15 +284,15 @@ class ThreadedOrderer final : public Orderer {
     sequencer_.reset();
     // One that gave way must not win the term back before the standby has begun its own.
     const Time now = context_.runtime.Now();
-    campaign_.emplace(context_, handover_.gives_way() ? now + 2 * context_.timing.takeover : now,
+    campaign_.emplace(context_, yielder_->gives_way() ? now + 2 * context_.timing.takeover : now,
                       avoided);
-    handover_.OnTermEnded(now);
+    yielder_->OnTermEnded(now);
   }
 
   // Only the loop uses these.
   orderer::StubContext context_;
-  orderer::Handover handover_{context_};
-  orderer::Retriever retriever_{context_};
+  std::optional<orderer::Yielder> yielder_{std::in_place, context_};  // These two last an epoch.
+  std::optional<orderer::Retriever> retriever_{std::in_place, context_};
   std::optional<orderer::Campaign> campaign_;
   std::optional<orderer::Sequencer> sequencer_;
   std::pair<Term, std::uint64_t> heard_;  // The newest bulletin of another stub.
@@ -230,7 +300,8 @@ class ThreadedOrderer final : public Orderer {
   std::map<NodeId, Time> unlisted_by_;
 
   mutable std::mutex mutex_;
-  OrdererStatus published_;  // Guarded by mutex_.
+  OrdererStatus published_;                                          // Guarded by mutex_.
+  std::shared_ptr<const EpochView> published_view_ = context_.view;  // Guarded by mutex_.
   EventLoop loop_;
 };
 

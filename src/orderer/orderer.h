@@ -12,6 +12,7 @@
 
 #include "base/transport.h"
 #include "protocol/certificate.h"
+#include "protocol/epoch_host.h"
 #include "protocol/genesis.h"
 #include "protocol/status.h"
 #include "protocol/timing.h"
@@ -38,6 +39,7 @@ struct OrdererOptions {
   std::size_t queue_bytes = std::size_t{64} << 20;
   // For checking votes.
   std::size_t threads = 4;
+  EpochHost epochs;
 };
 
 struct OrdererStatus {
@@ -45,6 +47,7 @@ struct OrdererStatus {
   std::string obstacle;         // Why it cannot take a term, or nothing can commit.
   std::size_t unlisted_by = 0;  // Validators that have said so lately.
   Duration blocked_for{};       // Since it last had a sign that the ledger can commit.
+  Epoch epoch{};
   Term term{};
   Version ordered{};
   Version certified{};
@@ -73,6 +76,10 @@ class Orderer : public Receiver {
                                                 Transport& transport);
 
   virtual OrdererStatus status() const = 0;
+  // The handovers into the epoch that it is in.
+  virtual MemberChain members() const = 0;
+  // Offers handovers that the process has verified. It never blocks.
+  virtual void LearnMembers(MemberChain chain) = 0;
 };
 
 }  // namespace tallyfold

@@ -83,7 +83,8 @@ bool Retriever::IsOverdue(Time now) {
   // What has only just arrived may still be waiting for this loop.
   const bool was_arriving = !std::exchange(sending_, {}).empty();
   for (const NodeId holder : asked_) {
-    if (context_.messenger.transport().IsArriving(holder)) sending_.insert(holder);
+    if (context_.messenger.transport().IsArriving(context_.view->LinkOf(holder)))
+      sending_.insert(holder);
   }
   if (!was_arriving && sending_.empty()) return now >= asked_at_ + 2 * (asked_at_ - progressed_at_);
   progressed_at_ = now;

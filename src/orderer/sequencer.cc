@@ -43,10 +43,10 @@ void Smooth(Duration& average, Duration sample, Duration longest) {
 
 }  // namespace
 
-Sequencer::Sequencer(StubContext& context, Handover& handover, Retriever& retriever,
+Sequencer::Sequencer(StubContext& context, Yielder& yielder, Retriever& retriever,
                      Inheritance inheritance)
     : context_(context),
-      handover_(handover),
+      yielder_(yielder),
       retriever_(retriever),
       term_(inheritance.term),
       began_(context.runtime.Now()),
@@ -63,10 +63,12 @@ Sequencer::Sequencer(StubContext& context, Handover& handover, Retriever& retrie
   retriever_.Seek(inheritance.blocks, began_);
   Broadcast({.certificate = certificate_, .seatings = context.seats.List()}, began_);
   // Nodes serve only a version with a certificate of its own, so no client could bring the next.
-  if (!certificate_ && inherited_.empty() && head_.version > Version{0}) {
-    const Version next = Next(head_.version);
-    Order({MakeBlock(next, head_.hash, {}), {term_, next, std::nullopt, {Origin::Part{}}}}, began_);
-  }
+  if (!certificate_ && inherited_.empty() && head_.version > Version{0}) OrderEmptyBlock(began_);
+}
+
+void Sequencer::OrderEmptyBlock(Time now) {
+  const Version next = Next(head_.version);
+  Order({MakeBlock(next, head_.hash, {}), {term_, next, std::nullopt, {Origin::Part{}}}}, now);
 }
 
 void Sequencer::OnBallot(NodeId from, const wire::Ballot& ballot) {
@@ -176,14 +178,14 @@ Time Sequencer::Drive(Time now) {
     Acknowledge(now);
   }
   if (!inherited_.empty()) OrderInherited(now);
+  if (inherited_.empty() && intake_.has_change()) DriveChange(now);
   if (inherited_.empty()) CutBlocks(now);
   intake_.Report(acknowledged_);
   intake_.ForgetThrough(Answered(now), now);
   if (now >= heartbeat_at_) Broadcast({.dissent = Dissent()}, now);
   const Slot* const oldest = SlotAt(Next(acknowledged_));
-  handover_.DriveOrdering(Fed(),
-                          kTimePerByte * (oldest != nullptr ? BlockBytes(*oldest->block) : 0),
-                          inherited_.empty() ? Duration{} : retriever_.OverdueFor(now), now);
+  yielder_.DriveOrdering(Fed(), kTimePerByte * (oldest != nullptr ? BlockBytes(*oldest->block) : 0),
+                         inherited_.empty() ? Duration{} : retriever_.OverdueFor(now), now);
   if (now >= review_at_) Review(now);
 
   OrdererStatus& status = context_.status;
@@ -231,13 +233,18 @@ BlockPointer Sequencer::TakeForSupply(const wire::BlockId& id, NodeId asker, Tim
 }
 
 void Sequencer::OrderInherited(Time now) {
-  for (; !inherited_.empty(); inherited_.pop_front()) {
+  const bool knows_head = DropChangeOfEarlierEra(now);
+  for (; knows_head && !inherited_.empty(); inherited_.pop_front()) {
     const BlockPointer block = retriever_.Find(inherited_.front().block.version);
     if (block == nullptr || block->parent != head_.hash) break;
     Order({block,
            {term_, block->version, inherited_.front().term},
            CostOf(block->transactions).memory_bytes},
           now);
+    if (EndsEpoch(*block)) {
+      intake_.EndEpoch();
+      inherited_.resize(1);
+    }
   }
   if (inherited_.empty()) return;
 
@@ -432,8 +439,8 @@ void Sequencer::Review(Time now) {
     const bool deaf =
         roster_.VotersSince(now - timing.takeover - 2 * transfer) < context_.genesis.quorum();
     for (const NodeId stub : context_.genesis.ListedStubs()) {
-      if (stub == context_.options.self) continue;
-      if (deaf || handover_.gives_way()) {
+      if (stub == context_.self()) continue;
+      if (deaf || yielder_.gives_way()) {
         context_.messenger.Send(stub, wire::Appeal{term_});
       } else {
         recipients.push_back(stub);
@@ -453,7 +460,7 @@ void Sequencer::AskIfSilent(Time now) {
     return;
   }
   ask_at_ = now + timing.heartbeat;
-  const wire::Bytes ask = wire::Encode(wire::Ask{.badge = context_.badge});
+  const wire::Bytes ask = wire::Encode(wire::Ask{.badge = context_.badge}, context_.view->epoch());
   for (const NodeId validator : roster_.route()) context_.messenger.Send(validator, ask);
 }
 
@@ -463,7 +470,7 @@ std::span<const NodeId> Sequencer::Fed() const {
 }
 
 wire::Bytes Sequencer::Sign(wire::Bulletin bulletin) {
-  bulletin.stub = context_.options.self;
+  bulletin.stub = context_.self();
   bulletin.term = term_;
   bulletin.serial = ++serial_;
   bulletin.certified = certified();
@@ -471,7 +478,7 @@ wire::Bytes Sequencer::Sign(wire::Bulletin bulletin) {
   bulletin.fence = fence_;
   bulletin.ready = ready_;
   bulletin.links_are_full = context_.pacer.links_are_full();
-  return wire::SignBulletin(bulletin, *context_.options.key);
+  return wire::SignBulletin(bulletin, *context_.options.key, context_.view->epoch());
 }
 
 void Sequencer::Broadcast(wire::Bulletin bulletin, Time now) {
@@ -491,7 +498,10 @@ void Sequencer::BroadcastInShards(wire::Bulletin bulletin) {
   bulletin.fan_out = 0;
   const wire::Bytes bytes = wire::Pack(Sign(std::move(bulletin)));
   const std::vector<NodeId> holders = roster_.NextShardHolders();
-  const wire::ShardLabel label{term_, serial_, static_cast<std::uint8_t>(holders.size())};
+  const wire::ShardLabel label{.term = term_,
+                               .serial = serial_,
+                               .shards = static_cast<std::uint8_t>(holders.size()),
+                               .epoch = context_.view->epoch()};
   for (wire::Shard& shard : CutIntoShards(*bytes, label, *context_.options.key)) {
     const NodeId holder = holders[shard.index];
     context_.messenger.Send(holder, std::move(shard));

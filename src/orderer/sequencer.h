@@ -4,6 +4,7 @@
 // certificates, and reports what a quorum has committed.
 //
 // - It orders one block for each version, each on the one before.
+// - It orders nothing after a valid change (M2). sequencer_changes.cc has those rules.
 // - It stays within a window of the acknowledged version, which pushes overload back to clients.
 //   Where links are the limit, the pacer narrows that window, and the blocks with it.
 // - It ends when a validator refuses its term, or when it no longer hears a quorum. Halfway to
@@ -21,12 +22,13 @@
 #include <string>
 
 #include "orderer/campaign.h"
-#include "orderer/handover.h"
 #include "orderer/intake.h"
+#include "orderer/muster.h"
 #include "orderer/retriever.h"
 #include "orderer/roster.h"
 #include "orderer/stub_context.h"
 #include "orderer/tally.h"
+#include "orderer/yielder.h"
 #include "protocol/repair_budget.h"
 
 namespace tallyfold::orderer {
@@ -34,8 +36,7 @@ namespace tallyfold::orderer {
 // Runs on the stub's loop.
 class Sequencer {
  public:
-  Sequencer(StubContext& context, Handover& handover, Retriever& retriever,
-            Inheritance inheritance);
+  Sequencer(StubContext& context, Yielder& yielder, Retriever& retriever, Inheritance inheritance);
 
   void OnBallot(NodeId from, const wire::Ballot& ballot);
   void OnAnswer(NodeId from, const wire::Answer& answer);
@@ -43,6 +44,7 @@ class Sequencer {
   void OnRecall(NodeId from, const wire::Recall& recall);
   void OnWant(NodeId from, const wire::Want& want);
   void OnTrace(NodeId from, const wire::Trace& trace);
+  void OnMustered(NodeId from, const wire::Mustered& answer);
 
   // Returns when it next needs to run.
   Time Drive(Time now);
@@ -85,6 +87,11 @@ class Sequencer {
   BlockPointer TakeForSupply(const wire::BlockId& id, NodeId asker, Time now);
   void OrderInherited(Time now);
   void CutBlocks(Time now);
+  void OrderEmptyBlock(Time now);
+  // Returns false while it cannot tell yet whether there is one.
+  bool DropChangeOfEarlierEra(Time now);
+  bool EndsEpoch(const Block& block) const;
+  void DriveChange(Time now);
   bool AnswerRepeatedBlock();
   void Order(Intake::NewBlock next, Time now);
   Time NextCut() const;
@@ -107,16 +114,17 @@ class Sequencer {
   std::vector<Certificate> Dissent();
 
   StubContext& context_;
-  Handover& handover_;
+  Yielder& yielder_;
   Retriever& retriever_;
   const Term term_;
   const Time began_;
   const Version inherited_version_;
-  const Version inherited_head_;
+  Version inherited_head_;
   Fence fence_;
   Roster roster_;
   RepairBudget repairs_{context_.timing, kSupplyBytes};
   Intake intake_;
+  std::optional<Muster> muster_;  // For the first change that waits.
   bool ready_ = false;
   std::optional<std::string> ended_;
   std::optional<wire::BlockId> avoided_;

@@ -10,6 +10,7 @@
 #include "orderer/quorum_clock.h"
 #include "protocol/messenger.h"
 #include "protocol/seats.h"
+#include "protocol/succession.h"
 
 namespace tallyfold::orderer {
 
@@ -17,17 +18,32 @@ namespace tallyfold::orderer {
 struct StubContext {
   StubContext(OrdererOptions stub_options, Runtime& runtime, Transport& transport)
       : options(std::move(stub_options)),
-        genesis(options.genesis),
+        view(EpochView::First(options.genesis, options.epochs, options.self)),
+        genesis(view->genesis()),
         timing(options.timing),
-        badge(wire::BadgeOf(genesis, options.self)),
+        badge(wire::BadgeOf(options.genesis, options.self)),
         runtime(runtime),
-        messenger(transport),
+        messenger(transport, view),
         workers(runtime, "votes", options.threads) {}
 
   template <typename... Arguments>
   void Log(Severity severity, fmt::format_string<Arguments...> format, Arguments&&... arguments) {
     runtime.Log(severity, fmt::format(format, std::forward<Arguments>(arguments)...));
   }
+  NodeId self() const { return view->self(); }
+
+  // Moves to the newest epoch that it knows of. No campaign or term may be under way.
+  void Enter() {
+    const std::shared_ptr<const EpochView> earlier =
+        std::exchange(view, std::make_shared<EpochView>(options.genesis, options.epochs,
+                                                        options.self, succession.chain()));
+    genesis = view->genesis();
+    messenger.Enter(view);
+    seats = seats.CarriedOver(earlier->chain().newest(), view->chain().newest());
+    clock = QuorumClock(genesis.quorum());
+    returned.reset();
+  }
+
   // A question that every validator answers, whether or not it has healed.
   wire::Ask NewAsk() {
     return {.nonce = runtime.Random(), .of_unhealed_too = true, .badge = badge};
@@ -35,16 +51,18 @@ struct StubContext {
   // Its place in its own list of stubs. Another stub's list may give that one the same.
   std::size_t rank() const {
     const std::vector<NodeId> stubs = genesis.ListedStubs();
-    return std::ranges::find(stubs, options.self) - stubs.begin();
+    return std::ranges::find(stubs, self()) - stubs.begin();
   }
 
   const OrdererOptions options;
-  const Genesis& genesis;
+  std::shared_ptr<const EpochView> view;
+  Genesis genesis;  // The view's.
   const Timing& timing;
   const wire::Badge badge;
   Runtime& runtime;
   Messenger messenger;
   WorkerPool workers;
+  Succession succession{view->chain(), timing, runtime, messenger};
   Seats seats;
   Pacer pacer{timing};  // What it knows of the links outlasts a term.
   QuorumClock clock{genesis.quorum()};

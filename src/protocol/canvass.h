@@ -26,7 +26,7 @@ class Canvass {
       : validators_(genesis.validators.size()),
         skipped_{self},
         nonce_(question.nonce),
-        question_(wire::Encode(question)),
+        question_(wire::Encode(question, genesis.epoch())),
         wait_(first_wait),
         longest_wait_(longest_wait) {}
 

@@ -20,6 +20,7 @@ struct EpochHost {
   // Gives the transport's number for each of the newest validators, in their order, and links the
   // new ones. It is called before each epoch after 0 is entered: within Start, or else on the
   // member's loop, so it must not wait. A sleeper skips epochs. Without it no epoch is entered.
+  // It needs a genesis with a PeerList.
   std::function<std::vector<NodeId>(const MemberChain& chain)> link;
 };
 

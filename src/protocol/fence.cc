@@ -41,19 +41,22 @@ Result<FenceRecord> ReadFence(Disk& disk, const std::string& directory) {
     *fence = {Term{reader.ReadVarint()}, Version{reader.ReadVarint()}};
   }
   if (!reader.done()) record.pin_mark = reader.ReadFixed64();
+  if (!reader.done()) record.epoch = Epoch{reader.ReadVarint()};
   TF_TRY(reader.Finish(PathOf(directory)));
   return record;
 }
 
 Status WriteFence(Disk& disk, const std::string& directory, const FenceRecord& record) {
-  if (record == FenceRecord{}) return RemoveFile(disk, PathOf(directory));
+  if (record == FenceRecord{.epoch = record.epoch}) return RemoveFile(disk, PathOf(directory));
   std::string contents;
   PutByte(contents, kFormat);
   for (const Fence& fence : {record.agreed, record.intended}) {
     PutVarint(contents, Number(fence.term));
     PutVarint(contents, Number(fence.version));
   }
-  if (record.intended != Fence{} && record.pin_mark != 0) PutFixed64(contents, record.pin_mark);
+  const std::uint64_t pin_mark = record.intended != Fence{} ? record.pin_mark : 0;
+  if (pin_mark != 0 || record.epoch > Epoch{0}) PutFixed64(contents, pin_mark);
+  if (record.epoch > Epoch{0}) PutVarint(contents, Number(record.epoch));
   return WriteCheckedFile(disk, PathOf(directory), contents);
 }
 

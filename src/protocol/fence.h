@@ -49,6 +49,7 @@ struct FenceRecord {
   // The pin as that restore found it. One that has changed since shows that the ledger went on
   // instead.
   std::uint64_t pin_mark = 0;
+  Epoch epoch{};  // Of both fences. It is not kept if neither voids anything.
 
   friend bool operator==(const FenceRecord&, const FenceRecord&) = default;
 };

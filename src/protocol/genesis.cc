@@ -19,9 +19,14 @@ std::vector<NodeId> NumbersFrom(NodeId first, std::size_t count) {
 
 Hash Genesis::LedgerHash() const { return Sha256(ledger_id); }
 
-Hash Genesis::ValidatorsHash() const { return HashOfFounders(validators); }
+Hash Genesis::ValidatorsHash() const {
+  if (later) return later->validators_hash;
+  return HashOfFounders(validators);
+}
 
 Hash Genesis::Identity() const {
+  if (later) return later->identity;
+
   Sha256Stream stream;
   stream.Add(LedgerHash().view());
   stream.Add(ValidatorsHash().view());
@@ -42,7 +47,8 @@ std::vector<NodeId> Genesis::ListedStubs() const {
 
 std::vector<NodeId> Genesis::ListedFollowers() const {
   if (!peers) return NumbersFrom(Follower(0), followers);
-  return peers->Select([](const PeerList::Entry& entry) { return !entry.stub_key; });
+  return peers->Select(
+      [this](const PeerList::Entry& entry) { return !entry.stub_key && !IsValidator(entry.id); });
 }
 
 bool Genesis::IsListed(NodeId node) const {

@@ -28,17 +28,26 @@ struct Genesis {
   // How many are listed beside the genesis. Nor is this.
   std::size_t followers = 0;
   // If set, the stubs and followers may change, and those above are only the ones at the start.
-  std::shared_ptr<const PeerList> peers;
+  std::shared_ptr<const Peers> peers;
   // Those in `state`, which the first change may not lower.
   Rules rules;
+  // Set only in an EpochView's copy, whose validators and rules are those of a later epoch.
+  struct Later {
+    Epoch epoch{};
+    Hash validators_hash;
+    Hash identity;
+  };
+  std::optional<Later> later;
+
+  Epoch epoch() const { return later ? later->epoch : Epoch{0}; }
 
   // SHA-256 of the ledger id.
   Hash LedgerHash() const;
-  // SHA-256 of the validators' public keys, end to end.
+  // A header's `validators`. In epoch 0 it is SHA-256 of their public keys, end to end.
   Hash ValidatorsHash() const;
-  // Of those two, on which all members must agree.
+  // Of those two in epoch 0, on which all members must agree.
   Hash Identity() const;
-  // The validators of epoch 0.
+  // It needs epoch 0.
   ValidatorSet Founders() const { return FoundingSet(LedgerHash(), validators, rules); }
 
   std::size_t quorum() const { return QuorumOf(validators.size()); }

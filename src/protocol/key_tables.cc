@@ -9,6 +9,7 @@
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <utility>
 
 namespace tallyfold {
 namespace {
@@ -106,12 +107,23 @@ class KeyTables::Table {
   alignas(kCacheLineBytes) std::array<Point, 1 << kRows> entries_;
 };
 
-KeyTables::KeyTables(std::span<const PublicKey> keys, std::size_t memory_bytes) {
+KeyTables::KeyTables(std::span<const PublicKey> keys, std::size_t memory_bytes)
+    : memory_bytes_(memory_bytes) {
+  Replace(keys);
+}
+
+void KeyTables::Replace(std::span<const PublicKey> keys) {
+  auto earlier = std::exchange(keys_, {});
   for (const PublicKey& key : keys) {
-    if ((keys_.size() + 2) * kBytesPerTable > memory_bytes) break;
-    if (const auto point = Decode(key.bytes)) keys_[key] = std::make_unique<Table>(*point);
+    if ((keys_.size() + 2) * kBytesPerTable > memory_bytes_) break;
+    if (earlier.contains(key)) {
+      keys_.insert(earlier.extract(key));
+    } else if (const auto point = Decode(key.bytes)) {
+      keys_[key] = std::make_unique<Table>(*point);
+    }
   }
-  if (!keys_.empty()) base_ = std::make_unique<Table>(Decode(BasePoint()).value());
+  if (!keys_.empty() && base_ == nullptr)
+    base_ = std::make_unique<Table>(Decode(BasePoint()).value());
 }
 
 KeyTables::~KeyTables() = default;

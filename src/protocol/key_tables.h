@@ -1,6 +1,6 @@
 #pragma once
 
-// Checks the signatures of keys that never change about twice as fast as IsSignedBy does, from a
+// Checks the signatures of keys that seldom change about twice as fast as IsSignedBy does, from a
 // table of multiples of each. libdecaf does all the arithmetic.
 //
 // The tables never refuse. They confirm a signature (R, s) only if its key A is of prime order, s
@@ -17,7 +17,7 @@
 
 namespace tallyfold {
 
-// Immutable, so any thread may call it. Its time depends on its inputs, which are all public.
+// Any thread may call its const methods. Its time depends on its inputs, which are all public.
 class KeyTables {
  public:
   static constexpr std::size_t kBytesPerTable = 64 << 10;
@@ -26,12 +26,16 @@ class KeyTables {
   KeyTables(std::span<const PublicKey> keys, std::size_t memory_bytes);
   ~KeyTables();
 
+  // Keeps the tables of the keys that stay.
+  void Replace(std::span<const PublicKey> keys);
+
   // False means only that IsSignedBy must be asked.
   bool Confirms(const PublicKey& key, std::string_view message, const Signature& signature) const;
 
  private:
   class Table;
 
+  const std::size_t memory_bytes_;
   std::unique_ptr<const Table> base_;
   std::map<PublicKey, std::unique_ptr<const Table>> keys_;
 };

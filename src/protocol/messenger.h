@@ -9,20 +9,28 @@
 #include <utility>
 
 #include "base/transport.h"
+#include "protocol/epoch_view.h"
 #include "protocol/wire.h"
 
 namespace tallyfold {
 
-// Sends wire messages, and counts the traffic. Any thread may call it.
+// Sends wire messages, and counts the traffic. Enter and Send are for the member's loop, and any
+// thread may call the rest.
 class Messenger {
  public:
-  explicit Messenger(Transport& transport) : transport_(transport) {}
+  Messenger(Transport& transport, std::shared_ptr<const EpochView> view)
+      : transport_(transport), view_(std::move(view)) {}
 
-  void Send(NodeId to, const wire::Message& message) { Send(to, wire::Encode(message)); }
-  void Send(NodeId to, wire::Bytes bytes) {
+  void Enter(std::shared_ptr<const EpochView> view) { view_ = std::move(view); }
+
+  void Send(NodeId to, const wire::Message& message) {
+    Send(to, wire::Encode(message, view_->epoch()));
+  }
+  void Send(NodeId to, wire::Bytes bytes) { SendOnLink(view_->LinkOf(to), std::move(bytes)); }
+  void SendOnLink(NodeId link, wire::Bytes bytes) {
     ++messages_sent;
     bytes_sent += bytes->size();
-    transport_.Send(to, std::move(bytes));
+    transport_.Send(link, std::move(bytes));
   }
 
   // Logs the first message from each member that speaks another protocol.
@@ -57,6 +65,7 @@ class Messenger {
     return unlisted_stub_;
   }
 
+  // It takes links.
   Transport& transport() const { return transport_; }
 
   std::atomic<std::uint64_t> messages_sent = 0;
@@ -71,6 +80,7 @@ class Messenger {
   }
 
   Transport& transport_;
+  std::shared_ptr<const EpochView> view_;
   mutable std::mutex mutex_;
   std::set<std::pair<NodeId, Code>> strangers_;  // Guarded by mutex_.
   std::optional<UnlistedStub> unlisted_stub_;    // Guarded by mutex_.

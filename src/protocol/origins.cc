@@ -90,6 +90,17 @@ void Origins::NoteCommitted(Term term, Version version) {
   committed_by_era_[EraOf(term)] = version;
 }
 
+void Origins::ForgetAbove(Term term) {
+  std::erase_if(known_, [&](const auto& entry) {
+    const Origin& origin = entry.second.origin;
+    if (origin.term > term) bytes_ -= BytesOf(origin);
+    return origin.term > term;
+  });
+  for (auto* const by_term : {&certified_, &unlogged_certified_}) {
+    by_term->erase(by_term->upper_bound(term), by_term->end());
+  }
+}
+
 bool Origins::IsCertified(Term term, Version version) const {
   const auto found = certified_.find(term);
   if (found == certified_.end() || found->second < version) return false;

@@ -67,6 +67,8 @@ class Origins {
   void NoteCommitted(Term term, Version version);
   // For when the node's history may have been replaced.
   void ForgetCommitted() { committed_by_era_.clear(); }
+  // For a new epoch, which may use the terms above its floor's again.
+  void ForgetAbove(Term term);
 
   bool HasOrigin(Term term, Version version) const { return known_.contains({version, term}); }
   // Whether that term's order is the ledger's, as far as this version.

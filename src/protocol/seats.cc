@@ -36,6 +36,18 @@ std::vector<wire::Seating> Seats::List() const {
   return seatings;
 }
 
+Seats Seats::CarriedOver(const MemberRecord& earlier, const MemberRecord& later) const {
+  Seats carried;
+  for (wire::Seating seating : List()) {
+    if (Number(seating.validator) >= earlier.validators.size()) continue;
+    if (const auto place = later.PlaceOf(earlier.validators[Number(seating.validator)])) {
+      seating.validator = Genesis::Validator(*place);
+      carried.Learn({&seating, 1});
+    }
+  }
+  return carried;
+}
+
 bool Seats::IsSuperseded(NodeId validator, const std::optional<wire::Seat>& seat) const {
   const std::optional<wire::Seating> latest = Of(validator);
   return seat && latest && latest->seat > *seat;

@@ -115,6 +115,10 @@ struct ReplicaStatus {
   Version certified{};     // The newest certificate that it has.
   Version acknowledged{};  // The newest marker that it knows a quorum to hold.
   Version noted{};         // The newest that it held before a snapshot, or that its backups had.
+  Epoch epoch{};
+  bool validates = false;  // Its key is in that epoch's list.
+  std::string closing;     // Its own closing of that epoch, as EncodeHandover gives it, or empty.
+  CommitPoint closed;      // The version at which it has closed that epoch (M3).
   Term term{};
   Term certified_term{};
   Fence fence;                 // The network's (A11).

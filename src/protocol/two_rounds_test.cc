@@ -36,7 +36,7 @@ class TwoRoundsTest : public testing::Test {
   const Genesis genesis_{"test", {{}, {}, {}, {}}, {{}}};
   const Timing timing_;
   Nowhere nowhere_;
-  Messenger messenger_{nowhere_};
+  Messenger messenger_{nowhere_, EpochView::First(genesis_, {}, NodeId{0})};
   Time now_;
   std::uint64_t newest_ = 0;
   TwoRounds<wire::Answer> rounds_{

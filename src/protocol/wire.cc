@@ -36,7 +36,7 @@ void Fields(auto& /*f*/, Is<Subscribe> auto& /*m*/) {}
 void Fields(auto& f, Is<Stream> auto& m) { f(m.term, m.id, m.first_unplaced); }
 void Fields(auto& f, Is<Offer> auto& m) { f(m.stream, m.number, m.whole_block_after, m.transactions, m.request, m.era, m.keeps_time); }
 void Fields(auto& f, Is<Recall> auto& m) { f(m.stream); }
-void Fields(auto& f, Is<Placements::Placement> auto& m) { f(m.number, m.block, m.first_index, m.shared, m.over_limit, m.era_ended); }
+void Fields(auto& f, Is<Placements::Placement> auto& m) { f(m.number, m.block, m.first_index, m.shared, m.over_limit, m.era_ended, m.deferred, m.refusal); }
 void Fields(auto& f, Is<Appeal> auto& m) { f(m.term); }
 void Fields(auto& f, Is<VersionRange> auto& m) { f(m.first, m.last); }
 void Fields(auto& f, Is<Holding> auto& m) { f(m.versions, m.custody, m.serving); }
@@ -46,13 +46,18 @@ void Fields(auto& f, Is<Traced> auto& m) { f(m.facts); }
 void Fields(auto& f, Is<Probe> auto& m) { f(m.nonce, m.badge); }
 void Fields(auto& f, Is<Echo> auto& m) { f(m.nonce); }
 void Fields(auto& f, Is<Pace> auto& m) { f(m.round_trip_ms); }
-void Fields(auto& f, Is<ShardLabel> auto& m) { f(m.term, m.serial, m.shards, m.bytes, m.root, m.stub); }
+void Fields(auto& f, Is<ShardLabel> auto& m) { f(m.term, m.serial, m.shards, m.bytes, m.root, m.stub, m.epoch); }
 void Fields(auto& f, Is<Shard> auto& m) { f(m.label, m.signature, m.index, m.proof, m.bytes); }
 void Fields(auto& /*f*/, Is<Knock> auto& /*m*/) {}
+void Fields(auto& f, Is<Muster> auto& m) { f(m.nonce, m.badge); }
+void Fields(auto& f, Is<Mustered> auto& m) { f(m.nonce, m.serves, m.can_vote, m.rules, m.seat); }
+void Fields(auto& f, Is<Closing> auto& m) { f(m.closing); }
+void Fields(auto& f, Is<Handovers> auto& m) { f(m.handovers); }
 // clang-format on
 void Fields(auto& f, Is<Answer> auto& m) {
   f(m.nonce, m.term, m.live_stub, m.committed, m.evidence, m.boot, m.blank, m.voted, m.founding,
-    m.certified_in, m.fence, m.seat, m.seatings, m.reached, m.can_vote, m.seat_came_late);
+    m.certified_in, m.fence, m.seat, m.seatings, m.reached, m.can_vote, m.seat_came_late,
+    m.term_is_unused);
 }
 void Fields(auto& f, Is<Grant> auto& m) {
   f(m.nonce, m.granted, m.term, m.certificate, m.voted, m.boot, m.blank, m.founding, m.fence,
@@ -86,6 +91,7 @@ class Writer {
   void Put(const PublicKey& key) { out_ += key.view(); }
   void Put(const Signature& signature) { out_ += signature.view(); }
   void Put(const Certificate& certificate) { PutCertificate(out_, certificate); }
+  void Put(const Handover& handover) { PutHandover(out_, handover); }
   void Put(const BlockPointer& block) { PutBlock(out_, *block); }
   void Put(const OriginFacts& facts) { PutOriginFacts(out_, facts); }
   void Put(const ByteList& list) { PutByteList(out_, list); }
@@ -124,6 +130,7 @@ class Parser {
   void Read(PublicKey& key) { key.bytes = reader_.ReadHash().bytes; }
   void Read(Signature& signature) { signature = ReadSignature(reader_); }
   void Read(Certificate& certificate) { certificate = ReadCertificate(reader_); }
+  void Read(Handover& handover) { handover = ReadHandover(reader_); }
   void Read(BlockPointer& block) { block = ReadBlock(reader_); }
   void Read(OriginFacts& facts) { facts = ReadOriginFacts(reader_); }
   void Read(ByteList& list) { list = reader_.ReadByteList(); }
@@ -153,9 +160,11 @@ class Parser {
 };
 
 // A message's first byte is this plus its protocol, and the second is its index in Message.
+// Its epoch follows, as a varint.
 constexpr std::uint8_t kProtocolMark = 0x80;
 constexpr std::uint8_t kBulletinKind = 0;
-// This kind is followed by a whole bulletin's size, in 4 bytes, and by that bulletin in zstd.
+// This kind is followed by a whole bulletin's size, in 4 bytes, its epoch, and that bulletin in
+// zstd.
 constexpr std::uint8_t kPackedKind = 0xff;
 constexpr std::size_t kPackedHeadBytes = 6;
 // A smaller bulletin fits in one packet anyway.
@@ -208,13 +217,15 @@ Status CheckBulletin(const PublicKey& key, const Bulletin& bulletin, std::string
 
 Result<std::string> Unpack(std::string_view packed) {
   const std::size_t size = PlainSize(packed);
-  const std::string_view frame = packed.substr(kPackedHeadBytes);
+  Reader reader(packed.substr(kPackedHeadBytes));
+  const Epoch epoch{reader.ReadVarint()};
+  const std::string_view frame = reader.rest();
   if (size > kMostPackedBytes || frame.size() > ZSTD_compressBound(size)) {
     return Error(Code::kCorrupt, "a packed bulletin is too large");
   }
   std::string plain(size, '\0');
   if (ZSTD_decompress(plain.data(), size, frame.data(), frame.size()) != size ||
-      !plain.starts_with(Opening(kBulletinKind))) {
+      !plain.starts_with(Opening(kBulletinKind)) || EpochOf(plain) != epoch) {
     return Error(Code::kCorrupt, "a packed bulletin is damaged");
   }
   return plain;
@@ -222,20 +233,27 @@ Result<std::string> Unpack(std::string_view packed) {
 
 }  // namespace
 
-Bytes Encode(const Message& message) {
+Bytes Encode(const Message& message, Epoch epoch) {
   TF_CHECK(message.index() != kBulletinKind);
   std::string out = Opening(message.index());
+  PutVarint(out, Number(epoch));
   std::visit(Writer(out), message);
   return std::make_shared<const std::string>(std::move(out));
 }
 
-Bytes SignBulletin(const Bulletin& bulletin, const SigningKey& stub_key) {
+Bytes SignBulletin(const Bulletin& bulletin, const SigningKey& stub_key, Epoch epoch) {
   std::string out = Opening(kBulletinKind);
   Writer write(out);
-  write(bulletin, stub_key.public_key());
+  write(epoch, bulletin, stub_key.public_key());
   write(stub_key.Sign(BulletinMessage(out)), bulletin.block != nullptr);
   if (bulletin.block != nullptr) write(bulletin.block);
   return std::make_shared<const std::string>(std::move(out));
+}
+
+Epoch EpochOf(std::string_view bytes) {
+  Reader reader(bytes);
+  reader.ReadRaw(IsPacked(bytes) ? kPackedHeadBytes : 2);
+  return Epoch{reader.ReadVarint()};
 }
 
 std::string LabelMessage(const ShardLabel& label) {
@@ -250,6 +268,7 @@ Bytes Pack(Bytes bulletin) {
   if (size < kLeastPackedBytes || size > kMostPackedBytes) return bulletin;
   std::string out = Opening(kPackedKind);
   PutFixed32(out, static_cast<std::uint32_t>(size));
+  PutVarint(out, Number(EpochOf(*bulletin)));
   // What does not shrink is stored as it is, so that no link tries again.
   const std::size_t room = ZSTD_compressBound(size);
   const auto frame = std::make_unique_for_overwrite<char[]>(room);
@@ -275,6 +294,7 @@ std::size_t PlainSize(std::string_view bytes) {
 bool IsPrompt(std::string_view bytes, bool is_for_validator) {
   Reader reader(bytes);
   const Result<std::uint8_t> kind = ReadKind(reader);
+  reader.ReadVarint();
   if (!kind.ok() || !reader.ok()) return false;
   if (*kind == kBulletinKind) return is_for_validator && reader.ReadBool();
   return std::visit(
@@ -294,12 +314,17 @@ Result<Message> Decode(const Genesis& genesis, std::string_view bytes) {
   Reader reader(bytes);
   Parser read(reader);
   TF_ASSIGN(const std::uint8_t kind, ReadKind(reader));
+  reader.ReadVarint();
   Message message = EmptyMessage(kind);
   std::visit(read, message);
 
   auto* const bulletin = std::get_if<Bulletin>(&message);
   if (bulletin == nullptr) {
     TF_TRY(reader.Finish("a member's message"));
+    if (const auto* const shard = std::get_if<Shard>(&message);
+        shard != nullptr && shard->label.epoch != EpochOf(bytes)) {
+      return Error(Code::kCorrupt, "a shard is of another epoch than its label");
+    }
     return message;
   }
   PublicKey key;

@@ -21,9 +21,13 @@
 //   validator -> stub        Trace       the same, for a block whose bulletin it missed
 //   validator, stub -> same  Seated      which process now speaks for a validator (A12)
 //   validator -> stub        Unlisted    in place of any answer, to a stub that it does not list
+//   stub -> replica          Muster      answered by Mustered: whether it could validate (M2.1)
+//   validator -> any of them Closing     it has closed the epoch (M3)
+//   anyone -> anyone         Handovers   those that the receiver lacks, or none, to ask for them
 //
-// Every message opens with the protocol's number, and members of different protocols do not work
-// together. A member drops a message of a kind that it does not know, so new kinds go at the end of
+// Every message opens with the protocol's number and the sender's epoch. Members of different
+// protocols do not work together, and only Handovers counts in another epoch (M4.1).
+// A member drops a message of a kind that it does not know, so new kinds go at the end of
 // Message.
 
 #include <cstdint>
@@ -37,13 +41,14 @@
 #include "protocol/certificate.h"
 #include "protocol/fence.h"
 #include "protocol/holdings.h"
+#include "protocol/members.h"
 #include "protocol/origins.h"
 #include "settlement/block.h"
 
 namespace tallyfold::wire {
 
 // It rises with any release that changes a message's fields or meaning.
-inline constexpr std::uint8_t kProtocol = 5;
+inline constexpr std::uint8_t kProtocol = 6;
 
 // A transport must carry messages of this size, which the largest legal block stays under.
 inline constexpr std::size_t kMaxMessageBytes = std::size_t{256} << 20;
@@ -183,6 +188,8 @@ struct Answer {
   bool can_vote = true;  // As in a ballot.
   // It granted a term that this second round leaves open, before it had heard of the seat (A12).
   bool seat_came_late = false;
+  // Its term is still the one that it entered the epoch with, which stands for term 0 (M5).
+  bool term_is_unused = false;
 };
 
 struct Claim {
@@ -269,6 +276,8 @@ struct Placements {
     bool shared = false;      // An earlier offer took this place.
     bool over_limit = false;  // It is refused for good, since it costs more than a block may.
     bool era_ended = false;   // It is refused for good, since its era is an earlier one.
+    bool deferred = false;    // The epoch is ending, so it must be offered in the next.
+    std::string refusal;      // If it is a change that is refused, why.
   };
   Term term{};
   std::uint64_t stream_id = 0;
@@ -332,6 +341,7 @@ struct ShardLabel {
   std::uint32_t bytes = 0;  // Of the bulletin.
   Hash root;                // Of an accumulator of the shards.
   PublicKey stub;
+  Epoch epoch{};  // Decode holds the message's to it.
 
   friend auto operator<=>(const ShardLabel&, const ShardLabel&) = default;
 };
@@ -348,14 +358,38 @@ struct Shard {
 
 struct Knock {};
 
-using Message = std::variant<Bulletin, Ballot, Ask, Answer, Claim, Grant, Want, Supply, Subscribe,
-                             Offer, Recall, Placements, Appeal, Inventory, Trace, Traced, Probe,
-                             Echo, Pace, Seated, Unlisted, Shard, Knock>;
+struct Muster {
+  std::uint64_t nonce = 0;
+  Badge badge;
+};
+
+struct Mustered {
+  std::uint64_t nonce = 0;
+  CommitPoint serves;  // Its commit point, if it is serving.
+  bool can_vote = false;
+  std::uint64_t rules = 0;  // The newest that its release has.
+  std::optional<Seat> seat;
+};
+
+struct Closing {
+  Handover closing;
+};
+
+struct Handovers {
+  std::vector<Handover> handovers;
+};
+
+using Message =
+    std::variant<Bulletin, Ballot, Ask, Answer, Claim, Grant, Want, Supply, Subscribe, Offer,
+                 Recall, Placements, Appeal, Inventory, Trace, Traced, Probe, Echo, Pace, Seated,
+                 Unlisted, Shard, Knock, Muster, Mustered, Closing, Handovers>;
 using Bytes = std::shared_ptr<const std::string>;
 
 // For every message but a bulletin.
-Bytes Encode(const Message& message);
-Bytes SignBulletin(const Bulletin& bulletin, const SigningKey& stub_key);
+Bytes Encode(const Message& message, Epoch epoch = {});
+Bytes SignBulletin(const Bulletin& bulletin, const SigningKey& stub_key, Epoch epoch = {});
+// Of a message that Decode accepts.
+Epoch EpochOf(std::string_view bytes);
 
 // No block limit is below this, and links take a message of this size without finding room for it.
 // A larger one is never packed, so that its size on a link shows the memory that it needs.

@@ -69,6 +69,10 @@ TEST_F(Wire, EveryMessageDecodesToItselfAndNoPartOfOneDoes) {
       Unlisted{},
       Shard{{Term{2}, 9, 6, 10}, {}, 4, {Hash{}}, "shard"},
       Knock{},
+      Muster{5, badge},
+      Mustered{5, Version{3}, true, 1, Seat{4, BootId{7}}},
+      Closing{{{Epoch{1}, genesis_.validators}, certificate_, certificate_.votes}},
+      Handovers{{{{Epoch{1}, genesis_.validators}, certificate_, certificate_.votes}}},
   };
   ASSERT_EQ(messages.size() + 1, std::variant_size_v<Message>);
   for (const Message& message : messages) {
@@ -147,6 +151,7 @@ class Packing : public Wire {
   std::string Forge(std::string_view plain, std::size_t claimed_bytes) const {
     std::string forged = Pack(BulletinOf(std::string(2'000, 'x')))->substr(0, 2);
     PutFixed32(forged, static_cast<std::uint32_t>(claimed_bytes));
+    PutVarint(forged, 0);
     std::string frame(ZSTD_compressBound(plain.size()), 0);
     frame.resize(ZSTD_compress(frame.data(), frame.size(), plain.data(), plain.size(), 1));
     return forged + frame;

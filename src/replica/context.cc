@@ -4,11 +4,38 @@
 
 namespace tallyfold::replica {
 
-void Context::SendToOtherValidators(const wire::Bytes& bytes) {
+std::shared_ptr<const EpochView> Context::SharedView() const {
+  const std::lock_guard lock(mutex_);
+  return shared_view_;
+}
+
+void Context::Enter() {
+  const std::shared_ptr<const EpochView> earlier =
+      std::exchange(view, std::make_shared<EpochView>(options.genesis, options.epochs, options.self,
+                                                      succession.chain()));
+  genesis = view->genesis();
+  messenger.Enter(view);
+  view->Renumber(*earlier, peers);
+  keepers.clear();
+  judged_block_ = {};
+  const std::lock_guard lock(mutex_);
+  shared_view_ = view;
+}
+
+std::optional<MemberRecord> Context::ChangeIn(const Block& block) {
+  if (!IsLoneChange(block.transactions)) return std::nullopt;
+  if (std::exchange(judged_block_, block.hash) != block.hash) {
+    judged_change_ = ValidChangeIn(view->chain().newest(), block.transactions);
+  }
+  return judged_change_;
+}
+
+void Context::SendToOtherValidators(const EpochView& in, const wire::Bytes& bytes) {
   // Each begins with its successor, so that nobody is last in every queue.
-  const std::size_t validators = genesis.validators.size();
+  const std::size_t validators = in.genesis().validators.size();
   for (std::size_t step = 1; step < validators; ++step) {
-    messenger.Send(Genesis::Validator((Number(options.self) + step) % validators), bytes);
+    messenger.SendOnLink(in.LinkOf(Genesis::Validator((Number(in.self()) + step) % validators)),
+                         bytes);
   }
 }
 
@@ -21,7 +48,7 @@ std::vector<NodeId> Context::LikelySources() {
   }
   for (std::size_t i = 0; i < genesis.validators.size(); ++i) {
     const NodeId node = Genesis::Validator(i);
-    if (node != options.self && !peers.contains(node)) {
+    if (node != self() && !peers.contains(node)) {
       ranked.emplace_back(true, runtime.Random(), node);
     }
   }
@@ -40,7 +67,7 @@ std::vector<NodeId> Context::LikelySources() {
 
   std::vector<NodeId> sources;
   sources.reserve(ranked.size());
-  for (const auto& entry : ranked) sources.push_back(std::get<NodeId>(entry));
+  for (const auto& entry : ranked) sources.push_back(view->LinkOf(std::get<NodeId>(entry)));
   return sources;
 }
 
@@ -48,7 +75,7 @@ std::optional<NodeId> Context::RandomValidator() {
   const std::size_t others = genesis.validators.size() - (is_validator() ? 1 : 0);
   if (others == 0) return std::nullopt;
   const std::size_t index = runtime.Random() % others;
-  return Genesis::Validator(index < Number(options.self) ? index : index + 1);
+  return Genesis::Validator(index < Number(self()) ? index : index + 1);
 }
 
 }  // namespace tallyfold::replica

@@ -46,6 +46,10 @@ void Protocol::Stop() {
 
 void Protocol::OnMessage(NodeId from, const wire::Message& message, const wire::Bytes& bytes) {
   context_.peers[from].heard = context_.runtime.Now();
+  if (IsEntering() && !std::holds_alternative<wire::Want>(message) &&
+      !std::holds_alternative<wire::Inventory>(message)) {
+    return context_.succession.Keep(context_.view->LinkOf(from), bytes);
+  }
   if (const auto* bulletin = std::get_if<wire::Bulletin>(&message)) {
     OnBulletin(from, *bulletin, bytes);
   } else if (const auto* ask = std::get_if<wire::Ask>(&message)) {
@@ -73,11 +77,18 @@ void Protocol::OnMessage(NodeId from, const wire::Message& message, const wire::
     relay_.OnSubscribe(from);
   } else if (const auto* seated = std::get_if<wire::Seated>(&message)) {
     if (!context_.genesis.IsFollower(from)) voter_.LearnSeats({&seated->seating, 1});
+  } else if (const auto* closing = std::get_if<wire::Closing>(&message)) {
+    if (context_.genesis.IsValidator(from)) OnClosing(closing->closing);
+  } else if (const auto* muster = std::get_if<wire::Muster>(&message)) {
+    OnMuster(from, *muster);
   }
 }
 
 Time Protocol::Drive() {
   const Time now = context_.runtime.Now();
+  if (context_.succession.chain().epoch() > context_.epoch() && context_.options.epochs.link)
+    Enter(now);
+  voter_.DriveEntering(now);
   relay_.Drive(now);
   voter_.LearnFenceOfPermit();
   committer_.Drive(voter_.term());
@@ -86,14 +97,14 @@ Time Protocol::Drive() {
   const Startup* const startup = lifecycle_.startup();
   const CommitPoint target = startup != nullptr ? startup->target() : std::nullopt;
   voter_.Drive(lifecycle_.may_vote(), target.value_or(Version{0}));
-  fences_.Drive(now);
+  if (!IsEntering()) fences_.Drive(now);
   ancestors_.Drive(now);
   seat_probe_.Drive(now, relay_.LiveStub(now).has_value());
   const Time fetch_at = fetcher_->Drive(now);
   census_.Drive(now);
   storage_.SetLate(CommitsAreLate(now));
 
-  Lifecycle::Standing standing = lifecycle_.standing();
+  Lifecycle::Standing standing = StandingForClients(now);
   if (standing.state != standing_.state && !lifecycle_.halt()) {
     context_.Log(Severity::kInfo, "{} at version {}{}{}", StateName(standing.state),
                  Number(committer_.chain().base().version), standing.reason.empty() ? "" : ": ",
@@ -122,6 +133,11 @@ void Protocol::Describe(ReplicaStatus& status) const {
   status.ordered = std::max(committer_.order().head.version, status.certified);
   status.acknowledged = submitter_.acknowledged();
   status.noted = std::max(voter_.reached(), storage_.given_up());
+  status.epoch = context_.epoch();
+  status.validates = context_.is_validator();
+  if (std::exchange(status.closed, voter_.closed()) != voter_.closed()) {
+    status.closing = status.closed ? EncodeHandover(*voter_.pin().closing) : "";
+  }
   status.term = voter_.term();
   status.certified_term = committer_.newest() ? committer_.newest()->term : Term{0};
   status.fence = fences_.told();
@@ -129,6 +145,7 @@ void Protocol::Describe(ReplicaStatus& status) const {
   status.blank = voter_.blank() && !voter_.founding();
   status.pin_failing = voter_.pin_failing();
   status.stub = relay_.LiveStub(context_.runtime.Now());
+  if (status.stub) status.stub = context_.view->LinkOf(*status.stub);
   status.pending_submissions = submitter_.pending();
   status.counters = context_.counters;
   status.ordered_to_committed = committer_.latency();
@@ -195,6 +212,7 @@ void Protocol::OnAsk(NodeId from, const wire::Ask& ask) {
   // A healer would set out for a history that the network does not have.
   const std::optional<HaltRecord>& halt = lifecycle_.halt();
   if (!context_.is_validator() && halt && halt->reason == HaltReason::kContradicted) return;
+  voter_.ShowClosing(from);
   std::optional<wire::Answer> answer = voter_.OnAsk(ask);
   if (!answer) return;
   if (const auto last = voter_.seats().Of(from); last && ask.wants_evidence && !ask.raise_to) {
@@ -262,7 +280,9 @@ Time Protocol::DriveClients(Time now) {
     reads_.FailAll(refusal);
     return Time::max();
   }
-  return reads_.Drive(now, voter_.committed()->header.version, committer_.chain().base().version);
+  const bool counts_itself = voter_.healed() && voter_.takes_part();
+  return reads_.Drive(now, counts_itself ? voter_.committed()->header.version : CommitPoint(),
+                      committer_.chain().base().version);
 }
 
 bool Protocol::CommitsAreLate(Time now) const {

@@ -38,6 +38,8 @@ class Protocol {
   void Describe(ReplicaStatus& status) const;
   HistoryStatus DescribeHistory() const;
 
+  // Whether messages must wait, because its disk is not in the epoch yet.
+  bool IsEntering() const { return voter_.open() && !voter_.has_entered(); }
   bool IsFull() const { return fetcher_->IsFull(); }
 
   Lifecycle& lifecycle() { return lifecycle_; }
@@ -46,6 +48,12 @@ class Protocol {
   FreshReads& reads() { return reads_; }
 
  private:
+  // These are in protocol_epochs.cc.
+  void Enter(Time now);
+  void OnClosing(const Handover& closing);
+  void OnMuster(NodeId from, const wire::Muster& muster);
+  Lifecycle::Standing StandingForClients(Time now) const;
+
   void OnBulletin(NodeId from, const wire::Bulletin& bulletin, const wire::Bytes& bytes);
   // Whether a question is from a stub that the genesis lists as it shows itself (A3).
   bool Believes(NodeId from, const std::optional<wire::Badge>& badge);
@@ -71,6 +79,7 @@ class Protocol {
   Submitter submitter_;
   FreshReads reads_;
   Lifecycle::Standing standing_;
+  Time crossing_until_ = Time::min();  // It goes on serving while it heals in a new epoch.
 };
 
 }  // namespace tallyfold::replica

@@ -35,7 +35,7 @@ Status CheckOptions(const ReplicaOptions& options) {
 }
 
 bool IsSafeToRepeat(const Submission& submission) {
-  if (submission.whole_block_after) return true;
+  if (submission.whole_block_after || IsLoneChange(submission.transactions)) return true;
   for (std::size_t i = 0; i < submission.transactions.size(); ++i) {
     if (!SenderOf(submission.transactions[i]) && !IsCover(submission.transactions[i])) return false;
   }
@@ -61,38 +61,49 @@ class ThreadedReplica final : public Replica {
     context_.loop.Start("replica", [this] {
       const Time next = protocol_.Drive();
       Publish();
+      DeliverKept();
       return next;
     });
   }
 
   ~ThreadedReplica() override { Stop(); }
 
-  void OnMessage(NodeId from, std::shared_ptr<const std::string> bytes) override {
+  void OnMessage(NodeId link, std::shared_ptr<const std::string> bytes) override {
+    const std::shared_ptr<const EpochView> view = context_.SharedView();
+    const Genesis& genesis = view->genesis();
+    const NodeId from = view->MemberAt(link);
     // A validator takes no blocks from a follower, and so spends no memory on expanding them.
-    if (context_.is_validator() && context_.genesis.IsFollower(from) && wire::IsPacked(*bytes)) {
+    if (genesis.IsValidator(view->self()) && genesis.IsFollower(from) && wire::IsPacked(*bytes)) {
       ++messages_dropped_;
       return;
     }
     Result<wire::Message> message =
-        context_.messenger.Receive(context_.genesis, context_.runtime, from, *bytes);
-    if (message.ok() && !context_.genesis.IsListed(from) && !IsOpenToGuests(*message)) return;
+        context_.messenger.Receive(genesis, context_.runtime, from, *bytes);
+    if (message.ok() && wire::EpochOf(*bytes) != view->epoch()) {
+      context_.loop.Offer(
+          wire::PlainSize(*bytes), [this, link, bytes, message = *std::move(message)] {
+            context_.succession.OnStranger(link, wire::EpochOf(*bytes), message, bytes);
+          });
+      return;
+    }
+    if (message.ok() && !genesis.IsListed(from) && !IsOpenToGuests(*message)) return;
     if (auto* const shard = message.ok() ? std::get_if<wire::Shard>(&*message) : nullptr) {
-      bytes = TakeShard(from, std::move(*shard), bytes);
-      if (bytes == nullptr) return;
-      message = wire::Decode(context_.genesis, *bytes);
+      bytes = TakeShard(view, from, std::move(*shard), bytes);
+      if (bytes == nullptr || wire::EpochOf(*bytes) != view->epoch()) return;
+      message = wire::Decode(genesis, *bytes);
     }
     // A copy of a dear block for each who asks would not fit beside its commit. They ask again.
     // A stub may have nobody else to ask.
     if (auto* const want = message.ok() ? std::get_if<wire::Want>(&*message) : nullptr;
-        want != nullptr && !HasRoomForLargeMessage() && !context_.genesis.IsStub(from)) {
+        want != nullptr && !HasRoomForLargeMessage() && !genesis.IsStub(from)) {
       want->block = {};
     }
-    const int dear = context_.genesis.block_limit.IsSurelyDear(wire::PlainSize(*bytes)) ? 1 : 0;
+    const int dear = genesis.block_limit.IsSurelyDear(wire::PlainSize(*bytes)) ? 1 : 0;
     dear_unjudged_ += dear;
     const std::size_t held = bytes->size() + (wire::IsPacked(*bytes) ? wire::PlainSize(*bytes) : 0);
     const bool taken = message.ok() && context_.loop.Offer(held, [this, from, bytes, dear,
                                                                   message = *std::move(message)] {
-      protocol_.OnMessage(from, message, bytes);
+      if (wire::EpochOf(*bytes) == context_.epoch()) protocol_.OnMessage(from, message, bytes);
       dear_handled_ += dear;
     });
     if (taken) return;
@@ -144,6 +155,12 @@ class ThreadedReplica final : public Replica {
     return status;
   }
 
+  MemberChain members() const override { return context_.SharedView()->chain(); }
+
+  void LearnMembers(MemberChain chain) override {
+    context_.loop.Post([this, chain = std::move(chain)] { context_.succession.Learn(chain); });
+  }
+
   const Engine* engine() const override { return storage_.engine(); }
 
   Status MakeRoom(std::uint64_t bytes) override {
@@ -156,13 +173,15 @@ class ThreadedReplica final : public Replica {
       return done(Error(Code::kInvalid, "the submission has no transactions"));
     }
     if (Status checked = CheckBlock(submission.transactions); !checked.ok()) return done(checked);
-    const Status fits = context_.genesis.block_limit.Check(CostOf(submission.transactions));
+    const Status fits = context_.options.genesis.block_limit.Check(CostOf(submission.transactions));
     if (!fits.ok()) return done(fits);
     const bool as_block = submission.whole_block_after.has_value();
     if (Status fit = CheckSubmitted(submission.transactions, as_block); !fit.ok()) return done(fit);
     if (Status refusal = Refusal(); !refusal.ok()) return done(std::move(refusal));
     const Result<bool> has_rules = context_.rules.Pass(*this, submission.transactions);
     if (!has_rules.ok()) return done(has_rules.status());
+    // A change has a block of its own anyway, and its handover shows a retry for what it is.
+    if (IsLoneChange(submission.transactions)) submission.whole_block_after.reset();
     const bool safe_to_repeat = IsSafeToRepeat(submission);
     const auto request = std::make_shared<replica::Submitter::Request>(replica::Submitter::Request{
         std::move(submission), safe_to_repeat, DeadlineOf(timeout), done, *has_rules});
@@ -243,29 +262,52 @@ class ThreadedReplica final : public Replica {
   }
 
  private:
+  struct EpochShards {
+    EpochShards(std::shared_ptr<const EpochView> of, std::size_t limit_bytes)
+        : view(std::move(of)), collector(view->genesis(), limit_bytes) {}
+
+    const std::shared_ptr<const EpochView> view;
+    ShardCollector collector;
+  };
+
   static Status Stopped() { return Error(Code::kCancelled, "the node is stopping"); }
 
   // Returns the bulletin that the shard completes, if any. Shards never wait for the loop.
-  wire::Bytes TakeShard(NodeId from, wire::Shard shard, const wire::Bytes& bytes) {
+  wire::Bytes TakeShard(const std::shared_ptr<const EpochView>& view, NodeId from,
+                        wire::Shard shard, const wire::Bytes& bytes) {
+    std::unique_lock lock(shards_mutex_);
+    if (shards_ == nullptr || shards_->view->epoch() < view->epoch()) {
+      shards_ = std::make_shared<EpochShards>(
+          view, context_.MemoryShare(128, wire::kMostPackedBytes, 2 * kWindowBytes));
+    }
+    const std::shared_ptr<EpochShards> shards = shards_;
+    lock.unlock();
+    if (shards->view != view) return nullptr;
     const Result<ShardCollector::Outcome> outcome =
-        context_.is_validator() && !context_.genesis.IsFollower(from)
-            ? shards_.Add(from, std::move(shard))
+        view->genesis().IsValidator(view->self()) && !view->genesis().IsFollower(from)
+            ? shards->collector.Add(from, std::move(shard))
             : Error(Code::kDenied, "followers have no part in shards");
     if (!outcome.ok()) {
       ++messages_dropped_;
       return nullptr;
     }
-    if (outcome->pass_on) context_.SendToOtherValidators(bytes);
+    if (outcome->pass_on) context_.SendToOtherValidators(*view, bytes);
     return outcome->bulletin;
   }
 
-  Result<std::string> AnswerAboutSeat(NodeId from, std::string_view request) {
-    const Result<wire::Message> message = wire::Decode(context_.genesis, request);
+  // Runs on the loop. Those of a still later epoch are kept again, and wait for that one.
+  void DeliverKept() {
+    if (!context_.succession.HasKept(context_.epoch()) || protocol_.IsEntering()) return;
+    for (const auto& [link, bytes] : context_.succession.TakeKept()) OnMessage(link, bytes);
+  }
+
+  Result<std::string> AnswerAboutSeat(NodeId link, std::string_view request) {
+    const Result<wire::Message> message = wire::Decode(context_.options.genesis, request);
     const auto* const seated = message.ok() ? std::get_if<wire::Seated>(&*message) : nullptr;
     if (seated == nullptr) return Error(Code::kInvalid, "a member sent a malformed seat");
     return Await<Result<std::string>>(context_.runtime, [&](const auto& done) {
-      const auto reply = [this, from, own = *seated, done] {
-        done(protocol_.seat_probe().Reply(from, own));
+      const auto reply = [this, link, epoch = wire::EpochOf(request), own = *seated, done] {
+        done(protocol_.seat_probe().Reply(context_.view->MemberAt(link), epoch, own));
       };
       if (!context_.loop.Post(reply)) done(Stopped());
     });
@@ -312,15 +354,15 @@ class ThreadedReplica final : public Replica {
     status_.history = protocol_.DescribeHistory();
     status_.peers.clear();
     for (const auto& [node, peer] : context_.peers) {
-      status_.peers.push_back({node, now - peer.heard, peer.committed});
+      status_.peers.push_back({context_.view->LinkOf(node), now - peer.heard, peer.committed});
     }
   }
 
   replica::Context context_;
   replica::Storage storage_;
   replica::Protocol protocol_;
-  ShardCollector shards_{context_.genesis,
-                         context_.MemoryShare(128, wire::kMostPackedBytes, 2 * kWindowBytes)};
+  std::mutex shards_mutex_;
+  std::shared_ptr<EpochShards> shards_;  // Guarded by shards_mutex_.
   BlockingMutex stopping_;
   std::atomic<std::uint64_t> messages_dropped_ = 0;
   std::atomic<bool> is_full_ = false;

@@ -15,6 +15,7 @@
 #include "base/transport.h"
 #include "base/wall_clock.h"
 #include "protocol/certificate.h"
+#include "protocol/epoch_host.h"
 #include "protocol/genesis.h"
 #include "protocol/origins.h"
 #include "protocol/status.h"
@@ -29,7 +30,7 @@ namespace tallyfold {
 struct ReplicaOptions {
   Genesis genesis;
   NodeId self{};
-  std::optional<SigningKey> key;  // A validator's.
+  std::optional<SigningKey> key;  // A validator's, or that of a follower which may become one.
   std::string pin;  // The path of a validator's pin, outside its data directory. See pin.h.
   // The replica sets `ledger`, `validators` and `await_repair`. It keeps its vote log and its halt
   // record in `directory` too, and its own queues within a share of `memory_bytes`.
@@ -52,11 +53,13 @@ struct ReplicaOptions {
   std::size_t rollback_limit = 10;
   // What a validator reports to the stub, for its ticks. Execution and voting never read it.
   std::function<std::uint64_t()> wall_clock_ms = WallClockMs;
+  EpochHost epochs;
 };
 
 struct Submission {
   // Canonical bytes, within the limits of one block. They are ordered together, and after those of
-  // every earlier submission to this node.
+  // every earlier submission to this node. A change of the validators goes alone, and keeps no
+  // order with the others.
   ByteList transactions;
   // When set, the transactions become exactly one version, which may be empty. If this request
   // already made a version after this one, that is the answer and nothing is ordered.
@@ -117,6 +120,10 @@ class Replica : public Receiver {
   virtual void Stop() = 0;
 
   virtual ReplicaStatus status() const = 0;
+  // The handovers into the epoch that it is in.
+  virtual MemberChain members() const = 0;
+  // Offers handovers that the process has verified. It never blocks.
+  virtual void LearnMembers(MemberChain chain) = 0;
   // For statistics and reports, not for answering clients. Null until it is open.
   virtual const Engine* engine() const = 0;
 

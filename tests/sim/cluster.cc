@@ -30,6 +30,19 @@ KeyValues OpeningState(const ClusterOptions& options) {
   return state;
 }
 
+std::shared_ptr<PeerList> ListEveryone(const Genesis& genesis) {
+  std::vector<Peers::Entry> listed;
+  for (std::uint32_t i = 0; NodeId{i} < genesis.Follower(genesis.followers); ++i) {
+    Peers::Entry& entry =
+        listed.emplace_back(Peers::Entry{.id = NodeId{i}, .tag = i | 1U << 31, .may_submit = true});
+    (genesis.IsStub(entry.id) ? entry.stub_key : entry.replica_key) =
+        Cluster::KeyOf(entry.id).public_key();
+  }
+  auto peers = std::make_shared<PeerList>();
+  peers->Replace(std::move(listed));
+  return peers;
+}
+
 Genesis GenesisOf(const ClusterOptions& options) {
   Genesis genesis{.ledger_id = std::string(kLedgerId), .followers = options.followers};
   for (std::uint32_t i = 0; i < options.validators + options.stubs; ++i) {
@@ -40,13 +53,17 @@ Genesis GenesisOf(const ClusterOptions& options) {
     return ModelEntries(state, prefix);
   };
   genesis.block_limit = options.block_limit;
+  if (const auto rules = options.more_state.find("m/rules"); rules != options.more_state.end()) {
+    if (const Result<Rules> known = DecodeRules(rules->second); known.ok()) genesis.rules = *known;
+  }
+  if (options.members_change) genesis.peers = ListEveryone(genesis);
   return genesis;
 }
 
 void DeclareNewLedger(Disk& disk) {
   const std::string directory(kDataDirectory);
   TF_CHECK(CreateDirectories(disk, directory).ok());
-  TF_CHECK(CreateDirectories(disk, ParentOf(kPinPath)).ok());
+
   TF_CHECK(replica::WritePermit(disk, directory, {Version{0}}).ok());
 }
 
@@ -106,6 +123,7 @@ Cluster::Cluster(Runtime& runtime, ClusterOptions options)
     if (genesis_.IsStub(id)) continue;
     member.base_disk = NewMemoryDisk();
     if (genesis_.IsValidator(id)) DeclareNewLedger(*member.base_disk);
+    TF_CHECK(CreateDirectories(*member.base_disk, ParentOf(kPinPath)).ok());
     member.disk = NewFaultDisk(*member.base_disk, runtime,
                                {.seed = options_.seed * members_.size() + i,
                                 .max_latency = options_.disk_latency,
@@ -119,6 +137,41 @@ SigningKey Cluster::KeyOf(NodeId member) {
   return SigningKey::Insecure(fmt::format("member {}", Number(member)));
 }
 
+MemberChain Cluster::chain() const {
+  MemberChain newest(genesis_.Founders());
+  const std::lock_guard lock(mutex_);
+  for (const Member& member : members_) {
+    if (member.chain && member.chain->epoch() > newest.epoch()) newest = *member.chain;
+  }
+  return newest;
+}
+
+Submission Cluster::ChangeTo(const std::vector<NodeId>& validators) const {
+  const ValidatorSet present = chain().newest();
+  SignedChange change{{Next(present.epoch), {}, present.rules}};
+  for (const NodeId id : validators) change.record.validators.push_back(KeyOf(id).public_key());
+  for (const NodeId id : replicas_) {
+    const SigningKey key = KeyOf(id);
+    if (present.PlaceOf(key.public_key()) || change.record.PlaceOf(key.public_key()))
+      SignChange(present, key, change);
+  }
+  Submission submission;
+  submission.transactions.Add(EncodeChange(change));
+  return submission;
+}
+
+EpochHost Cluster::HostOf(NodeId id) const {
+  EpochHost host;
+  host.link = [this, id](const MemberChain& chain) {
+    const std::lock_guard lock(mutex_);
+    members_.at(Number(id)).chain = chain;
+    return LinksOf(genesis_, chain.newest());
+  };
+  const std::lock_guard lock(mutex_);
+  if (genesis_.IsStub(id)) host.known = members_.at(Number(id)).chain;
+  return host;
+}
+
 void Cluster::Start(NodeId id) {
   if (IsRunning(id)) return;
   Member& member = members_.at(Number(id));
@@ -127,6 +180,7 @@ void Cluster::Start(NodeId id) {
   if (genesis_.IsStub(id)) {
     OrdererOptions options{
         .genesis = genesis_, .self = id, .key = KeyOf(id), .timing = options_.timing, .threads = 1};
+    options.epochs = HostOf(id);
     if (options_.adjust_stub) options_.adjust_stub(options);
     std::shared_ptr<Orderer> orderer =
         *Orderer::Start(std::move(options), *member.runtime, network_.TransportOf(id));
@@ -135,7 +189,7 @@ void Cluster::Start(NodeId id) {
     member.orderer = std::move(orderer);
     return;
   }
-  if (genesis_.IsValidator(id)) oracle_.NoteStart(id);
+  oracle_.NoteStart(id);
   std::shared_ptr<Replica> replica =
       *Replica::Start(OptionsOf(id), *member.disk, *member.runtime, network_.TransportOf(id));
   network_.SetReceiver(id, *replica);
@@ -172,12 +226,13 @@ void Cluster::Stop(NodeId id, Ending ending) {
 
   if (member.disk == nullptr) return;
   if (member.disk->down()) member.disk->Restart();
-  // A directory that will not open halts the node with no record.
+  // A directory that will not open halts the node with no record, and so do a handover's rules.
   if (last.state == ReplicaState::kHalted && last.halt->reason != HaltReason::kDamaged &&
+      (last.halt->reason != HaltReason::kNeedsUpgrade || last.epoch == Epoch{0}) &&
       !*ReadHaltRecord(*member.base_disk, std::string(kDataDirectory))) {
     oracle_.Report("A4: {} showed a halt that its disk has not kept", genesis_.Describe(id));
   }
-  if (genesis_.IsValidator(id)) {
+  if (genesis_.IsValidator(id) || options_.members_change) {
     replica::VoteLog log(*member.base_disk, std::string(kDataDirectory), genesis_.LedgerHash());
     oracle_.CheckVoteLog(id, *log.Recover());
   }
@@ -264,13 +319,13 @@ void Cluster::SetTap(NodeId id, Tap tap) {
   while (last.use_count() > 1) runtime_.Sleep(milliseconds(1));
 }
 
-void Cluster::Observe(NodeId from, NodeId to, const wire::Message& message) {
-  oracle_.Observe(from, message);
+void Cluster::Observe(NodeId from, NodeId to, const wire::Message& message, Epoch epoch) {
+  oracle_.Observe(from, message, epoch);
   if (options_.observer) options_.observer(from, to, message);
   std::unique_lock lock(mutex_);
   const std::shared_ptr<Tap> tap = members_.at(Number(to)).tap;
   lock.unlock();
-  if (tap != nullptr) (*tap)(from, message);
+  if (tap != nullptr) (*tap)(from, message, epoch);
 }
 
 void Cluster::SetWrongExecution(NodeId id, bool wrong) {
@@ -330,7 +385,8 @@ std::uint64_t Cluster::NowMs() const {
 
 ReplicaOptions Cluster::OptionsOf(NodeId id) const {
   ReplicaOptions options{.genesis = genesis_, .self = id, .timing = options_.timing};
-  if (genesis_.IsValidator(id)) options.key = KeyOf(id);
+  if (genesis_.IsValidator(id) || options_.members_change) options.key = KeyOf(id);
+  options.epochs = HostOf(id);
   options.pin = kPinPath;
   options.wall_clock_ms = [this] { return NowMs(); };
   options.engine.directory = kDataDirectory;
@@ -375,7 +431,7 @@ void Cluster::Replace(NodeId id, Disk* contents, Image image) {
   const auto request = ReadResyncRequest(*member.base_disk, directory);
   member.came_with_resync = request.ok() && request->has_value();
   member.disk->Restart();
-  if (genesis_.IsValidator(id)) oracle_.NoteLoss(id);
+  if (genesis_.IsValidator(id) || options_.members_change) oracle_.NoteLoss(id);
 }
 
 }  // namespace tallyfold::sim

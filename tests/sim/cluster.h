@@ -36,6 +36,9 @@ struct ClusterOptions {
   // Hears what members log, and sees what they send, after the oracle has.
   LogSink log;
   Network::Observer observer;
+  // Followers then have keys, and every replica stays listed whatever its role. Only the stubs'
+  // processes keep the handovers, so replicas must get them from their peers.
+  bool members_change = false;
 };
 
 // The genesis opens this many accounts, each with kOpeningBalance.
@@ -62,6 +65,10 @@ class Cluster {
   const std::vector<NodeId>& replicas() const { return replicas_; }
   const std::vector<NodeId>& stubs() const { return stubs_; }
   static SigningKey KeyOf(NodeId member);
+  // The newest handovers that any member has entered an epoch by.
+  MemberChain chain() const;
+  // To these validators, signed by them and by the present ones.
+  Submission ChangeTo(const std::vector<NodeId>& validators) const;
 
   void Start(NodeId member);
   void StartAll();
@@ -95,7 +102,7 @@ class Cluster {
   Status RestoreFromBackup(NodeId member);
 
   // Sees what is sent to the member, as the observer does. It waits until the last tap is idle.
-  using Tap = std::function<void(NodeId from, const wire::Message& message)>;
+  using Tap = std::function<void(NodeId from, const wire::Message& message, Epoch epoch)>;
   void SetTap(NodeId member, Tap tap);
 
   ReplicaOptions OptionsOf(NodeId member) const;
@@ -129,12 +136,14 @@ class Cluster {
     std::atomic<std::uint64_t> replacements = 0;
     std::atomic<bool> came_with_resync = false;
     std::atomic<bool> wrong = false;
-    std::shared_ptr<Tap> tap;          // Guarded by mutex_.
-    std::shared_ptr<Replica> replica;  // Guarded by mutex_.
-    std::shared_ptr<Orderer> orderer;  // Guarded by mutex_.
+    mutable std::optional<MemberChain> chain;  // Guarded by mutex_.
+    std::shared_ptr<Tap> tap;                  // Guarded by mutex_.
+    std::shared_ptr<Replica> replica;          // Guarded by mutex_.
+    std::shared_ptr<Orderer> orderer;          // Guarded by mutex_.
   };
 
-  void Observe(NodeId from, NodeId to, const wire::Message& message);
+  void Observe(NodeId from, NodeId to, const wire::Message& message, Epoch epoch);
+  EpochHost HostOf(NodeId member) const;
   BackupContext BackupContextOf(Disk& disk) const;
   void Replace(NodeId member, Disk* contents, Image image);
 

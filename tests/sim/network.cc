@@ -49,7 +49,7 @@ class Network::Port final : public Transport {
 };
 
 Network::Network(Runtime& runtime, const Genesis& genesis, std::size_t members, std::uint64_t seed,
-                 Observer observer)
+                 EpochObserver observer)
     : runtime_(runtime),
       genesis_(genesis),
       observer_(std::move(observer)),
@@ -132,12 +132,12 @@ std::uint64_t Network::spoiled_shards() const {
   return spoiled_shards_;
 }
 
-void Network::Observe(NodeId from, NodeId to, const wire::Message& message) {
-  observer_(from, to, message);
+void Network::Observe(NodeId from, NodeId to, const wire::Message& message, Epoch epoch) {
+  observer_(from, to, message, epoch);
   const auto* const shard = std::get_if<wire::Shard>(&message);
   if (shard == nullptr || !genesis_.IsStub(from)) return;
   if (const wire::Bytes bulletin = observed_shards_.Add(from, *shard)->bulletin) {
-    observer_(from, to, *wire::Decode(genesis_, *bulletin));
+    observer_(from, to, *wire::Decode(genesis_, *bulletin), epoch);
   }
 }
 
@@ -147,7 +147,7 @@ wire::Bytes Network::Spoil(const wire::Shard& shard) {
   const std::uint64_t way = random_() % 3;
   if (way == 0) return nullptr;
   if (way == 1) {
-    std::string damaged = *wire::Encode(shard);
+    std::string damaged = *wire::Encode(shard, shard.label.epoch);
     damaged[1 + random_() % (damaged.size() - 1)] ^= 1;
     return std::make_shared<std::string>(std::move(damaged));
   }
@@ -155,7 +155,7 @@ wire::Bytes Network::Spoil(const wire::Shard& shard) {
   wire::Shard forged = CutIntoShards(std::string(shard.label.bytes, 'x'), shard.label,
                                      SigningKey::Insecure("forger"))[shard.index];
   forged.label.stub = shard.label.stub;
-  return wire::Encode(forged);
+  return wire::Encode(forged, shard.label.epoch);
 }
 
 void Network::Send(NodeId from, NodeId to, wire::Bytes bytes) {
@@ -172,7 +172,7 @@ void Network::Send(NodeId from, NodeId to, wire::Bytes bytes) {
     if (decoded_.size() > kRememberedBulletins) decoded_.pop_back();
   }
   lock.unlock();
-  if (is_new) Observe(from, to, *message);
+  if (is_new) Observe(from, to, *message, wire::EpochOf(*bytes));
 
   lock.lock();
   if (!Passes(from, to, message.get())) return;

@@ -50,9 +50,11 @@ class Network {
   // Sees every message that a live member sends, on its thread, with no lock held. It also sees
   // each bulletin that a stub sends in shards.
   using Observer = std::function<void(NodeId from, NodeId to, const wire::Message& message)>;
+  using EpochObserver =
+      std::function<void(NodeId from, NodeId to, const wire::Message& message, Epoch epoch)>;
 
   Network(Runtime& runtime, const Genesis& genesis, std::size_t members, std::uint64_t seed,
-          Observer observer);
+          EpochObserver observer);
   ~Network();
 
   Transport& TransportOf(NodeId member);
@@ -96,7 +98,7 @@ class Network {
   Result<std::string> Call(NodeId from, NodeId to, std::string_view request, Duration timeout);
   bool IsSending(NodeId from, NodeId to) const;
   void Deliver();
-  void Observe(NodeId from, NodeId to, const wire::Message& message);
+  void Observe(NodeId from, NodeId to, const wire::Message& message, Epoch epoch);
 
   // These need mutex_.
   bool Happens(double chance) { return std::uniform_real_distribution()(random_) < chance; }
@@ -112,7 +114,7 @@ class Network {
 
   Runtime& runtime_;
   const Genesis& genesis_;
-  const Observer observer_;
+  const EpochObserver observer_;
   ShardCollector observed_shards_{genesis_, 2 * wire::kMostPackedBytes};
 
   mutable std::mutex mutex_;  // Guards everything below.

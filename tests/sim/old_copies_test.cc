@@ -24,7 +24,7 @@ void StartEach(Scenario& s, const std::vector<NodeId>& members) {
 }
 
 replica::Pin PinOf(Scenario& s, NodeId validator) {
-  return *replica::ReadPin(s.disk(validator), kPinPath, s.genesis(), validator);
+  return *replica::ReadPin(s.disk(validator), kPinPath, s.genesis(), s.genesis().KeyOf(validator));
 }
 
 // The follower, which must be stopped, gives every healer this evidence and nothing else.
@@ -517,13 +517,15 @@ TEST(Pins, ADamagedOneIsWrittenAfreshOnceTheValidatorHasHealed) {
 
 TEST(Pins, KeepTheFieldsOfALaterRelease) {
   Scenario::Run([](Scenario& s) {
-    ASSERT_OK(replica::WritePin(s.disk(kA), kPinPath, s.genesis(), kA, {.later_fields = "later"}));
+    ASSERT_OK(replica::WritePin(s.disk(kA), kPinPath, s.genesis(), s.genesis().KeyOf(kA),
+                                {.later_fields = "later"}));
     s.BringAll();
     s.Pay(kA);
     s.StopAll(Ending::kClean);
     EXPECT_EQ(PinOf(s, kA).version, Version{1});
     EXPECT_EQ(PinOf(s, kA).later_fields, "later");
-    EXPECT_TRUE(HasCode(replica::ReadPin(s.disk(kA), kPinPath, s.genesis(), kB), Code::kMismatch));
+    EXPECT_TRUE(HasCode(replica::ReadPin(s.disk(kA), kPinPath, s.genesis(), s.genesis().KeyOf(kB)),
+                        Code::kMismatch));
   });
 }
 

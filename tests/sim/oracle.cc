@@ -1,43 +1,68 @@
 #include "sim/oracle.h"
 
 #include <algorithm>
+#include <array>
+#include <ranges>
 #include <utility>
 
 #include "base/text.h"
 
 namespace tallyfold::sim {
 
+std::vector<NodeId> LinksOf(const Genesis& genesis, const MemberRecord& record) {
+  std::vector<NodeId> links;
+  links.reserve(record.validators.size());
+  for (const PublicKey& key : record.validators) {
+    links.push_back(
+        genesis.peers->Select([&](auto& entry) { return entry.replica_key == key; }).at(0));
+  }
+  return links;
+}
+
 Oracle::Oracle(const Genesis& genesis, const KeyValues& opening_state)
     : genesis_(genesis),
       opening_state_(opening_state),
       model_(opening_state, ModelSha256(genesis.ledger_id), genesis.ValidatorsHash()),
-      validators_(genesis.validators.size()) {}
+      lists_(1),
+      validators_(Number(genesis.Follower(genesis.followers))) {
+  for (std::size_t i = 0; i < genesis.validators.size(); ++i)
+    lists_[0].links.push_back(Genesis::Validator(i));
+}
 
-void Oracle::Observe(NodeId from, const wire::Message& message) {
+void Oracle::Observe(NodeId from, const wire::Message& message, Epoch epoch) {
   const std::lock_guard lock(mutex_);
   if (unwatched_.contains(from)) return;
+  if (Number(epoch) >= lists_.size()) {
+    return Violate(fmt::format("M4: {} is in epoch {}, which no change began",
+                               genesis_.Describe(from), Number(epoch)));
+  }
+  epoch_ = epoch;
   if (const auto* bulletin = std::get_if<wire::Bulletin>(&message)) {
     ObserveBulletin(*bulletin);
   } else if (const auto* claim = std::get_if<wire::Claim>(&message)) {
     claims_[claim->nonce] = *claim;
     highest_term_ = std::max(highest_term_, claim->term);
   } else if (const auto* ballot = std::get_if<wire::Ballot>(&message)) {
-    if (!genesis_.IsValidator(from)) {
+    if (!list().Has(from)) {
       return Violate(fmt::format("A1: {} sent a ballot", genesis_.Describe(from)));
     }
-    ObserveBallot(from, *ballot);
+    if (ExpectOpen(from, "sent a ballot")) ObserveBallot(from, *ballot);
   } else if (const auto* grant = std::get_if<wire::Grant>(&message)) {
-    ObserveGrant(from, *grant);
+    if (ExpectOpen(from, "answered a claim")) ObserveGrant(from, *grant);
   } else if (const auto* ask = std::get_if<wire::Ask>(&message)) {
     ObserveAsk(from, *ask);
   } else if (const auto* answer = std::get_if<wire::Answer>(&message)) {
-    if (genesis_.IsValidator(from)) ObserveAnswer(from, *answer);
+    if (list().Has(from) && ExpectOpen(from, "answered")) ObserveAnswer(from, *answer);
+  } else if (const auto* closing = std::get_if<wire::Closing>(&message)) {
+    ObserveClosing(from, closing->closing);
+  } else if (const auto* told = std::get_if<wire::Handovers>(&message)) {
+    for (const Handover& handover : told->handovers) ObserveHandover(handover);
   }
 }
 
 void Oracle::NoteStart(NodeId validator) {
   const std::lock_guard lock(mutex_);
-  validators_.at(Number(validator)).may_speak = genesis_.quorum() == 1;
+  validators_.at(Number(validator)).speaks_in.reset();
   validators_.at(Number(validator)).listed = {};
   std::erase_if(second_rounds_,
                 [&](const auto& round) { return round.second.healer == validator; });
@@ -53,9 +78,10 @@ void Oracle::NoteLoss(NodeId validator) {
   Validator& known = validators_.at(Number(validator));
   known = {.ever_reported = known.ever_reported,
            .lost = true,
-           .may_speak = known.may_speak,
+           .speaks_in = known.speaks_in,
            .wrong = known.wrong,
-           .excused = known.excused};
+           .excused = known.excused,
+           .closed = known.closed};
 }
 
 void Oracle::NoteReportOfTwin(NodeId validator, Version version) {
@@ -86,6 +112,7 @@ void Oracle::GiveUpAbove(Version version, const std::set<NodeId>& holders) {
     kept.Apply(*blocks_.at(model_.history().header(Next(kept.history().tip())).block));
   }
   model_ = std::move(kept);
+  while (lists_.back().floor > version) lists_.pop_back();
   acknowledged_ = std::min(acknowledged_, version);
   for (auto& [term, certified] : certified_by_term_) certified = std::min(certified, version);
   // Old images, unlike permits, let terms be used again.
@@ -104,17 +131,20 @@ void Oracle::CheckVoteLog(NodeId validator, const replica::VoteRecord& found) {
   const Validator& known = validators_.at(Number(validator));
   if (known.excused) return;
   const std::string name = genesis_.Describe(validator);
-  if (found.term < known.granted) {
-    Violate(fmt::format("A3: {} forgot that it granted term {}", name, Number(known.granted)));
+  const Turn found_turn{found.epoch, found.term};
+  if (found_turn < known.granted) {
+    Violate(
+        fmt::format("A3: {} forgot that it granted term {}", name, Number(known.granted.second)));
   }
   const Version committed = found.committed ? found.committed->header.version : Version{0};
   for (const auto& [key, header] : known.votes) {
-    const auto [version, term] = key;
+    const auto [version, turn] = key;
+    const Term term = turn.second;
     const auto logged = found.voted.find(version);
     const bool kept = logged != found.voted.end() &&
                       (logged->second.term > term ||
                        (logged->second.term == term && logged->second.block->hash == header.block));
-    if (version > committed && (!kept || found.term < term)) {
+    if (version > committed && (!kept || found_turn < turn)) {
       Violate(fmt::format("A2: {} forgot its vote for version {} in term {}", name, Number(version),
                           Number(term)));
     }
@@ -134,9 +164,16 @@ void Oracle::CheckAcknowledged(const Submission& submission,
   const std::lock_guard lock(mutex_);
   const Version version = acknowledgement.version;
   acknowledged_ = std::max(acknowledged_, version);
-  const std::size_t holders = std::ranges::count_if(
-      validators_, [&](const Validator& known) { return known.ever_reported >= version; });
-  if (holders < genesis_.quorum() || version > model_.history().tip()) {
+  std::size_t holders = 0;
+  bool is_held = false;
+  for (const List& list : std::views::reverse(lists_)) {
+    holders = std::ranges::count_if(list.links, [&](NodeId link) {
+      return validators_[Number(link)].ever_reported >= version;
+    });
+    is_held = holders >= list.quorum();
+    if (is_held || list.floor <= version) break;
+  }
+  if (!is_held || version > model_.history().tip()) {
     return Violate(fmt::format("A6: version {} was acknowledged when {} validators held it",
                                Number(version), holders));
   }
@@ -251,8 +288,8 @@ wire::Seat Oracle::SeatOf(NodeId validator) const {
 
 bool Oracle::IsRetired(NodeId validator, const wire::Seat& seat) const {
   const std::lock_guard lock(mutex_);
-  return std::ranges::all_of(validators_, [&](const Validator& known) {
-    return known.stored.IsSuperseded(validator, seat);
+  return std::ranges::all_of(lists_.back().links, [&](NodeId link) {
+    return validators_[Number(link)].stored.IsSuperseded(validator, seat);
   });
 }
 
@@ -262,14 +299,20 @@ void Oracle::Violate(std::string what) {
 
 void Oracle::ObserveBulletin(const wire::Bulletin& bulletin) {
   if (bulletin.block != nullptr) blocks_.emplace(bulletin.head.hash, bulletin.block);
-  const auto order =
-      orders_.emplace(std::pair{bulletin.term, bulletin.head.version}, bulletin.head.hash);
+  const auto order = orders_.emplace(std::pair{Turn{epoch_, bulletin.term}, bulletin.head.version},
+                                     bulletin.head.hash);
   if (order.first->second != bulletin.head.hash) {
     Violate(fmt::format("A3: term {} ordered two blocks for version {}", Number(bulletin.term),
                         Number(bulletin.head.version)));
   }
   highest_ordered_ = std::max(highest_ordered_, bulletin.head.version);
   if (bulletin.certificate) ObserveCertificate(*bulletin.certificate);
+  if (Number(epoch_) + 1 < lists_.size()) {
+    const Version change = lists_[Number(epoch_) + 1].floor;
+    if (bulletin.certified >= change && bulletin.head.version > change)
+      Violate("M2: a stub ordered a block above a change");
+    if (bulletin.acknowledged >= change) Violate("M6: an epoch acknowledged its own change");
+  }
   if (bulletin.fence == Fence{}) return;
   for (const auto& [term, version] : certified_by_term_) {
     if (!bulletin.fence.Voids(version, term)) continue;
@@ -289,12 +332,18 @@ void Oracle::ObserveCertificate(const Certificate& certificate) {
   for (; !path.empty() && path.back()->parent == history.header(history.tip()).block;
        path.pop_back()) {
     model_.Apply(*path.back());
+    const Value members = history.Get(history.tip(), "m/members");
+    if (members && Number(DecodeMemberRecord(*members)->epoch) == lists_.size()) {
+      lists_.push_back({LinksOf(genesis_, *DecodeMemberRecord(*members)), history.tip()});
+    }
     const ByteList& transactions = path.back()->transactions;
     for (std::size_t i = 0; i < transactions.size(); ++i) {
       if (!SenderOf(transactions[i])) ++times_ordered_[std::string(transactions[i])];
     }
   }
-  if (certificate.votes.size() < genesis_.quorum() || !IsOnChain(certificate.header)) {
+  const bool is_floor = epoch_ > Epoch{0} && certificate.header.version == list().floor;
+  if (certificate.votes.size() < lists_[Number(epoch_) - (is_floor ? 1 : 0)].quorum() ||
+      !IsOnChain(certificate.header)) {
     Violate(fmt::format("P2: term {} certified a version {} that is not the model's",
                         Number(certificate.term), Number(certificate.header.version)));
   }
@@ -310,14 +359,19 @@ void Oracle::ObserveBallot(NodeId from, const wire::Ballot& ballot) {
   NoteReport(from, ballot.committed);
   for (const auto& [header, signature, held_us] : ballot.votes) {
     const Header& first =
-        known.votes.emplace(std::pair{header.version, ballot.term}, header).first->second;
+        known.votes.emplace(std::pair{header.version, Turn{epoch_, ballot.term}}, header)
+            .first->second;
     if (first.block != header.block || (first != header && !known.wrong)) {
       Violate(fmt::format("A1: {} voted twice for version {} in term {}", genesis_.Describe(from),
                           Number(header.version), Number(ballot.term)));
     }
-    if (ballot.term < known.granted && !known.excused) {
+    if (Number(epoch_) + 1 < lists_.size() && header.version > lists_[Number(epoch_) + 1].floor &&
+        header.validators != model_.history().header(lists_[Number(epoch_) + 1].floor).validators) {
+      Violate(fmt::format("M2: {} voted above a change", genesis_.Describe(from)));
+    }
+    if (Turn{epoch_, ballot.term} < known.granted && !known.excused) {
       Violate(fmt::format("A3: {} voted in term {} after granting term {}", genesis_.Describe(from),
-                          Number(ballot.term), Number(known.granted)));
+                          Number(ballot.term), Number(known.granted.second)));
     }
   }
 }
@@ -332,17 +386,17 @@ void Oracle::ObserveGrant(NodeId from, const wire::Grant& grant) {
     return Violate(fmt::format("A3: {} granted term {} again while at term {}",
                                genesis_.Describe(from), Number(term), Number(grant.term)));
   }
-  if (term <= known.granted && !known.excused) {
+  if (Turn{epoch_, term} <= known.granted && !known.excused) {
     Violate(fmt::format("A3: {} granted term {} after term {}", genesis_.Describe(from),
-                        Number(term), Number(known.granted)));
+                        Number(term), Number(known.granted.second)));
   }
-  known.granted = term;
+  known.granted = {epoch_, term};
   known.granted_nonce = grant.nonce;
 }
 
 void Oracle::ObserveAsk(NodeId from, const wire::Ask& ask) {
   if (!ask.of_unhealed_too) asked_of_the_healed_.insert(ask.nonce);
-  if (ask.seating) taken_.Learn({&*ask.seating, 1});
+  if (ask.seating) taken_.Learn(std::array{ByLink(*ask.seating)});
   if (ask.raise_to) second_rounds_.try_emplace(ask.nonce, SecondRound{from, *ask.raise_to});
 }
 
@@ -364,15 +418,23 @@ void Oracle::ObserveAnswer(NodeId from, const wire::Answer& answer) {
   }
   ObserveSeats(from, answer.seatings);
   round.answered.insert(from);
-  if (round.answered.size() + 1 >= genesis_.quorum()) {
-    validators_.at(Number(round.healer)).may_speak = true;
+  if (round.answered.size() + 1 >= list().quorum()) {
+    std::optional<Epoch>& speaks_in = validators_.at(Number(round.healer)).speaks_in;
+    speaks_in = std::max(speaks_in, std::optional(epoch_));
   }
 }
 
 void Oracle::ObserveSeats(NodeId from, std::span<const wire::Seating> all) {
   Validator& known = validators_.at(Number(from));
   known.listed = {};
-  known.listed.Learn(all);
+  for (const wire::Seating& seating : all) known.listed.Learn(std::array{ByLink(seating)});
+  // A key that has left takes its seat along.
+  for (; known.seats_of < epoch_; known.seats_of = Next(known.seats_of)) {
+    const List& next = lists_[Number(known.seats_of) + 1];
+    for (const wire::Seating& stored : std::exchange(known.stored, {}).List()) {
+      if (next.Has(from) && next.Has(stored.validator)) known.stored.Learn({&stored, 1});
+    }
+  }
   known.listed_at = highest_ordered_;
   for (const wire::Seating& stored : known.stored.List()) {
     const std::optional<wire::Seating> listed = known.listed.Of(stored.validator);
@@ -382,8 +444,32 @@ void Oracle::ObserveSeats(NodeId from, std::span<const wire::Seating> all) {
   }
 }
 
+void Oracle::ObserveClosing(NodeId from, const Handover& closing) {
+  const auto first = validators_.at(Number(from)).closed.emplace(epoch_, closing.header());
+  if (first.first->second != closing.header()) {
+    Violate(fmt::format("M3: {} closed epoch {} twice", genesis_.Describe(from), Number(epoch_)));
+  }
+}
+
+void Oracle::ObserveHandover(const Handover& handover) {
+  const std::size_t opened = Number(handover.record.epoch);
+  if (IsOnChain(handover.header()) && lists_.at(opened).floor == handover.version()) return;
+  Violate(fmt::format("M4: the handover to epoch {} is not at the model's change", opened));
+}
+
+bool Oracle::ExpectOpen(NodeId from, std::string_view deed) {
+  if (!validators_.at(Number(from)).closed.contains(epoch_)) return true;
+  Violate(fmt::format("M3: {} {} in an epoch that it had closed", genesis_.Describe(from), deed));
+  return false;
+}
+
+wire::Seating Oracle::ByLink(wire::Seating seating) const {
+  seating.validator = list().links.at(Number(seating.validator));
+  return seating;
+}
+
 void Oracle::ExpectHealed(NodeId validator, std::string_view deed) {
-  if (validators_.at(Number(validator)).may_speak) return;
+  if (validators_.at(Number(validator)).speaks_in == epoch_ || list().quorum() == 1) return;
   Violate(fmt::format("A8: {} {} before it had healed", genesis_.Describe(validator), deed));
 }
 

@@ -13,7 +13,14 @@
 //       round, and each of those had moved past the term that it named.
 //   A11 No fence voids a certificate of the history that goes on.
 //   A12 A validator that has listed a seat, and voted for a later block, keeps it until a loss.
+//   M2  An epoch's validators vote for nothing above its change, and its stubs order nothing there.
+//   M3  A validator closes once, and then gives no vote, grant or answer in that epoch.
+//   M4  Every handover is at the model's change.
+//   M6  Only a later epoch acknowledges a change.
+//
+// The rules about terms hold in each epoch by itself. Members go by their links.
 
+#include <algorithm>
 #include <cstdint>
 #include <map>
 #include <mutex>
@@ -30,12 +37,15 @@
 
 namespace tallyfold::sim {
 
+// Of the record's validators. The genesis must list every replica with its key.
+std::vector<NodeId> LinksOf(const Genesis& genesis, const MemberRecord& record);
+
 // Any thread may call it.
 class Oracle {
  public:
   Oracle(const Genesis& genesis, const KeyValues& opening_state);
 
-  void Observe(NodeId from, const wire::Message& message);
+  void Observe(NodeId from, const wire::Message& message, Epoch epoch = {});
   void NoteStart(NodeId validator);
   // The validator has lost durable data, so its earlier promises no longer bind it.
   void NoteLoss(NodeId validator);
@@ -83,19 +93,32 @@ class Oracle {
   bool IsRetired(NodeId validator, const wire::Seat& seat) const;
 
  private:
+  using Turn = std::pair<Epoch, Term>;
+
+  struct List {
+    std::vector<NodeId> links;
+    Version floor{};
+
+    std::size_t quorum() const { return links.size() * 2 / 3 + 1; }
+    bool Has(NodeId link) const { return std::ranges::count(links, link) > 0; }
+  };
+
   struct Validator {
-    std::map<std::pair<Version, Term>, Header> votes;
-    Term granted{};
+    std::map<std::pair<Version, Turn>, Header> votes;
+    Turn granted;
     std::uint64_t granted_nonce = 0;
     Version reported{};       // The highest commit point since its last loss.
     Version ever_reported{};  // Before it too.
     bool lost = false;
-    bool may_speak = true;  // A quorum has answered a second round of this process.
+    // The last in which a quorum has answered a second round of this process.
+    std::optional<Epoch> speaks_in = Epoch{0};
     bool wrong = false;
     bool excused = false;
     Seats listed;  // By this process, when no block above `listed_at` had been ordered.
     Version listed_at{};
     Seats stored;
+    Epoch seats_of{};
+    std::map<Epoch, Header> closed;
   };
 
   struct SecondRound {
@@ -112,6 +135,11 @@ class Oracle {
   void ObserveGrant(NodeId from, const wire::Grant& grant);
   void ObserveAsk(NodeId from, const wire::Ask& ask);
   void ObserveAnswer(NodeId from, const wire::Answer& answer);
+  void ObserveClosing(NodeId from, const Handover& closing);
+  void ObserveHandover(const Handover& handover);
+  bool ExpectOpen(NodeId from, std::string_view deed);
+  const List& list() const { return lists_.at(Number(epoch_)); }
+  wire::Seating ByLink(wire::Seating seating) const;
   void ObserveSeats(NodeId from, std::span<const wire::Seating> all);
   void ExpectHealed(NodeId validator, std::string_view deed);
   void NoteReport(NodeId from, CommitPoint committed);
@@ -122,13 +150,15 @@ class Oracle {
   mutable std::mutex mutex_;  // Guards everything below.
   LedgerModel model_;
   std::map<Hash, BlockPointer> blocks_;
-  std::map<std::pair<Term, Version>, Hash> orders_;
+  std::vector<List> lists_;  // By epoch, as the model's changes made them.
+  Epoch epoch_{};            // Of the message in hand.
+  std::map<std::pair<Turn, Version>, Hash> orders_;
   // These three are by nonce.
   std::map<std::uint64_t, wire::Claim> claims_;
   std::map<std::uint64_t, SecondRound> second_rounds_;
   std::set<std::uint64_t> asked_of_the_healed_;
   std::map<std::string, std::size_t, std::less<>> times_ordered_;
-  std::vector<Validator> validators_;
+  std::vector<Validator> validators_;  // With room for every other member.
   std::set<NodeId> unwatched_;
   std::map<Term, Version> certified_by_term_;  // The highest.
   Seats taken_;

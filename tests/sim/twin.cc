@@ -12,12 +12,13 @@ Twin::Twin(Cluster& cluster, NodeId validator, Options options)
   const std::string data(kDataDirectory);
   if (options.copies_data) TF_CHECK(CopyAll(cluster.files(self_), data, *disk_, data).ok());
   replica_ = *Replica::Start(cluster.OptionsOf(self_), *disk_, cluster.runtime(), *this);
-  cluster.SetTap(self_, [this](NodeId from, const wire::Message& message) {
+  cluster.SetTap(self_, [this](NodeId from, const wire::Message& message, Epoch epoch) {
     if (!Admits(from, message)) return;
     const auto* const bulletin = std::get_if<wire::Bulletin>(&message);
-    replica_->OnMessage(from, bulletin != nullptr
-                                  ? wire::SignBulletin(*bulletin, Cluster::KeyOf(bulletin->stub))
-                                  : wire::Encode(message));
+    replica_->OnMessage(from,
+                        bulletin != nullptr
+                            ? wire::SignBulletin(*bulletin, Cluster::KeyOf(bulletin->stub), epoch)
+                            : wire::Encode(message, epoch));
   });
 }
 
@@ -39,7 +40,8 @@ void Twin::Send(NodeId to, wire::Bytes bytes) {
   {
     const std::lock_guard lock(mutex_);
     if (company_ ? !company_->contains(to) : cluster_.genesis().IsFollower(to)) return;
-    if (options_.is_watched && !company_) cluster_.oracle().Observe(self_, message);
+    if (options_.is_watched && !company_)
+      cluster_.oracle().Observe(self_, message, wire::EpochOf(*bytes));
     const auto* const ballot = std::get_if<wire::Ballot>(&message);
     if (!company_ && ballot != nullptr && ballot->committed) {
       cluster_.oracle().NoteReportOfTwin(self_, *ballot->committed);

@@ -121,7 +121,8 @@ ClusterOptions OptionsOf(const WideAreaCase& given) {
                          .stubs = 2,
                          .followers = given.followers,
                          .disk_latency = 4ms,
-                         .log = given.log};
+                         .log = given.log,
+                         .members_change = given.replaces_validator};
   options.adjust_stub = [&given](OrdererOptions& stub) {
     stub.block_transactions /= kTransfersEach;
     stub.fan_out = given.fan_out;
@@ -173,7 +174,15 @@ Result<WideAreaFigures> Measure(Runtime& runtime, const WideAreaCase& given) {
   WideAreaFigures figures;
   bool is_measuring = false;
   ClusterOptions options = OptionsOf(given);
+  std::pair<Version, Time> certified;
   options.observer = [&](NodeId from, NodeId, const wire::Message& message) {
+    if (const auto* const bulletin = std::get_if<wire::Bulletin>(&message);
+        bulletin != nullptr && bulletin->certified > certified.first) {
+      const Time now = runtime.Now();
+      if (is_measuring)
+        figures.longest_pause = std::max(figures.longest_pause, now - certified.second);
+      certified = {bulletin->certified, now};
+    }
     const auto* const supply = std::get_if<wire::Supply>(&message);
     if (supply == nullptr || !is_measuring) return;
     for (const BlockPointer& block : supply->blocks) {
@@ -214,9 +223,19 @@ Result<WideAreaFigures> Measure(Runtime& runtime, const WideAreaCase& given) {
   };
   add_sent(-1);
   is_measuring = true;
+  if (given.replaces_validator) {
+    const auto next = std::span(cluster.replicas()).subspan(1, given.validators);
+    const NodeId newcomer = next.back();
+    cluster.replica(newcomer)->Submit(cluster.ChangeTo({next.begin(), next.end()}), 30s,
+                                      [](const auto&) {});
+  }
   load->RunUntil(cluster, runtime.Now() + given.measured);
   is_measuring = false;
   add_sent(1);
+  if (given.replaces_validator &&
+      (cluster.chain().epoch() == Epoch{0} || certified.first == cluster.chain().floor())) {
+    return Error(Code::kUnavailable, "the ledger did not go on after the change");
+  }
   for (std::size_t i = 0; i < given.followers; ++i) {
     const Version reached = cluster.StatusOf(cluster.genesis().Follower(i)).committed->version;
     figures.follower_lag_versions = std::max(
@@ -262,6 +281,8 @@ std::string Describe(const WideAreaCase& given, const WideAreaFigures& figures) 
   if (given.followers > 0) {
     text += fmt::format("; followers are within {} versions", figures.follower_lag_versions);
   }
+  if (given.replaces_validator)
+    text += fmt::format("; commits paused for {} ms", figures.longest_pause / 1ms);
   if (given.dead_return) {
     text += fmt::format("; all serve after {} ms, with a p99 of {} ms meanwhile",
                         figures.until_all_serve / 1ms, figures.later_p99 / 1ms);

@@ -36,6 +36,8 @@ struct WideAreaCase {
   bool dead_return = false;
   // More load during the measured time. What is refused is then not sent again.
   double surge_per_second = 0;
+  // When the measured time begins, a change puts the first follower in a validator's place.
+  bool replaces_validator = false;
   // Every disk stands still for this long as the load begins. The warm-up follows.
   Duration stall{};
   Duration warm_up = std::chrono::seconds(2);
@@ -52,6 +54,7 @@ struct WideAreaFigures {
   // Of the 2 s that begin 2 s after a surge, or of the time until the dead serve again.
   Duration later_p99{};
   Duration until_all_serve{};
+  Duration longest_pause{};  // Between two new certificates, in the measured time.
   // How far the last follower is behind the certified version when the measured time ends.
   std::uint64_t follower_lag_versions = 0;
   // In Mbit/s on the wire.

@@ -99,7 +99,7 @@ void NotePin(Disk& disk, const NodeConfig& config, const Genesis& genesis, const
   if (member.role != Role::kValidator) return;
   const auto index = std::ranges::find(genesis.validators, member.key) - genesis.validators.begin();
   const Result<replica::Pin> pin =
-      replica::ReadPin(disk, config.pin, genesis, Genesis::Validator(index));
+      replica::ReadPin(disk, config.pin, genesis, genesis.validators[index]);
   if (!pin.ok()) return;
   reach.term = std::max(reach.term, pin->term);
   if (!fences.Voids(pin->version, pin->certified_in)) reach.pinned = pin->version;

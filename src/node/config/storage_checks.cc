@@ -101,7 +101,8 @@ Status CheckPin(const NodeConfig& config, const Network& network) {
   }
   TF_ASSIGN(const Genesis genesis, network.ToGenesis());
   TF_ASSIGN(const NodeId self, network.Find(config.name));
-  const Status read = replica::ReadPin(*NewRealDisk(), config.pin, genesis, self).status();
+  const Status read =
+      replica::ReadPin(*NewRealDisk(), config.pin, genesis, genesis.KeyOf(self)).status();
   return read.code() == Code::kCorrupt ? Status() : read;
 }
 

@@ -31,11 +31,15 @@ Time FreshReads::Drive(Time now, CommitPoint reported, Version committed) {
   if (!unasked_.empty() && !is_asking() && now >= ask_at_) {
     const wire::Ask ask{.nonce = context_.runtime.Random(), .seats_mark = seats_.mark()};
     questions_.push_back(
-        {{context_.genesis, context_.options.self, ask, 2 * timing.retry, timing.takeover / 4},
+        {{context_.genesis, context_.self(), ask, 2 * timing.retry, timing.takeover / 4},
          std::exchange(unasked_, {})});
-    Record(questions_.back(), context_.options.self, {.nonce = ask.nonce, .committed = reported});
+
     ask_at_ = now + kPausePerValidator * (context_.genesis.validators.size() - 1);
     ++context_.counters.fresh_read_questions;
+  }
+  if (is_asking() && reported) {
+    Question& question = questions_.back();
+    Record(question, context_.self(), {.nonce = question.canvass.nonce(), .committed = reported});
   }
   if (is_asking()) questions_.back().canvass.Drive(context_.messenger, now);
 
@@ -52,6 +56,12 @@ Time FreshReads::Drive(Time now, CommitPoint reported, Version committed) {
   }
   std::erase_if(questions_, [](const Question& question) { return question.waiters.empty(); });
   return unasked_.empty() || is_asking() ? Time::max() : ask_at_;
+}
+
+void FreshReads::Enter() {
+  for (Question& question : std::exchange(questions_, {})) {
+    std::ranges::move(question.waiters, std::back_inserter(unasked_));
+  }
 }
 
 void FreshReads::FailAll(const Status& error) {

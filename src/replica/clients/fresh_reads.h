@@ -24,9 +24,11 @@ class FreshReads {
   void AwaitVersion(Version version, Time deadline, Replica::VersionCallback done);
   void OnAnswer(NodeId from, const wire::Answer& answer);
 
-  // `reported` is what this node would answer, and `committed` is what it can read. Returns when it
-  // next needs to run.
+  // `reported` is what this node would answer, if anything, and `committed` is what it can read.
+  // Returns when it next needs to run.
   Time Drive(Time now, CommitPoint reported, Version committed);
+  // Its questions will be put again, to the new validators.
+  void Enter();
   void FailAll(const Status& error);
 
  private:

@@ -116,6 +116,13 @@ void Submitter::OnPlacements(NodeId from, const wire::Placements& message) {
       Finish(entry, Error(Code::kInvalid,
                           "the ordering stub holds blocks to a lower limit than this node: split "
                           "the transactions, and give every member the same least_memory"));
+    } else if (!placement.refusal.empty()) {
+      --entry->offers;
+      Finish(entry, Status(Code::kInvalid, placement.refusal));
+    } else if (placement.deferred) {
+      --entry->offers;
+      epoch_ends_ = true;
+      Requeue(entry);
     } else if (placement.era_ended) {
       Finish(entry, Error(Code::kNotFound, "the request's era has ended: the ledger is in era {}",
                           EraOf(term_)));
@@ -222,7 +229,7 @@ void Submitter::Drive(Time now, const Engine* engine, Term term) {
       Finish(entry, std::move(acknowledgement));
     }
     // An unnumbered submission that went to a term which has been closed would end in doubt.
-    if (term <= term_) OfferUnsent(now, *engine);
+    if (term <= term_ && !epoch_ends_ && !committer_.ending()) OfferUnsent(now, *engine);
   }
   if (!offered_.empty() && now >= recall_at_) {
     context_.messenger.Send(stub_, wire::Recall{stream()});
@@ -233,6 +240,13 @@ void Submitter::Drive(Time now, const Engine* engine, Term term) {
     Expire(now);
     expire_at_ = now + context_.timing.retry;
   }
+}
+
+void Submitter::Enter() {
+  BeginStream(Term{0}, NodeId{});
+  acknowledged_ = std::min(acknowledged_, Previous(context_.view->floor()));
+  fence_ = committer_.fence();
+  origins_checked_ = {};
 }
 
 void Submitter::FailAll(const Status& error) {
@@ -258,6 +272,7 @@ bool Submitter::IsBacklogged(Time now) const {
 void Submitter::BeginStream(Term term, NodeId stub) {
   term_ = term;
   stub_ = stub;
+  epoch_ends_ = false;
   offered_.clear();
   first_unplaced_ = recalled_below_ = offered_bytes_ = 0;
 
@@ -283,6 +298,7 @@ void Submitter::OfferUnsent(Time now, const Engine& engine) {
     if (!offered_.empty() && offered_.back().entry->is_whole()) return;
     const EntryPointer entry = unsent_.begin()->second;
     if (now < entry->offer_at) return;
+    if (AnswerRepeatedChange(entry)) continue;
     if (MustWait(entry, engine)) {
       if (!entry->open()) continue;
       if (!entry->held_since) entry->held_since = now;
@@ -298,6 +314,19 @@ void Submitter::OfferUnsent(Time now, const Engine& engine) {
     offered_bytes_ += entry->bytes;
     SendOffer(first_unplaced_ + offered_.size() - 1);
   }
+}
+
+bool Submitter::AnswerRepeatedChange(const EntryPointer& entry) {
+  if (!IsLoneChange(entry->transactions())) return false;
+  const Result<SignedChange> change = DecodeChange(entry->transactions()[0]);
+  const Epoch epoch = change.ok() ? change->record.epoch : Epoch{0};
+  if (epoch == Epoch{0} || epoch > context_.epoch()) return false;
+  const Handover& handover = context_.view->chain().HandoverInto(epoch);
+  if (handover.record != change->record) return false;
+  unsent_.erase(entry->serial);
+  entry->stage = Entry::Stage::kPlaced;
+  Consider({.entry = entry}, {handover.version(), {{handover.version()}}, {Credit::kUntraced}});
+  return true;
 }
 
 bool Submitter::RefuseIfHeldTooLong(const EntryPointer& entry, Time now) {
@@ -578,8 +607,7 @@ Credit Submitter::CreditOf(const Candidate& candidate, const Receipt& receipt,
 void Submitter::AskValidators(Version version) {
   for (std::size_t i = 0; i < context_.genesis.validators.size(); ++i) {
     const NodeId validator = Genesis::Validator(i);
-    if (validator != context_.options.self)
-      context_.messenger.Send(validator, wire::Trace{version});
+    if (validator != context_.self()) context_.messenger.Send(validator, wire::Trace{version});
   }
 }
 

@@ -58,6 +58,8 @@ class Submitter {
   // `term` is the node's own.
   void Drive(Time now, const Engine* engine, Term term);
   void FailAll(const Status& error);
+  // What waits goes to the new epoch's stub, which also acknowledges the change (M6).
+  void Enter();
 
   Version acknowledged() const { return acknowledged_; }
   std::size_t pending() const { return live_.size(); }
@@ -125,6 +127,7 @@ class Submitter {
   void AskForMissedOrigins(const wire::Bulletin& bulletin);
   void BeginStream(Term term, NodeId stub);
   void OfferUnsent(Time now, const Engine& engine);
+  bool AnswerRepeatedChange(const EntryPointer& entry);
   bool RefuseIfHeldTooLong(const EntryPointer& entry, Time now);
   bool MustWait(const EntryPointer& entry, const Engine& engine);
   bool SearchHistoryFirst(const EntryPointer& entry, const Engine& engine);
@@ -174,6 +177,7 @@ class Submitter {
   // The stream to the current term's stub.
   Term term_{};
   NodeId stub_{};
+  bool epoch_ends_ = false;      // That stub takes no more.
   std::deque<Offered> offered_;  // From first_unplaced_ on.
   std::uint64_t first_unplaced_ = 0;
   std::size_t offered_bytes_ = 0;

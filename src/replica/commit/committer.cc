@@ -7,6 +7,7 @@
 #include "base/text.h"
 #include "protocol/era.h"
 #include "protocol/window.h"
+#include "settlement/ledger_view.h"
 
 namespace tallyfold::replica {
 namespace {
@@ -17,6 +18,13 @@ constexpr std::uint64_t kMemoryPerKeyBytes = 10 << 10;
 // A node that is far behind serves no clients, so it has the memory for this many more. Where
 // memory sets the network's pace, it could otherwise never gain on the others.
 constexpr std::uint64_t kCatchingUpKeys = 1'024;
+
+std::optional<MemberRecord> ChangeMadeBy(const Chain::Link& link) {
+  if (!link.header || !IsLoneChange(link.block->transactions)) return std::nullopt;
+  const Result<Receipt> receipt = DecodeReceipt(link.block->version, 0, link.outcomes[0]);
+  if (!receipt.ok() || receipt->outcome != Outcome::kOk) return std::nullopt;
+  return DecodeChange(link.block->transactions[0])->record;
+}
 
 }  // namespace
 
@@ -35,13 +43,20 @@ void Committer::Adopt(std::optional<Committed> committed) {
 }
 
 void Committer::MoveTo(std::optional<Committed> committed) {
-  if (!committed || !committed_ || committed->header != committed_->header) ForgetDoubt();
+  if (!committed || !committed_ || committed->header != committed_->header) {
+    ForgetDoubt();
+    ending_.reset();
+  }
   committed_ = std::move(committed);
   chain_.Rebase(committed_ ? wire::IdOf(committed_->header) : BlockId{});
   proofs_.erase(proofs_.begin(), proofs_.upper_bound(chain_.base().version));
   order_.followed = std::min(order_.followed, chain_.tip().version);
 
   directly_certified_ = true;
+  if (const Certificate* const floor = context_.view->floor_certificate();
+      floor != nullptr && chain_.base().version < floor->header.version) {
+    AddProof({floor->header, std::make_shared<Certificate>(*floor), {}, true});
+  }
   if (!committed_) return;
   Result<Confirmation> confirmation = DecodeConfirmation(committed_->certificate);
   if (!confirmation.ok()) return;  // Version 0 has none.
@@ -51,6 +66,26 @@ void Committer::MoveTo(std::optional<Committed> committed) {
   AddProof({.header = header,
             .certificate = std::make_shared<Certificate>(std::move(confirmation->certificate)),
             .checked = true});
+}
+
+void Committer::NoteMembers(const MemberRecord& record) {
+  if (record.epoch > context_.epoch()) ending_ = record;
+}
+
+void Committer::Enter() {
+  key_tables_.Replace(context_.genesis.validators);
+  if (ending_ && ending_->epoch <= context_.epoch()) ending_.reset();
+  proofs_.clear();
+  newest_.reset();
+  ForgetDoubt();
+  order_ = {};
+  reports_.clear();
+  MoveTo(committed_);
+}
+
+bool Committer::IsVoid(const Proof& proof) const {
+  return fence().Voids(proof.header.version, proof.certificate->term) ||
+         context_.view->IsRetired(proof.certificate->header);
 }
 
 void Committer::Attach(Engine& engine) {
@@ -110,7 +145,7 @@ void Committer::AddBlock(BlockPointer block) {
 
 bool Committer::AddCertificate(Certificate certificate) {
   Proof proof{certificate.header, std::make_shared<Certificate>(std::move(certificate))};
-  if (fence().Voids(*proof.certificate) || !Check(proof)) return false;
+  if (IsVoid(proof) || !Check(proof)) return false;
   AddProof(std::move(proof));
   return true;
 }
@@ -140,7 +175,7 @@ std::optional<Version> Committer::doubted() const {
 }
 
 bool Committer::is_passed_over() const {
-  if (!committed_) return false;
+  if (!committed_ || chain_.base().version <= context_.view->floor()) return false;
   const Version own = committed_->header.version;
   const std::uint64_t own_era = EraOf(TermOf(*committed_));
   // Blocks that are only ordered may be of another history, however far they reach.
@@ -166,7 +201,7 @@ void Committer::ForgetDoubt() {
 }
 
 void Committer::AddHistory(const HistoryBatch& batch, const Proof& anchor) {
-  if (anchor.IsVoidedBy(fence())) return;
+  if (IsVoid(anchor)) return;
   for (const HistoryVersion& version : batch.versions) {
     if (committed_ && version.header.version == Next(committed_->header.version) &&
         version.block->parent != committed_->header.block) {
@@ -221,7 +256,7 @@ std::optional<Committer::Proof> Committer::CheckedAnchor() {
 
 void Committer::AddProof(Proof proof) {
   const Version version = proof.header.version;
-  if (proof.IsVoidedBy(fence())) return;
+  if (IsVoid(proof)) return;
   if (proof.certificate->header.version > certified() && !fence().Voids(*proof.certificate)) {
     newest_ = proof.certificate;
   }
@@ -270,27 +305,35 @@ void Committer::CompareWithCommitted(Proof proof) {
   if (!owes_proof_) doubt_ = std::move(proof);
 }
 
+bool Committer::IsOfEarlierEra(const Certificate& other) const {
+  return committed_->header.validators == context_.view->chain().newest().hash &&
+         EraOf(other.term) < EraOf(TermOf(*committed_));
+}
+
 // The history of an earlier era has no say against this node's.
 void Committer::Compare(const Header& own, Proof& proof) {
-  if (own == proof.header || EraOf(proof.certificate->term) < EraOf(TermOf(*committed_))) return;
+  if (own == proof.header || IsOfEarlierEra(*proof.certificate)) return;
   if (Check(proof)) Convict(HaltReason::kContradicted, own, proof.header, *proof.certificate);
 }
 
 void Committer::ApplyFence() {
   const Fence now = fence();
   if (std::exchange(applied_, now) != now) {
-    std::erase_if(proofs_, [&](const auto& entry) { return entry.second.IsVoidedBy(now); });
+    std::erase_if(proofs_, [&](const auto& entry) { return IsVoid(entry.second); });
     if (newest_ && now.Voids(*newest_)) {
       newest_.reset();
       for (auto& [version, proof] : std::exchange(proofs_, {})) AddProof(std::move(proof));
       Adopt(committed_);
     }
   }
-  if (verdict_ || !committed_ || !now.Voids(*committed_)) return;
+  if (verdict_ || !committed_) return;
+  const bool is_past_handover = context_.view->Voids(committed_->header);
+  if (!is_past_handover && !now.Voids(*committed_)) return;
   verdict_ = {HaltReason::kContradicted,
               fmt::format("this node committed version {} of a history that was given up: the "
                           "network went on from version {} without it",
-                          Number(committed_->header.version), Number(now.version)),
+                          Number(committed_->header.version),
+                          Number(is_past_handover ? context_.view->floor() : now.version)),
               committed_->header};
 }
 
@@ -309,7 +352,7 @@ void Committer::Convict(HaltReason reason, const Header& own, const Header& sign
                         const Certificate& others) {
   if (verdict_) return;
   // A node that was restored from a backup has no fence, but this shows that there was one.
-  if (reason == HaltReason::kContradicted && EraOf(others.term) < EraOf(TermOf(*committed_))) {
+  if (reason == HaltReason::kContradicted && IsOfEarlierEra(others)) {
     fences_.Learn(FenceOf(*committed_));
     if (fence().Voids(others)) return;
   }
@@ -427,7 +470,10 @@ void Committer::OnCommitted(const Committed& committed) {
     context_.counters.transactions_committed += link->block->transactions.size();
     if (link->arrived) latency_.Add(now - *link->arrived);
   }
+  const Chain::Link* const last = chain_.At(committed.header.version);
+  const std::optional<MemberRecord> change = last != nullptr ? ChangeMadeBy(*last) : std::nullopt;
   MoveTo(committed);
+  if (change) NoteMembers(*change);
 }
 
 }  // namespace tallyfold::replica

@@ -6,6 +6,7 @@
 // - A certificate for the same block with another header, or the votes of more than a third, or a
 //   certificate against a committed version, gives a verdict: the node must halt.
 // - What a fence voids is ignored, and a commit point that it voids gives a verdict too (A11).
+// - So it is with a handover, whose certificate is the only one of an earlier epoch to count (M4).
 // - A different block, certified or of a later term, only replaces uncommitted work.
 // - One marker is written at a time, for the highest version that is ready. So under backlog most
 //   certificates are never checked.
@@ -33,16 +34,15 @@ class Committer {
     std::shared_ptr<const Certificate> certificate;
     std::vector<Hash> path;
     bool checked = false;
-
-    bool IsVoidedBy(const Fence& fence) const {
-      return fence.Voids(header.version, certificate->term);
-    }
   };
 
   Committer(Context& context, FenceKeeper& fences);
 
   // Takes the engine's commit point, which recovery or a restore may have moved.
   void Adopt(std::optional<Committed> committed);
+  // Takes the record of the validators that the state holds at that commit point.
+  void NoteMembers(const MemberRecord& record);
+  void Enter();
   // Starts a pipeline on a live engine, whose commit point has been adopted.
   void Attach(Engine& engine);
   // The caller destroys the pipeline, off the loop, and then aborts the engine.
@@ -74,6 +74,9 @@ class Committer {
   void Resolve(const Header& own);
 
   Fence fence() const { return fences_.fence(); }
+  bool IsVoid(const Proof& proof) const;
+  // The next epoch's record, if the commit point is the change that ends this one.
+  const std::optional<MemberRecord>& ending() const { return ending_; }
   const Chain& chain() const { return chain_; }
   const std::optional<Committed>& committed() const { return committed_; }
   // How often Adopt has moved the commit point. Each time, it may have moved to another history.
@@ -124,6 +127,7 @@ class Committer {
   void CompareWithCommitted(Proof proof);
   void Compare(const Header& own, Proof& proof);
   void ForgetDoubt();
+  bool IsOfEarlierEra(const Certificate& other) const;
   void ApplyFence();
   void Convict(HaltReason reason, const Header& own, const Header& signed_header,
                const Certificate& others);
@@ -139,10 +143,11 @@ class Committer {
 
   Context& context_;
   FenceKeeper& fences_;
-  const KeyTables key_tables_;
+  KeyTables key_tables_;
   Fence applied_;
   Chain chain_;
   std::optional<Committed> committed_;
+  std::optional<MemberRecord> ending_;
   std::uint64_t jumps_ = 0;
   bool directly_certified_ = true;
   std::map<Version, Proof> proofs_;  // Above the commit point.

@@ -25,11 +25,32 @@ Status FenceKeeper::Load() {
 void FenceKeeper::Open(const std::optional<Committed>* own) {
   own_ = own;
   open_ = true;
+  // What it has heard so far counts only beside a record of the same epoch.
+  if (loaded_ != FenceRecord{} && std::exchange(epoch_, loaded_.epoch) != loaded_.epoch)
+    record_ = {};
+  loaded_.epoch = {};
   saved_ = loaded_;
   record_.intended = loaded_.intended;
   record_.pin_mark = loaded_.pin_mark;
   const bool was_given_up = VoidsOwn(std::max(loaded_.agreed, loaded_.intended));
   record_.agreed = was_given_up ? loaded_.agreed : std::max(record_.agreed, loaded_.agreed);
+  Enter();
+}
+
+// A fence from before the change's term is true of the history that goes on.
+void FenceKeeper::Enter() {
+  if (epoch_ >= context_.epoch()) return;
+  const Certificate& last = context_.view->chain().HandoverInto(Next(epoch_)).certificate;
+  record_ = {agreed().term <= last.term ? agreed() : Fence{}};
+  permitted_ = {};
+  dissenters_.clear();
+  epoch_ = context_.epoch();
+}
+
+// Nothing overrides a handover (M7.1).
+bool FenceKeeper::MayHeed(const Fence& fence) const {
+  const Certificate* const floor = context_.view->floor_certificate();
+  return epoch_ == context_.epoch() && (floor == nullptr || !fence.Voids(*floor));
 }
 
 bool FenceKeeper::VoidsOwn(const Fence& fence) const {
@@ -37,18 +58,20 @@ bool FenceKeeper::VoidsOwn(const Fence& fence) const {
 }
 
 void FenceKeeper::Learn(const Fence& agreed) {
-  if (agreed <= record_.agreed) return;
+  if (agreed <= record_.agreed || !MayHeed(agreed)) return;
   if (goes_back() || !VoidsOwn(record_.agreed) || VoidsOwn(agreed)) record_.agreed = agreed;
 }
 
 void FenceKeeper::Intend(const Fence& intended) {
-  permitted_ = VoidsOwn(intended) ? Fence{} : intended;
+  permitted_ = VoidsOwn(intended) || !MayHeed(intended) ? Fence{} : intended;
   dissenters_.clear();
 }
 
 // An era has only one history, so that of the commit point ended below it.
 void FenceKeeper::GiveUp(const Committed& own) {
   if (goes_back() || own.header.version == Version{0} || agreed().Voids(own)) return;
+  // The eras of different epochs are not comparable, and the handover is fence enough.
+  if (own.header.validators != context_.genesis.ValidatorsHash()) return;
   record_ = {{NextEra(TermOf(own)), Previous(own.header.version)}};
 }
 
@@ -65,8 +88,9 @@ void FenceKeeper::Drive(Time now) {
 void FenceKeeper::Save() {
   if (!std::exchange(started_, true)) writer_.Start("fence");
   write_at_ = Time::max();
-  writer_.Post([this, record = record_] {
-    const Status status = WriteFence(context_.disk, context_.options.engine.directory, record);
+  writer_.Post([this, record = record_, epoch = epoch_] {
+    const Status status = WriteFence(context_.disk, context_.options.engine.directory,
+                                     {record.agreed, record.intended, record.pin_mark, epoch});
     context_.loop.Post([this, record, status] {
       write_at_ = context_.runtime.Now();
       refused_ = !status.ok();

@@ -25,6 +25,8 @@ class FenceKeeper {
   // `own` is the node's highest commit point, and is read again whenever the fence may change.
   void Open(const std::optional<Committed>* own);
   void Drive(Time now);
+  // Drops what the handover overrides (M4.2).
+  void Enter();
 
   // What this node goes by, and what the network has agreed on.
   Fence fence() const { return std::max({record_.agreed, record_.intended, permitted_}); }
@@ -54,6 +56,7 @@ class FenceKeeper {
 
  private:
   bool VoidsOwn(const Fence& fence) const;
+  bool MayHeed(const Fence& fence) const;
   void Save();
 
   Context& context_;
@@ -62,6 +65,7 @@ class FenceKeeper {
   FenceRecord record_;
   FenceRecord saved_;
   Fence permitted_;
+  Epoch epoch_ = context_.epoch();  // Of those fences. The records here leave it out.
   std::set<NodeId> dissenters_;
   bool open_ = false;
   bool started_ = false;

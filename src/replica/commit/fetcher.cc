@@ -155,6 +155,14 @@ void Fetcher::NoteCommitted(NodeId validator, Version version) {
   reported_ = version;
 }
 
+void Fetcher::Enter() {
+  reporter_.reset();
+  supplier_.reset();
+  gap_.reset();
+  reported_ = {};
+  attempts_ = 0;
+}
+
 void Fetcher::OnSupply(NodeId from, const wire::Supply& supply) {
   bool useful = false;
   if (supply.certificate && LacksCertificate() &&
@@ -272,6 +280,12 @@ std::optional<NodeId> Fetcher::NextSource() {
   if (reporter_ && attempts_ == 0) return reporter_;
   // A report that nobody backs is not chased for ever.
   if (attempts_ > 2 * kAttemptsBeforeHistory) reported_ = Version{0};
+  // Those that a change removed may be the only ones to hold it (M6).
+  if (committer_.chain().tip().version < context_.view->floor()) {
+    const std::vector<NodeId> links = context_.LikelySources();
+    if (!links.empty())
+      return context_.view->MemberAt(links[context_.runtime.Random() % links.size()]);
+  }
   return context_.RandomValidator();
 }
 
@@ -279,7 +293,7 @@ void Fetcher::DriveHistory(Time now) {
   const Chain& chain = committer_.chain();
   if (history_ != nullptr) {
     history_->SetFull(IsFull());
-    if (!committer_.attached() || history_->anchor().IsVoidedBy(committer_.fence())) {
+    if (!committer_.attached() || committer_.IsVoid(history_->anchor())) {
       history_->Cancel();
     } else if (!IsFull() && (!chain.full() || !committer_.CanDrain())) {
       history_->Resume();

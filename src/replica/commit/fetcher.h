@@ -29,6 +29,7 @@ class Fetcher {
 
   // A validator has said that it committed this version.
   void NoteCommitted(NodeId validator, Version version);
+  void Enter();
   void OnSupply(NodeId from, const wire::Supply& supply);
   // Returns when its wait for a missing block ends, if it waits.
   Time Drive(Time now);

@@ -45,10 +45,28 @@ void Relay::NoteOrdering(NodeId stub) {
 }
 
 void Relay::OnSubscribe(NodeId from) {
-  if (!context_.genesis.IsFollower(from) || from <= context_.options.self) return;
+  if (!context_.genesis.IsFollower(from) || from <= context_.self()) return;
   if (subscribers_.size() < kMostSubscribers || subscribers_.contains(from)) {
     subscribers_[from] = context_.runtime.Now();
   }
+}
+
+void Relay::Enter(const EpochView& earlier) {
+  std::vector<NodeId> links;
+  links.reserve(subscribers_.size());
+  for (const auto& [follower, renewed] : subscribers_) links.push_back(earlier.LinkOf(follower));
+  context_.succession.Announce(links);
+  context_.view->Renumber(earlier, subscribers_);
+  std::erase_if(subscribers_, [this](const auto& entry) {
+    return !context_.genesis.IsFollower(entry.first) || entry.first <= context_.self();
+  });
+  seen_.clear();
+  news_.reset();
+  leaves_.clear();
+  holders_.clear();
+  lanes_opened_in_ = {};
+  if (!context_.is_validator()) parent_ = FirstParent();
+  parent_heard_ = renew_at_ = entered_at_ = context_.runtime.Now();
 }
 
 void Relay::Drive(Time now) {
@@ -89,21 +107,21 @@ void Relay::NoteHelpers(const wire::Bulletin& bulletin, Time now) {
     const std::span leaves = route.subspan(relays > 0 ? relays : route.size());
     leaves_.assign(leaves.begin(), leaves.end());
   }
-  for (std::vector<NodeId>* list : {&holders_, &leaves_}) std::erase(*list, context_.options.self);
+  for (std::vector<NodeId>* list : {&holders_, &leaves_}) std::erase(*list, context_.self());
 }
 
 // A dial takes three round trips. Every validator's start brings a new term, and so new knocks.
 void Relay::OpenLanes(const wire::Bulletin& bulletin) {
   if (!context_.is_validator() || !is_relayed() || bulletin.term <= lanes_opened_in_) return;
   lanes_opened_in_ = bulletin.term;
-  const wire::Bytes knock = wire::Encode(wire::Knock{});
+  const wire::Bytes knock = wire::Encode(wire::Knock{}, context_.epoch());
   context_.messenger.Send(bulletin.stub, knock);
-  context_.SendToOtherValidators(knock);
+  context_.SendToOtherValidators(*context_.view, knock);
 }
 
 void Relay::PassOn(const wire::Bulletin& bulletin, const wire::Bytes& bytes) {
   const std::vector<NodeId>& route = bulletin.route;
-  const std::size_t position = std::ranges::find(route, context_.options.self) - route.begin();
+  const std::size_t position = std::ranges::find(route, context_.self()) - route.begin();
   const std::size_t first = (position + 1) * bulletin.fan_out;
   for (std::size_t i = first; i < std::min(route.size(), first + bulletin.fan_out); ++i) {
     context_.messenger.Send(route[i], bytes);
@@ -111,9 +129,14 @@ void Relay::PassOn(const wire::Bulletin& bulletin, const wire::Bytes& bytes) {
   for (const auto& [follower, renewed] : subscribers_) context_.messenger.Send(follower, bytes);
 }
 
+std::size_t Relay::EarlierFollowers() const {
+  const NodeId self = context_.self();
+  return self < kFirstRetired ? Number(self) - Number(context_.genesis.Follower(0)) : 0;
+}
+
 NodeId Relay::FirstParent() const {
   const Genesis& genesis = context_.genesis;
-  const std::size_t index = Number(context_.options.self) - Number(genesis.Follower(0));
+  const std::size_t index = EarlierFollowers();
   const std::size_t under_validators = genesis.validators.size() * kUsualSubscribers;
   if (index >= under_validators) {
     return genesis.Follower((index - under_validators) / kUsualSubscribers);
@@ -124,7 +147,7 @@ NodeId Relay::FirstParent() const {
 
 NodeId Relay::AnyParent() {
   const Genesis& genesis = context_.genesis;
-  const std::size_t earlier = Number(context_.options.self) - Number(genesis.Follower(0));
+  const std::size_t earlier = EarlierFollowers();
   const std::size_t index = context_.runtime.Random() % (genesis.validators.size() + earlier);
   return index < genesis.validators.size() ? Genesis::Validator(index)
                                            : genesis.Follower(index - genesis.validators.size());

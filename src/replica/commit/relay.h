@@ -28,6 +28,8 @@ class Relay {
   // The stub has shown in another way that its term goes on.
   void NoteOrdering(NodeId stub);
   void OnSubscribe(NodeId from);
+  // Forgets the earlier epoch's bulletins, and tells its subscribers of the handover.
+  void Enter(const EpochView& earlier);
   void Drive(Time now);
 
   // What the bulletins of the newest term have said.
@@ -42,6 +44,8 @@ class Relay {
   };
   const std::optional<News>& news() const { return news_; }
   std::optional<NodeId> LiveStub(Time now) const;
+  // When it last heard a stub, or else began to listen in this epoch.
+  Time heard_at() const { return news_ ? news_->heard : entered_at_; }
   // When a stub last said that it could commit a block.
   Time ready_at() const { return ready_at_; }
   // Whether blocks are known to reach some validators through others.
@@ -54,6 +58,7 @@ class Relay {
   void PassOn(const wire::Bulletin& bulletin, const wire::Bytes& bytes);
   void NoteHelpers(const wire::Bulletin& bulletin, Time now);
   void OpenLanes(const wire::Bulletin& bulletin);
+  std::size_t EarlierFollowers() const;
   NodeId FirstParent() const;
   NodeId AnyParent();
 
@@ -63,6 +68,7 @@ class Relay {
   std::vector<NodeId> leaves_;   // Of the newest route, if it has relays.
   std::vector<NodeId> holders_;  // From the newest reminder.
   Term lanes_opened_in_{};
+  Time entered_at_ = context_.runtime.Now();
   Time reminded_at_ = Time::min();
   Time ready_at_ = Time::min();
   std::map<NodeId, Time> subscribers_;  // When each last renewed.

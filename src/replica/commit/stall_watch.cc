@@ -19,8 +19,7 @@ StallWatch::StallWatch(Context& context, Census& census, const Committer& commit
       census_(census),
       committer_(committer),
       relay_(relay),
-      began_(context.runtime.Now()),
-      moved_at_(began_) {}
+      moved_at_(context.runtime.Now()) {}
 
 void StallWatch::Drive(Time now, bool serving, bool awaits_placement) {
   const Duration takeover = context_.timing.takeover;
@@ -29,7 +28,7 @@ void StallWatch::Drive(Time now, bool serving, bool awaits_placement) {
   if (committer_.order().head.version <= committed && !awaits_placement) {
     moved_at_ = std::max(moved_at_, relay_.ready_at());
   }
-  const Time silent_from = (relay_.news() ? relay_.news()->heard : began_) + kSilence * takeover;
+  const Time silent_from = relay_.heard_at() + kSilence * takeover;
   const Time stalled_from = std::min(silent_from, moved_at_ + kStandstill * takeover);
 
   // It asks a little ahead, so that the first report already has the cause.

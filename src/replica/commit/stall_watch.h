@@ -29,7 +29,6 @@ class StallWatch {
   const Committer& committer_;
   const Relay& relay_;
 
-  const Time began_;
   Version committed_{};
   Time moved_at_;  // When it last committed, or could have if there had been a block.
   Time ask_at_ = Time::min();

@@ -48,7 +48,7 @@ void Census::OnInventory(NodeId from, const wire::Inventory& inventory) {
       static_cast<std::uint64_t>(kRumourLife * context_.timing.takeover / milliseconds(1));
   for (const auto& [replica, age_ms, holding] : *inventory.rumours) {
     const std::optional<NodeId> member = context_.genesis.FindTagged(replica);
-    if (!member || member == context_.options.self || context_.genesis.IsStub(*member)) continue;
+    if (!member || member == context_.self() || context_.genesis.IsStub(*member)) continue;
     // A rumour ages on its way too, and one that did not would circle for ever.
     const Time said = now - milliseconds(std::min(age_ms, life_ms)) - context_.timing.heartbeat;
     Update(rumours_, *member, {said, holding});
@@ -70,6 +70,13 @@ void Census::Drive(Time now) {
     question.rumours.emplace();
     Send(*validator, std::move(question));
   }
+}
+
+void Census::Enter(const EpochView& earlier) {
+  context_.view->Renumber(earlier, origins_);
+  context_.view->Renumber(earlier, answers_);
+  context_.view->Renumber(earlier, rumours_);
+  ListKeepers();
 }
 
 void Census::ListKeepers() {
@@ -98,7 +105,7 @@ bool Census::IsInformed(Time now) const {
 std::vector<NodeId> Census::Members() const {
   std::vector<NodeId> members;
   for (std::size_t i = 0; i < context_.genesis.validators.size(); ++i) {
-    if (Genesis::Validator(i) != context_.options.self) members.push_back(Genesis::Validator(i));
+    if (Genesis::Validator(i) != context_.self()) members.push_back(Genesis::Validator(i));
   }
   for (const auto& [member, rumour] : rumours_) {
     if (context_.genesis.IsFollower(member)) members.push_back(member);

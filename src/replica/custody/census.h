@@ -29,6 +29,7 @@ class Census {
 
   void OnInventory(NodeId from, const wire::Inventory& inventory);
   void Drive(Time now);
+  void Enter(const EpochView& earlier);
   void Ask(NodeId member) { Send(member, {.nonce = Nonce()}); }
 
   // Whether a validator has told it what the others hold, or has had the time to.

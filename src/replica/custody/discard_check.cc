@@ -27,6 +27,12 @@ DiscardCheck::DiscardCheck(Context& context, Census& census, std::vector<Stake> 
       ask_at_(began_) {}
 
 std::optional<Status> DiscardCheck::Drive(Time now) {
+  if (std::exchange(epoch_, context_.epoch()) != context_.epoch()) {
+    header_asked_at_.clear();
+    headers_ = std::make_shared<std::map<NodeId, Header>>();
+    readings_ = std::make_shared<std::map<NodeId, Reading>>();
+    waits_from_ = now;
+  }
   std::optional<Status> verdict = DriveStake(now);
   if (!verdict || !verdict->ok() || stakes_.size() == 1) return verdict;
   stakes_.erase(stakes_.begin());

@@ -47,9 +47,10 @@ class DiscardCheck {
   const Time began_;
   Time waits_from_;
   Time ask_at_;
+  Epoch epoch_ = context_.epoch();  // By whose numbers the rest name members.
   std::map<NodeId, Time> header_asked_at_;
   std::shared_ptr<std::map<NodeId, Header>> headers_ = std::make_shared<std::map<NodeId, Header>>();
-  const std::shared_ptr<std::map<NodeId, Reading>> readings_ =
+  std::shared_ptr<std::map<NodeId, Reading>> readings_ =
       std::make_shared<std::map<NodeId, Reading>>();
 };
 

@@ -21,7 +21,8 @@ void HeaderAsker::Run(std::function<Result<Answer>(Duration timeout)> ask,
 }
 
 void HeaderAsker::Ask(NodeId peer, Version version, std::function<void(const Header&)> answered) {
-  const auto ask = [this, peer, version](Duration timeout) -> Result<Header> {
+  const auto ask = [this, peer = context_.view->LinkOf(peer),
+                    version](Duration timeout) -> Result<Header> {
     // Of a sync's requests, a lease is the one whose answer is a header and little else.
     const Sources sources = PeerSources(context_.messenger.transport(), {&peer, 1});
     TF_ASSIGN(const SnapshotHead head, sources[0]->Lease({version, version}, timeout));
@@ -33,7 +34,7 @@ void HeaderAsker::Ask(NodeId peer, Version version, std::function<void(const Hea
 
 void HeaderAsker::AskToReadBack(NodeId peer, std::uint64_t ticket,
                                 std::function<void(const ReadBackProgress&)> answered) {
-  const auto ask = [this, peer, ticket](Duration timeout) {
+  const auto ask = [this, peer = context_.view->LinkOf(peer), ticket](Duration timeout) {
     return tallyfold::AskToReadBack(PeerCall(context_.messenger.transport(), peer), ticket,
                                     timeout);
   };

@@ -103,7 +103,7 @@ Result<HistoryDrop::Plan> HistoryDrop::Survey(DropRequest request) const {
     const auto empty_volume = request.last_copy ? EmptyVolume::kIsNew : EmptyVolume::kMayBeAway;
     TF_TRY(CheckArchivesArePresent(disk, directory, empty_volume));
   }
-  const Genesis& genesis = context_.genesis;
+  const Genesis& genesis = context_.options.genesis;
   TF_TRY(CheckArchivesAreOwn(archives, {genesis.LedgerHash(), genesis.ValidatorsHash()}));
 
   Plan plan{.request = request, .outermost = archives.front()};

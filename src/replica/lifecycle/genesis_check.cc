@@ -36,7 +36,7 @@ GenesisCheck::Tally GenesisCheck::Count() const {
   Tally tally{.agreeing = context_.is_validator() ? 1U : 0U};
   for (std::size_t i = 0; i < context_.genesis.validators.size(); ++i) {
     const NodeId validator = Genesis::Validator(i);
-    if (validator == context_.options.self) continue;
+    if (validator == context_.self()) continue;
     const auto found = census_.origins().find(validator);
     if (found == census_.origins().end() || (same_ledger_ && !found->second.opening)) {
       tally.unheard.push_back(validator);

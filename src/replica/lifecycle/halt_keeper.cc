@@ -62,9 +62,9 @@ void HaltKeeper::Drive(Time now, Standing standing) {
     const bool waits = halt_->reason == HaltReason::kContradicted && standing.saves_fence;
     if (record_ == Record::kDue && !waits) Save();
   } else if (standing.open && !reserved_) {
-    const auto reserve = [this] {
+    const auto reserve = [this, validators = context_.genesis.validators.size()] {
       may_overwrite_ = true;
-      return ReserveHaltRecord(context_.disk, directory(), context_.genesis.validators.size());
+      return ReserveHaltRecord(context_.disk, directory(), validators);
     };
     Run(reserve, [this](const Status& status) {
       reserved_ = status.ok() && !halt_;

@@ -60,9 +60,18 @@ void Lifecycle::Stop() {
 }
 
 void Lifecycle::Drive(Time now) {
+  if (startup_ && voter_.has_entered() && started_in_ != context_.epoch()) StartUp();
+  // The handover shows it again at each start, so an upgrade is all that it takes (M1.4).
+  if (const std::uint64_t rules = context_.genesis.rules.number;
+      rules > kNewestRules && IsOpen(state_) && !halt()) {
+    Halt({HaltReason::kNeedsUpgrade,
+          fmt::format("epoch {} has rules {}, and this release has up to {}: upgrade it",
+                      Number(context_.epoch()), rules, kNewestRules)},
+         HaltKeeper::Record::kNeedless);
+  }
   if (startup_ && !halt()) {
     genesis_check_.Drive(now, opening_root());
-    if (genesis_check_.same_ledger()) startup_->Drive(now);
+    if (genesis_check_.same_ledger() && voter_.takes_part()) startup_->Drive(now);
   }
   if (std::optional<HaltRecord> verdict = committer_.TakeVerdict()) Halt(*std::move(verdict));
   if (voter_.failures_in_a_row() >= context_.options.rollback_limit) {
@@ -335,7 +344,7 @@ void Lifecycle::Do(const action::FetchSnapshot& action) {
   // What lies below a permit's version may be of a history that no known fence voids.
   const Version permitted = voter_.permit() ? voter_.permit()->version : Version{0};
   const Version needed = std::min(permitted, Gather().target.value_or(Version{0}));
-  RunPlainJob([this, minimum = std::max({action.minimum, voted, needed}),
+  RunPlainJob([this, minimum = std::max({action.minimum, voted, needed, context_.view->floor()}),
                peers = context_.LikelySources()] { return storage_.SyncSnapshot(peers, minimum); },
               [this](event::JobEnded& /*ended*/) { ++context_.counters.snapshot_syncs; });
 }
@@ -370,7 +379,13 @@ void Lifecycle::Do(const action::BeginVetting& /*action*/) {
 }
 
 void Lifecycle::Do(const action::BeginStartup& /*action*/) {
-  startup_.emplace(context_, committer_, voter_);
+  occasion_ = Occasion::kStart;
+  StartUp();
+}
+
+void Lifecycle::StartUp() {
+  startup_.emplace(context_, committer_, voter_, occasion_);
+  started_in_ = voter_.has_entered() ? std::optional(context_.epoch()) : std::nullopt;
 }
 
 void Lifecycle::Do(const action::Attach& /*action*/) {
@@ -423,9 +438,11 @@ void Lifecycle::Settle(Time now) {
 void Lifecycle::RunJob(std::function<Status()> job, std::function<void(const Status&)> ended) {
   ++jobs_under_way_;
   jobs_.Post([this, job = std::move(job), ended = std::move(ended)] {
-    context_.loop.Post([this, ended, status = job()] {
+    const Status status = job();
+    context_.loop.Post([this, ended, status, members = storage_.ReadMembers()] {
       --jobs_under_way_;
       if (const Engine* const engine = storage_.engine()) committer_.Adopt(engine->committed());
+      if (members) committer_.NoteMembers(*members);
       ended(status);
     });
   });

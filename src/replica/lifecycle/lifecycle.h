@@ -36,6 +36,9 @@ class Lifecycle {
   // Null until the stores are open, and while a resync is to discard them.
   Startup* startup() { return startup_ ? &*startup_ : nullptr; }
   void Drive(Time now);
+  // It starts up again as soon as the voter has entered the epoch.
+  void Enter(Occasion occasion) { occasion_ = occasion; }
+  bool is_crossing() const { return occasion_ == Occasion::kCrossing; }
 
   // An operator's commands. Each is answered once it is durable, and the node then opens again.
   using Done = std::function<void(Status)>;
@@ -98,6 +101,7 @@ class Lifecycle {
   Status OpenFiles(Found& found, bool halted, bool reads_votes);  // Runs off the loop.
   void OnOpenEnded(Found found);
   void Settle(Time now);
+  void StartUp();
   // Runs `job` off the loop, and then `ended` on it.
   void RunJob(std::function<Status()> job, std::function<void(const Status&)> ended);
   // The same for a job that ends with JobEnded, which `on_success` may add to.
@@ -127,6 +131,8 @@ class Lifecycle {
   HaltKeeper keeper_;
   GenesisCheck genesis_check_;
   std::optional<Startup> startup_;
+  std::optional<Epoch> started_in_;  // Empty if the voter had not entered one.
+  Occasion occasion_ = Occasion::kStart;
   std::optional<DiscardCheck> vetting_;  // In that state.
   std::optional<ResyncCommand> resync_;  // Until it is answered.
   std::optional<Status> opening_;

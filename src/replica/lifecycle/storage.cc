@@ -14,6 +14,7 @@
 #include "settlement/block_limit.h"
 #include "settlement/block_run.h"
 #include "settlement/execution.h"
+#include "settlement/ledger_view.h"
 #include "sync/backfill.h"
 #include "sync/genesis_repair.h"
 #include "sync/peer_repair.h"
@@ -37,8 +38,8 @@ constexpr std::string_view kNoSource =
 
 EngineOptions EngineOptionsOf(const Context& context, const std::atomic<bool>& stopping) {
   EngineOptions options = context.options.engine;
-  options.ledger = context.genesis.LedgerHash();
-  options.validators = context.genesis.ValidatorsHash();
+  options.ledger = context.options.genesis.LedgerHash();
+  options.validators = context.options.genesis.ValidatorsHash();
   options.await_repair = true;
   options.should_stop = [&stopping] { return stopping.load(); };
   return options;
@@ -141,7 +142,9 @@ Status Storage::Open() {
            context_.runtime.Now() < deadline) {
       context_.runtime.Sleep(context_.timing.heartbeat);
     }
-    TF_TRY(ForgetOvertakenRestore(context_.disk, options_, context_.is_validator()));
+    const std::shared_ptr<const EpochView> view = context_.SharedView();
+    TF_TRY(
+        ForgetOvertakenRestore(context_.disk, options_, view->genesis().IsValidator(view->self())));
     MeasurePausedArchive();
     TF_ASSIGN(owned_engine_, Engine::Open(options_, context_.disk, context_.runtime));
     if (directory_watch_ == nullptr) {
@@ -163,7 +166,19 @@ bool Storage::HoldsAnotherLedger() {
   return identity.ok() && *identity && **identity != Identity{options_.ledger, options_.validators};
 }
 
-Status Storage::BuildGenesis() { return engine()->Initialize(context_.genesis.state).status(); }
+std::optional<MemberRecord> Storage::ReadMembers() const {
+  const bool is_live = engine() != nullptr && engine()->phase() == Phase::kLive;
+  const std::optional<Committed> committed = is_live ? engine()->committed() : std::nullopt;
+  if (!committed || !context_.has_key() || !context_.options.epochs.link) return std::nullopt;
+  const auto snapshot = engine()->ReadAt(committed->header.version);
+  if (!snapshot.ok()) return std::nullopt;
+  const Result<std::optional<MemberRecord>> record = MembersAt(**snapshot);
+  return record.ok() ? *record : std::nullopt;
+}
+
+Status Storage::BuildGenesis() {
+  return engine()->Initialize(context_.options.genesis.state).status();
+}
 
 Status Storage::RollBack() { return engine()->Abort(); }
 
@@ -177,14 +192,14 @@ Status Storage::Repair(const std::vector<NodeId>& peers, Version newest) {
   const std::optional<Committed> committed = stores.committed();
   if (!committed) return stores.Repair(nullptr);
   if (peers.empty()) {
-    GenesisRepair alone(nullptr, context_.genesis.state, context_.runtime);
+    GenesisRepair alone(nullptr, context_.options.genesis.state, context_.runtime);
     return stores.Repair(&alone);
   }
   // Stores that are live could be committing, and a quorum may be waiting for them.
   const Session session =
       NewSyncSession(peers, stores.phase() == Phase::kLive ? kShortPatience : kPatience);
   PeerRepair from_peers(*session, committed->header, newest);
-  GenesisRepair repair(&from_peers, context_.genesis.state, context_.runtime);
+  GenesisRepair repair(&from_peers, context_.options.genesis.state, context_.runtime);
   return stores.Repair(&repair);
 }
 
@@ -319,7 +334,7 @@ Storage::Session Storage::NewSyncSession(const std::vector<NodeId>& peers, int p
 }
 
 Status Storage::CheckSnapshot(const Committed& committed) const {
-  TF_TRY(CheckCommitted(context_.genesis, committed));
+  TF_TRY(context_.SharedView()->chain().Check(committed, MemberChain::Trust::kNewest));
   const std::lock_guard lock(mutex_);
   if (!fences_.first.Voids(committed) && !fences_.second.Voids(committed)) return {};
   return Error(Code::kMismatch, "version {} is of a history that was given up",

@@ -64,6 +64,8 @@ class Storage {
   // A stray store is kMismatch, and so is a whole directory that is another ledger's.
   Status Open();
   bool HoldsAnotherLedger();
+  // The record of the last change that the stores hold, if there is one and it can be read.
+  std::optional<MemberRecord> ReadMembers() const;
   Status BuildGenesis();
   Status RollBack();
   // Rolls back, and mends what is damaged. After kCorrupt or kPruned these peers cannot help.

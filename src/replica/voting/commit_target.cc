@@ -18,9 +18,12 @@ std::optional<NodeId> CommitTarget::Raise(const wire::Ask& ask,
     return std::pair{answer.second.committed, answer.second.evidence.has_value()};
   });
   const Version own = ask.own ? ask.own->version : Version{0};
-  const bool proved = highest.evidence ? highest.evidence->header.version == highest.committed &&
-                                             committer_.AddCommitted(*highest.evidence)
-                                       : highest.committed <= own;
+  const EpochView& view = *context_.view;
+  const bool is_below_floor = view.epoch() > Epoch{0} && highest.committed <= view.floor();
+  const bool proved =
+      is_below_floor || (highest.evidence ? highest.evidence->header.version == highest.committed &&
+                                                committer_.AddCommitted(*highest.evidence)
+                                          : highest.committed <= own);
   std::optional<NodeId> liar = proved ? std::nullopt : std::optional(sender);
   if (proved && highest.committed <= own) liar = CheckLower(own, answers);
   if (liar) {
@@ -30,7 +33,8 @@ std::optional<NodeId> CommitTarget::Raise(const wire::Ask& ask,
   }
   for (const auto& [member, answer] : answers) term_ = std::max(term_, answer.term);
   if (highest.committed > version_) certified_in_ = highest.certified_in;
-  version_ = std::max({version_, highest.committed, CommitPoint(Version{0})});
+  version_ = std::max({version_, highest.committed, CommitPoint(view.floor())});
+  if (version_ == view.floor()) certified_in_ = view.floor_term();
   return std::nullopt;
 }
 
@@ -47,7 +51,8 @@ std::optional<NodeId> CommitTarget::CheckLower(Version own,
     return evidence && evidence->header.version < own ? evidence->header.version : Version{0};
   };
   const auto& highest = *std::ranges::max_element(answers, {}, lower);
-  if (lower(highest) == Version{0} || committer_.AddAncestor(*highest.second.evidence)) {
+  if (lower(highest) <= context_.view->floor() ||
+      committer_.AddAncestor(*highest.second.evidence)) {
     return std::nullopt;
   }
   return highest.first;

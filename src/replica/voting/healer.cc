@@ -24,8 +24,13 @@ T Highest(const Answers& answers, T wire::Answer::* field) {
 
 }  // namespace
 
-Healer::Healer(Context& context, const Committer& committer, Voter& voter, CommitTarget& target)
-    : context_(context), committer_(committer), voter_(voter), target_(target) {
+Healer::Healer(Context& context, const Committer& committer, Voter& voter, CommitTarget& target,
+               Occasion occasion)
+    : context_(context),
+      committer_(committer),
+      voter_(voter),
+      target_(target),
+      weighed_others_(occasion == Occasion::kCrossing) {
   Begin();
 }
 
@@ -117,7 +122,7 @@ void Healer::Begin() {
   first_ask_ = target_.NewAsk();
   first_ask_.of_unhealed_too = true;
   const Timing& timing = context_.timing;
-  const NodeId self = context_.options.self;
+  const NodeId self = context_.self();
   // It outwaits the answerers' rest, since a second round that is put afresh may close a newer
   // term.
   rounds_.emplace(
@@ -130,7 +135,9 @@ void Healer::Begin() {
 }
 
 Canvass<wire::Answer> Healer::AskAgain(const Answers& first) {
-  const Term highest = Highest(first, &wire::Answer::term);
+  const bool is_unused =
+      std::ranges::all_of(first, [](const auto& entry) { return entry.second.term_is_unused; });
+  const Term highest = is_unused ? Term{0} : Highest(first, &wire::Answer::term);
   second_ask_ = target_.NewAsk();
   second_ask_.of_unhealed_too = true;
   // Nobody votes in term 0, so it needs no closing.
@@ -140,16 +147,16 @@ Canvass<wire::Answer> Healer::AskAgain(const Answers& first) {
   second_ask_.seating = voter_.TakeSeat(*second_ask_.raise_to);
   Announce(*second_ask_.seating);
   answered_itself_ = false;
-  return {context_.genesis, context_.options.self, second_ask_, context_.timing.retry,
+  return {context_.genesis, context_.self(), second_ask_, context_.timing.retry,
           context_.timing.heartbeat};
 }
 
 // Those outside its quorum may be the ones that hear another process with its key.
 void Healer::Announce(const wire::Seating& seating) {
-  const wire::Bytes bytes = wire::Encode(wire::Seated{seating});
+  const wire::Bytes bytes = wire::Encode(wire::Seated{seating}, context_.epoch());
   for (NodeId member{0}; context_.genesis.IsValidator(member);
        member = NodeId{Number(member) + 1}) {
-    if (member != context_.options.self) context_.messenger.Send(member, bytes);
+    if (member != context_.self()) context_.messenger.Send(member, bytes);
   }
   for (const NodeId stub : context_.genesis.ListedStubs()) context_.messenger.Send(stub, bytes);
 }
@@ -264,7 +271,8 @@ bool Healer::WeighOthers() {
   std::vector<std::pair<NodeId, Committed>> reports;
   for (const Answers* const answers : {&std::as_const(followers_), &rounds_->first()}) {
     for (const auto& [member, answer] : *answers) {
-      if (answer.evidence) reports.emplace_back(member, *answer.evidence);
+      if (answer.evidence && answer.committed > context_.view->floor())
+        reports.emplace_back(member, *answer.evidence);
     }
   }
   std::ranges::sort(reports, std::greater(), [](const auto& report) {
@@ -288,12 +296,13 @@ bool Healer::WeighOthers() {
 bool Healer::FallsShortOfPin() const {
   if (voter_.permit() && !voter_.permit()->founds()) return false;
   const Pin& pin = voter_.pin();
+  if (pin.epoch < context_.epoch()) return false;
   // A validator can enter an era before it learns that the era has given up its commit point.
   if (committer_.fence().Voids(pin.version, pin.certified_in)) return false;
   const Answers& second = *rounds_->second();
   const CommitPoint committed =
       std::max(target_.version(), Highest(second, &wire::Answer::committed));
-  Version known = std::max(voter_.held(), committed.value_or(Version{0}));
+  Version known = std::max({voter_.held(), committed.value_or(Version{0}), context_.view->floor()});
   const std::map<Version, LatestVote> votes = LatestVotes(second, committer_.fence());
   const auto latest = votes.find(pin.version);
   if (latest != votes.end() && latest->second.vote.block.hash == pin.block) known = pin.version;
@@ -332,7 +341,7 @@ void Healer::UsePermit() {
 // It moves past H last, since its own refusal would end the stub's term before the others choose
 // to.
 void Healer::AnswerItself() {
-  const NodeId self = context_.options.self;
+  const NodeId self = context_.self();
   const auto is_outdated = [&](const Answers& answers) {
     const auto own = answers.find(self);
     return own != answers.end() &&

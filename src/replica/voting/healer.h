@@ -24,10 +24,16 @@
 
 namespace tallyfold::replica {
 
+enum class Occasion : std::uint8_t {
+  kStart,
+  kCrossing,  // It served until the epoch began, so it knows that no member is ahead of that.
+};
+
 // Runs on a validator's loop, once the vote log is open.
 class Healer {
  public:
-  Healer(Context& context, const Committer& committer, Voter& voter, CommitTarget& target);
+  Healer(Context& context, const Committer& committer, Voter& voter, CommitTarget& target,
+         Occasion occasion);
 
   void OnAnswer(NodeId from, const wire::Answer& answer);
   void OnSupply(const wire::Supply& supply);

@@ -30,7 +30,10 @@ Status Write(Disk& disk, const std::string& path, const Permit& permit) {
     PutVarint(contents, Number(permit.fence.version));
   }
   // It follows the fields of any format, unless the validator had no pin.
-  if (permit.pin_mark != 0) PutFixed64(contents, permit.pin_mark);
+  const bool has_epoch = permit.epoch > Epoch{0} || permit.closes;
+  if (permit.pin_mark != 0 || has_epoch) PutFixed64(contents, permit.pin_mark);
+  if (has_epoch) PutVarint(contents, Number(permit.epoch));
+  if (permit.closes) PutHash(contents, *permit.closes);
   return WriteCheckedFile(disk, path, contents);
 }
 
@@ -48,6 +51,8 @@ Result<std::optional<Permit>> Read(Disk& disk, const std::string& path) {
     permit.fence = {Term{reader.ReadVarint()}, Version{reader.ReadVarint()}};
   }
   if (!reader.rest().empty()) permit.pin_mark = reader.ReadFixed64();
+  if (!reader.rest().empty()) permit.epoch = Epoch{reader.ReadVarint()};
+  if (!reader.rest().empty()) permit.closes = reader.ReadHash();
   TF_TRY(reader.Finish(path));
   return permit;
 }

@@ -25,6 +25,10 @@ struct Permit {
   // The validator's pin as it was when this was given, which is the only pin that it overrides
   // (A13).
   std::uint64_t pin_mark = 0;
+  Epoch epoch{};  // It counts in no other (M5).
+  // The block of a change that another validator has closed on. The holder closes on it too,
+  // whatever its pin and its fence say, and the permit is good for nothing else (M7.3).
+  std::optional<Hash> closes;
 
   Fence intended() const { return goes_back ? Fence{term, version} : Fence{}; }
   // Whether this is how a disk is told that its ledger is new. Copies of such a disk are easily

@@ -5,7 +5,10 @@ namespace {
 
 // What should become of a permit.
 std::optional<Permit> Revise(std::optional<Permit> permit, const PermitWatch::Standing& standing) {
-  if (!permit || (permit->goes_back && permit->intended() != standing.settled)) return permit;
+  if (!permit || permit->epoch > standing.epoch) return permit;
+  if (permit->epoch < standing.epoch || permit->version < standing.floor) return std::nullopt;
+  if (permit->closes || (permit->goes_back && permit->intended() != standing.settled))
+    return permit;
   if (!standing.blank) return permit->version > standing.held ? permit : std::nullopt;
   if (standing.known <= permit->version) return permit;
   if (permit->founds()) return std::nullopt;
@@ -17,7 +20,7 @@ std::optional<Permit> Revise(std::optional<Permit> permit, const PermitWatch::St
 }  // namespace
 
 PermitWatch::PermitWatch(Context& context) : context_(context), looker_(context.runtime) {
-  if (context.is_validator()) StartLooker();
+  if (context.has_key()) StartLooker();
 }
 
 void PermitWatch::StartLooker() {
@@ -25,7 +28,7 @@ void PermitWatch::StartLooker() {
 }
 
 Status PermitWatch::Load() {
-  if (context_.is_validator()) {
+  if (context_.has_key()) {
     TF_ASSIGN(loaded_permit_, Look({}));
   }
   // `permit` refuses to pass over a damaged note, so the node need not.
@@ -39,6 +42,16 @@ Status PermitWatch::Load() {
 void PermitWatch::Open() {
   permit_ = loaded_permit_;
   reached_ = loaded_reached_;
+}
+
+std::optional<Permit> PermitWatch::permit() const {
+  const bool counts = permit_ && !permit_->closes && permit_->epoch == context_.epoch() &&
+                      permit_->version >= context_.view->floor();
+  return counts ? permit_ : std::nullopt;
+}
+
+std::optional<Hash> PermitWatch::closes() const {
+  return permit_ && permit_->epoch == context_.epoch() ? permit_->closes : std::nullopt;
 }
 
 void PermitWatch::Drive(Time now, const Standing& standing) {

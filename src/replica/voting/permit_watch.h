@@ -19,6 +19,8 @@ class PermitWatch {
     Version held{};
     Version known{};  // The highest that the ledger has been proved to have reached.
     Fence settled;    // That of a permit that goes back, once it is durably agreed, or dropped.
+    Epoch epoch{};
+    Version floor{};
   };
 
   explicit PermitWatch(Context& context);
@@ -29,7 +31,10 @@ class PermitWatch {
   void Open();
   void Drive(Time now, const Standing& standing);
 
-  const std::optional<Permit>& permit() const { return permit_; }
+  // One to go on by, in the epoch that the node is in.
+  std::optional<Permit> permit() const;
+  // The block that a permit tells it to close on (M7.3).
+  std::optional<Hash> closes() const;
   // The version that NoteReached left, or 0.
   Version reached() const { return reached_; }
   // For a node that holds that version, or all that a quorum does. The note names no history, so

@@ -10,32 +10,42 @@ namespace tallyfold::replica {
 namespace {
 
 // It rises only for a change that an earlier release must not pass over.
-constexpr std::uint8_t kFormat = 1;
+// Format 2 is written from the first closing or handover on.
+constexpr std::uint8_t kFormatOfEpochZero = 1;
+constexpr std::uint8_t kFormat = 2;
 
-std::string OwnerOf(const Genesis& genesis, NodeId validator) {
+std::string OwnerOf(const Genesis& genesis, const PublicKey& key) {
   std::string owner;
   PutHash(owner, genesis.LedgerHash());
-  const PublicKey& key = genesis.KeyOf(validator);
+
   owner.append(key.bytes.begin(), key.bytes.end());
   return owner;
 }
 
 }  // namespace
 
-Result<Pin> ReadPin(Disk& disk, const std::string& path, const Genesis& genesis, NodeId validator) {
+Result<Pin> ReadPin(Disk& disk, const std::string& path, const Genesis& genesis,
+                    const PublicKey& key) {
   const Result<std::string> contents = ReadCheckedFile(disk, path);
   if (contents.status().code() == Code::kNotFound) return Pin{};
   TF_TRY(contents.status());
   Reader reader(*contents);
-  if (const std::uint8_t format = reader.ReadByte(); format > kFormat) {
+  const std::uint8_t format = reader.ReadByte();
+  if (format > kFormat) {
     return Error(Code::kNewerFormat, "the pin {} has format {}, and this release reads up to {}",
                  path, format, kFormat);
   }
   const std::string_view owner = reader.ReadBytes();
   Pin pin{Term{reader.ReadVarint()}, Version{reader.ReadVarint()}, reader.ReadHash(),
-          Term{reader.ReadVarint()}, std::string(reader.rest())};
+          Term{reader.ReadVarint()}};
+  if (format > kFormatOfEpochZero) {
+    pin.epoch = Epoch{reader.ReadVarint()};
+    if (reader.ReadBool()) pin.handover = ReadHandover(reader);
+    if (reader.ReadBool()) pin.closing = ReadHandover(reader);
+  }
+  pin.later_fields = reader.rest();
   if (!reader.ok()) return Error(Code::kCorrupt, "the pin {} is malformed", path);
-  if (owner != OwnerOf(genesis, validator)) {
+  if (owner != OwnerOf(genesis, key)) {
     return Error(Code::kMismatch,
                  "the pin {} is another ledger's or another key's: give this validator its own "
                  "keys.pin, or delete that file if the other is gone for good",
@@ -44,15 +54,23 @@ Result<Pin> ReadPin(Disk& disk, const std::string& path, const Genesis& genesis,
   return pin;
 }
 
-Status WritePin(Disk& disk, const std::string& path, const Genesis& genesis, NodeId validator,
+Status WritePin(Disk& disk, const std::string& path, const Genesis& genesis, const PublicKey& key,
                 const Pin& pin) {
   std::string contents;
-  PutByte(contents, kFormat);
-  PutBytes(contents, OwnerOf(genesis, validator));
+  const bool has_epochs = pin.first_open_epoch() > Epoch{0};
+  PutByte(contents, has_epochs ? kFormat : kFormatOfEpochZero);
+  PutBytes(contents, OwnerOf(genesis, key));
   PutVarint(contents, Number(pin.term));
   PutVarint(contents, Number(pin.version));
   PutHash(contents, pin.block);
   PutVarint(contents, Number(pin.certified_in));
+  if (has_epochs) {
+    PutVarint(contents, Number(pin.epoch));
+    for (const std::optional<Handover>* const one : {&pin.handover, &pin.closing}) {
+      PutByte(contents, one->has_value());
+      if (*one) PutHandover(contents, **one);
+    }
+  }
   return WriteCheckedFile(disk, path, contents + pin.later_fields);
 }
 
@@ -67,7 +85,7 @@ Result<std::uint64_t> MarkPinToOverride(Disk& disk, Runtime& runtime, const std:
   if (ReadCheckedFile(disk, path).status().code() == Code::kCorrupt) {
     // Its checksum is sound, so the next command leaves it alone, but it is too short for a pin.
     std::string stamp;
-    PutByte(stamp, kFormat);
+    PutByte(stamp, kFormatOfEpochZero);
     PutFixed64(stamp, runtime.Random());
     TF_TRY(WriteCheckedFile(disk, path, stamp).During("replacing a damaged pin"));
   }

@@ -3,11 +3,13 @@
 // A validator's note of how far its disk had got, kept with its key and not with its data (A13). It
 // never runs ahead of the disk, so a disk that is behind it has been put back.
 
+#include <algorithm>
 #include <cstdint>
 #include <string>
 
 #include "protocol/era.h"
 #include "protocol/genesis.h"
+#include "protocol/members.h"
 #include "replica/voting/permit.h"
 #include "tallyfold/runtime.h"
 
@@ -20,6 +22,20 @@ struct Pin {
   Term certified_in{};  // By which a fence tells whether that version was given up.
   // Fields that a later release has added to the file. They are kept as they are.
   std::string later_fields;
+  Epoch epoch{};  // Of all the above.
+  // These two may run ahead of the disk (M5.4).
+  std::optional<Handover> handover;  // The newest.
+  std::optional<Handover> closing;   // Its own, until a handover ends that epoch.
+
+  // That of its commit point, if that was certified in this epoch, and otherwise 0.
+  std::uint64_t EraOfCommit(Epoch in, Version floor) const {
+    return epoch == in && version > floor ? EraOf(certified_in) : 0;
+  }
+  // The key counts in no earlier epoch.
+  Epoch first_open_epoch() const {
+    const auto opened_by = [](const auto& one) { return one ? one->record.epoch : Epoch{0}; };
+    return std::max({epoch, opened_by(handover), opened_by(closing)});
+  }
 
   // A later era may have gone on from any version, so eras are compared first.
   bool IsAheadOf(Term other_term, Version other_version) const {
@@ -31,9 +47,10 @@ struct Pin {
 
 // A missing file pins nothing. A damaged one is kCorrupt, a later format's is kNewerFormat, and one
 // of another ledger or validator is kMismatch.
-Result<Pin> ReadPin(Disk& disk, const std::string& path, const Genesis& genesis, NodeId validator);
+Result<Pin> ReadPin(Disk& disk, const std::string& path, const Genesis& genesis,
+                    const PublicKey& key);
 // Durable on return. A crash or an error leaves the old pin or the new one.
-Status WritePin(Disk& disk, const std::string& path, const Genesis& genesis, NodeId validator,
+Status WritePin(Disk& disk, const std::string& path, const Genesis& genesis, const PublicKey& key,
                 const Pin& pin);
 
 // Stands for the file's bytes, even if it is damaged. It is 0 for a missing one.

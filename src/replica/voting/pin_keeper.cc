@@ -18,7 +18,8 @@ void PinKeeper::Stop() {
 
 Status PinKeeper::Load(CommitPoint marked, VoteRecord& votes) {
   const ReplicaOptions& options = context_.options;
-  const Result<Pin> found = ReadPin(context_.disk, options.pin, context_.genesis, options.self);
+  const Result<Pin> found =
+      ReadPin(context_.disk, options.pin, options.genesis, options.key->public_key());
   if (found.status().code() == Code::kCorrupt) {
     context_.Log(Severity::kWarning, "its disk is blank until it has healed, since {}",
                  found.status().message());
@@ -36,9 +37,10 @@ Status PinKeeper::Load(CommitPoint marked, VoteRecord& votes) {
   if (votes.committed) held = std::max(held, votes.committed->header.version);
   // A disk of a later era may have been set aside while another one moved the pin on.
   const bool is_of_later_era = EraOf(votes.term) > EraOf(loaded_.term);
-  const bool is_behind = is_of_later_era
-                             ? loaded_.IsAheadOf(votes.pinned_term, votes.pinned_version)
-                             : loaded_.IsAheadOf(votes.term, held);
+  bool is_behind = is_of_later_era ? loaded_.IsAheadOf(votes.pinned_term, votes.pinned_version)
+                                   : loaded_.IsAheadOf(votes.term, held);
+  if (votes.epoch != loaded_.epoch)
+    is_behind = votes.epoch < loaded_.epoch || held < loaded_.version;
   if (!is_behind) return {};
   if (!std::exchange(votes.blank, true)) {
     context_.Log(Severity::kWarning,
@@ -66,19 +68,38 @@ Status PinKeeper::RemoveOutdatedPermit() {
 void PinKeeper::Set(Term term, const Committed& committed) {
   const Header& header = committed.header;
   // Healing raises the term, and so outdates a permit even if nothing is committed.
-  if (header.version == pin_.version && term == pin_.term) return;
+  if (header.version == pin_.version && term == pin_.term && pin_.epoch == context_.epoch()) return;
   // No permit can give anything up before the first commit.
   if (header.version == Version{0} && pin_.version == Version{0} && EraOf(term) == EraOf(pin_.term))
     return;
+  pin_.epoch = context_.epoch();
   pin_.term = term;
   pin_.version = header.version;
   pin_.block = header.block;
   pin_.certified_in = TermOf(committed);
 }
 
+void PinKeeper::SetHandover(const Handover& handover) {
+  const Epoch opened = handover.record.epoch;
+  if (!pin_.handover || pin_.handover->record.epoch < opened) pin_.handover = handover;
+  if (pin_.closing && pin_.closing->record.epoch <= opened) pin_.closing.reset();
+}
+
+bool PinKeeper::IsToNoteCommit(Version version, Term certified_in) const {
+  const EpochView& view = *context_.view;
+  return version > view.floor() &&
+         saved_.EraOfCommit(view.epoch(), view.floor()) < EraOf(certified_in) && !failing_;
+}
+
 void PinKeeper::Drive(Time now) {
-  const bool is_awaited = IsToNoteEra(pin_.term) && write_at_ != Time::max();
-  if (pin_ != saved_ && (now >= write_at_ || is_awaited)) Save();
+  if (write_at_ == Time::max()) return;
+  const auto epochs_of = [](const Pin& pin) {
+    return std::pair(pin.first_open_epoch(), pin.closing.has_value());
+  };
+  const bool is_awaited = IsToNoteEra(pin_.term) ||
+                          IsToNoteCommit(pin_.version, pin_.certified_in) ||
+                          (epochs_of(pin_) != epochs_of(saved_) && !failing_);
+  if ((now >= write_at_ || is_awaited) && pin_ != saved_) Save();
 }
 
 void PinKeeper::Save() {
@@ -86,7 +107,8 @@ void PinKeeper::Save() {
   write_at_ = Time::max();
   writer_.Post([this, pin = pin_, next_at = context_.runtime.Now() + kWriteInterval] {
     const ReplicaOptions& options = context_.options;
-    const Status status = WritePin(context_.disk, options.pin, context_.genesis, options.self, pin);
+    const Status status =
+        WritePin(context_.disk, options.pin, options.genesis, options.key->public_key(), pin);
     if (!failing_.exchange(!status.ok()) && !status.ok()) {
       context_.Log(Severity::kError,
                    "it cannot write its pin, so an old copy of its data may go unnoticed: {}",

@@ -25,11 +25,20 @@ class PinKeeper {
 
   // Only for a validator that has healed, and so may lower its pin. Both values are durable.
   void Set(Term term, const Committed& committed);
+  // Each of these is written at once, and must be in `saved` before anyone hears of it.
+  void SetClosing(Handover closing) { pin_.closing = std::move(closing); }
+  void SetHandover(const Handover& handover);
   void Drive(Time now);
 
   const Pin& pin() const { return pin_; }
+  const Pin& saved() const { return saved_; }
   // Whether votes in this term must wait for it. One that cannot be written holds up nothing.
-  bool IsToNoteEra(Term term) const { return EraOf(saved_.term) < EraOf(term) && !failing_; }
+  bool IsToNoteEra(Term term) const {
+    return std::pair(saved_.epoch, EraOf(saved_.term)) < std::pair(context_.epoch(), EraOf(term)) &&
+           !failing_;
+  }
+  // The same for the report of a commit, if it is the first of its era (M3.2).
+  bool IsToNoteCommit(Version version, Term certified_in) const;
   bool failing() const { return failing_; }
 
  private:

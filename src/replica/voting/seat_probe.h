@@ -20,7 +20,7 @@ class SeatProbe {
 
   void Drive(Time now, bool hears_a_stub);
   // The other side: the reply to a validator's call.
-  Result<std::string> Reply(NodeId from, const wire::Seated& own);
+  Result<std::string> Reply(NodeId from, Epoch epoch, const wire::Seated& own);
 
  private:
   Context& context_;

@@ -6,15 +6,15 @@
 
 namespace tallyfold::replica {
 
-Startup::Startup(Context& context, Committer& committer, Voter& voter)
+Startup::Startup(Context& context, Committer& committer, Voter& voter, Occasion occasion)
     : context_(context), committer_(committer), voter_(voter), target_(context, committer) {
   if (context.is_validator()) {
-    healer_.emplace(context, committer, voter, target_);
+    healer_.emplace(context, committer, voter, target_, occasion);
     return;
   }
   const wire::Ask ask = target_.NewAsk();
   hearing_ = {ask,
-              {context.genesis, context.options.self, ask, 2 * context.timing.retry,
+              {context.genesis, context.self(), ask, 2 * context.timing.retry,
                context.timing.takeover / 4}};
 }
 
@@ -54,6 +54,7 @@ Fence Startup::ExpectedFence() const {
 }
 
 std::string Startup::obstacle() const {
+  if (!voter_.takes_part()) return voter_.DescribeAbsence();
   if (committer_.owes_proof()) {
     return fmt::format("it is ahead of the quorum, and has yet to show that it shares version {}",
                        Number(*committer_.doubted()));

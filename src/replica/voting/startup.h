@@ -16,7 +16,7 @@ namespace tallyfold::replica {
 // Runs on the replica's loop, once the vote log is open.
 class Startup {
  public:
-  Startup(Context& context, Committer& committer, Voter& voter);
+  Startup(Context& context, Committer& committer, Voter& voter, Occasion occasion);
 
   void OnAnswer(NodeId from, const wire::Answer& answer);
   void OnSupply(const wire::Supply& supply);

@@ -27,7 +27,9 @@ constexpr std::uint64_t kMostPackedBytes = 4 << 20;
 // byte of 0 or 1, so no record of it starts as a later one does. It had no origins, and it
 // wrote each record once. Before format 3 no block was compressed, and before 4 it ended with the
 // origins.
-constexpr std::uint8_t kFormat = 4;
+// Format 5 adds the epoch and the owner, and is written only after epoch 0.
+constexpr std::uint8_t kFormatOfEpochZero = 4;
+constexpr std::uint8_t kFormat = 5;
 
 std::uint8_t ReadFormat(Reader& reader) {
   Reader ahead = reader;
@@ -166,6 +168,8 @@ void VoteRecord::Merge(const VoteRecord& later) {
   seats.Learn(later.seats.List());
   pinned_term = later.pinned_term;
   pinned_version = later.pinned_version;
+  epoch = later.epoch;
+  owner = later.owner;
 }
 
 std::string EncodeVoteRecord(const VoteRecord& record) {
@@ -174,7 +178,7 @@ std::string EncodeVoteRecord(const VoteRecord& record) {
   std::string out;
   out.reserve(block_bytes + block_bytes / 16);
   PutByte(out, 0);
-  PutByte(out, kFormat);
+  PutByte(out, record.epoch == Epoch{0} ? kFormatOfEpochZero : kFormat);
   PutVarint(out, Number(record.term));
   PutByte(out, record.blank);
   PutByte(out, record.committed.has_value());
@@ -192,6 +196,10 @@ std::string EncodeVoteRecord(const VoteRecord& record) {
   PutSeats(out, record.seats);
   PutVarint(out, Number(record.pinned_term));
   PutVarint(out, Number(record.pinned_version));
+  if (record.epoch > Epoch{0}) {
+    PutVarint(out, Number(record.epoch));
+    out += record.owner.view();
+  }
   return out;
 }
 
@@ -216,6 +224,11 @@ Result<VoteRecord> DecodeVoteRecord(std::string_view bytes) {
     record.seats = ReadSeats(reader);
     record.pinned_term = Term{reader.ReadVarint()};
     record.pinned_version = Version{reader.ReadVarint()};
+  }
+  if (format > kFormatOfEpochZero) {
+    record.epoch = Epoch{reader.ReadVarint()};
+    record.owner.bytes = reader.ReadHash().bytes;
+    if (record.epoch == Epoch{0}) reader.Fail();
   }
   TF_TRY(reader.Finish("a vote log's frame"));
   return record;

@@ -49,6 +49,8 @@ struct VoteRecord {
   // How far the pin had got before this log's era, which overrides no pin beyond that (A13).
   Term pinned_term{};
   Version pinned_version{};
+  Epoch epoch{};    // Of its term and its seats.
+  PublicKey owner;  // Only after epoch 0, since a node may then come back with another key.
 
   // Raises `committed`, and drops the votes that it covers.
   void Commit(const Committed& newer);

@@ -191,7 +191,7 @@ TEST(VoteRecord, TheFirstFormatsLostIsBlankAndALaterFormatIsRefused) {
   EXPECT_FALSE(DecodeVoteRecord("\0\0\0\0"sv)->blank);
   EXPECT_EQ(DecodeVoteRecord("\2\1\0\0"sv)->term, Term{2});
   EXPECT_EQ(DecodeVoteRecord("\0\3\7\0\0\0\0\0"sv)->term, Term{7});
-  EXPECT_EQ(DecodeVoteRecord("\0\5\0\0\0\0"sv).status().code(), Code::kNewerFormat);
+  EXPECT_EQ(DecodeVoteRecord("\0\6\0\0\0\0"sv).status().code(), Code::kNewerFormat);
 }
 
 TEST(VoteRecord, TheSecondFormatHasPlainBlocks) {

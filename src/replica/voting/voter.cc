@@ -32,14 +32,18 @@ Voter::Voter(Context& context, const Committer& committer, FenceKeeper& fences)
       permit_(context),
       pin_(context),
       writer_(context.runtime) {
-  if (context.is_validator()) writer_.Start("vote-log");
+  if (context.has_key()) writer_.Start("vote-log");
 }
 
 Result<VoteRecord> Voter::Recover(CommitPoint marked) {
   TF_TRY(fences_.Load());
   VoteRecord recovered;
-  if (context_.is_validator()) {
+  TF_TRY(handovers_.Load());
+  if (context_.has_key()) {
     TF_ASSIGN(recovered, log_.Recover(marked));
+    const PublicKey key = context_.options.key->public_key();
+    if (std::exchange(recovered.owner, key) != key && recovered.epoch > Epoch{0})
+      recovered.blank = true;
     TF_TRY(pin_.Load(marked, recovered));
   }
   TF_TRY(permit_.Load());
@@ -49,17 +53,20 @@ Result<VoteRecord> Voter::Recover(CommitPoint marked) {
 void Voter::Stop() {
   permit_.Stop();
   pin_.Stop();
+  handovers_.Stop();
   writer_.Stop();
   remover_.reset();
 }
 
 void Voter::Open(VoteRecord recovered) {
   recovered.term = std::max(recovered.term, record_.term);
+  if (recovered.epoch != record_.epoch) seats_ = {};
   context_.origins.Learn(std::exchange(recovered.origins, {}));
   seats_.Learn(std::exchange(recovered.seats, {}).List());
   record_ = std::move(recovered);
   permit_.Open();
   pin_.Open();
+  handovers_.Open();
   if (blank() && !permit()) {
     // An operator who has emptied the whole disk needs no warning.
     context_.Log(
@@ -87,6 +94,7 @@ std::vector<BlockPointer> Voter::LoggedBlocks() const {
 }
 
 void Voter::RaiseTerm(Term term) {
+  if (term > context_.view->floor_term()) term_is_unused_ = false;
   if (term <= record_.term) return;
   record_.term = term;
   raised_at_ = context_.runtime.Now();
@@ -103,12 +111,12 @@ bool Voter::IsResting(Time now) const {
 
 void Voter::BeginHealing() {
   health_ = Health::kUnhealed;
-  seat_.reset();
+  if (!keeps_seat_ || outranked()) seat_.reset();
 }
 
 // A permit's term outranks the seats that blank disks have forgotten.
 wire::Seating Voter::TakeSeat(Term term) {
-  const NodeId self = context_.options.self;
+  const NodeId self = context_.self();
   const wire::Seating last = seats_.Of(self).value_or(wire::Seating{});
   if (seat_ == last.seat) return last;
   seat_ = {std::max(last.seat.number + 1, Number(term)), boot_};
@@ -128,9 +136,10 @@ void Voter::KeepSeats(std::span<const wire::Seating> seatings) {
 // A higher seat may be a dead process's, which the first round missed. One that names this process
 // was taken while this one ran. So was one that follows a seat above that with which it healed.
 void Voter::LearnSeats(std::span<const wire::Seating> seatings) {
+  if (!knows_seats()) return;
   KeepSeats(seatings);
   if (!outranked()) return;
-  const wire::Seat displaced = seats_.Of(context_.options.self)->displaced;
+  const wire::Seat displaced = seats_.Of(context_.self())->displaced;
   const bool is_twice_outranked = healed() && displaced.number > seat_->number;
   if (displaced.boot != boot_ && !is_twice_outranked) return;
   context_.Log(
@@ -154,6 +163,7 @@ void Voter::FinishHealing(const std::map<Version, VoteRecord::Voted>& adopted) {
   record_.blank = false;
   must_write_ = true;
   health_ = Health::kSyncing;
+  keeps_seat_ = false;
   healing_write_ = writes_started_ + 1;
 }
 
@@ -166,7 +176,8 @@ void Voter::OnLogLost() {
 // commit point stood for its votes, so without it the disk is blank.
 void Voter::ForgetGivenUp() {
   const auto is_void = [this](const std::optional<Committed>& committed) {
-    return committed && fences_.agreed().Voids(*committed);
+    return committed &&
+           (fences_.agreed().Voids(*committed) || context_.view->Voids(committed->header));
   };
   if (!is_void(record_.committed) || is_void(committer_.committed())) return;
   context_.Log(Severity::kWarning, "it forgets version {}, which the network has given up",
@@ -178,6 +189,7 @@ void Voter::ForgetGivenUp() {
 }
 
 void Voter::BecomeBlank() {
+  keeps_seat_ = false;
   BeginHealing();
   boot_ = wire::BootId{context_.runtime.Random()};
   promise_.reset();
@@ -195,6 +207,7 @@ bool Voter::SecureCommitPoint() {
 void Voter::OnClaim(NodeId stub, const wire::Claim& claim) {
   if (!open_ || !context_.is_validator() || !context_.genesis.IsStub(stub)) return;
   NoteStub();
+  if (!takes_part()) return ShowClosing(stub);
   // A stub would not know to leave out the grants of those that have not gone back.
   if (fences_.goes_back()) return;
   if (superseded_ || lacks_permitted_version()) return;
@@ -238,7 +251,7 @@ std::optional<NodeId> Voter::Claimant(Time now) const {
 }
 
 std::optional<wire::Answer> Voter::OnAsk(const wire::Ask& ask) {
-  if (!open_ || superseded_) return std::nullopt;
+  if (superseded_ || !takes_part()) return std::nullopt;
   // A follower's answer counts towards nothing, but a healer may need its evidence.
   if (!context_.is_validator())
     return ask.wants_evidence ? std::optional(AnswerOf(ask)) : std::nullopt;
@@ -246,8 +259,8 @@ std::optional<wire::Answer> Voter::OnAsk(const wire::Ask& ask) {
   // One that has not gone back must not heal before it can be told of the fence.
   if (fences_.goes_back() && ask.own && ask.own->version > fences_.fence().version)
     return std::nullopt;
-  if (ask.raise_to > record_.term) {
-    if (IsResting(context_.runtime.Now())) return std::nullopt;
+  if (ask.raise_to) {
+    if (ask.raise_to > record_.term && IsResting(context_.runtime.Now())) return std::nullopt;
     // This need not be synced. A restart changes the boot id, and then heals past the term.
     RaiseTerm(*ask.raise_to);
   }
@@ -264,6 +277,7 @@ wire::Answer Voter::AnswerOf(const wire::Ask& ask) {
                       .fence = fences_.told(),
                       .seat = seat_};
   answer.can_vote = CanVote();
+  answer.term_is_unused = term_is_unused_;
   answer.reached = permit_.reached();
   if (ask.raise_to) answer.voted = ListVotes();
   if (ask.raise_to || ask.seats_mark.value_or(seats_.mark()) != seats_.mark()) {
@@ -318,14 +332,15 @@ void Voter::Drive(bool may_vote, Version known) {
       may_vote && (!context_.is_validator() || (!blank_on_disk_ && record_.voted.empty()));
   if (is_level || held() >= permit_.reached()) permit_.DropReached(context_.runtime.Now());
   if (!context_.is_validator()) return;
-
   permit_.Drive(context_.runtime.Now(),
                 {blank_on_disk_ || blank(), held(), known,
-                 fences_.durable() && !fences_.goes_back() ? heeded_ : Fence{}});
+                 fences_.durable() && !fences_.goes_back() ? heeded_ : Fence{}, record_.epoch,
+                 has_entered() ? context_.view->floor() : Version{0}});
+  DriveClosing(context_.runtime.Now());
   DrivePin();
 
   wire::Ballot ballot;
-  if (may_vote && healed() && committer_.order().term == record_.term) {
+  if (may_vote && healed() && takes_part() && committer_.order().term == record_.term) {
     QueueBlocks();
     if (!pin_.IsToNoteEra(record_.term)) ballot.votes = SignVotes();
   }
@@ -367,6 +382,7 @@ void Voter::QueueBlocks() {
     *mark = std::max(*mark, chain.base().version);
   }
   while (queued_ < committer_.order().followed) {
+    if (queued_ > chain.base().version && context_.ChangeIn(*chain.At(queued_)->block)) return;
     const BlockPointer& block = chain.At(Next(queued_))->block;
     VoteRecord::Voted& vote = record_.voted[block->version];
     if (vote.term == voting_term_ && vote.block->hash != block->hash) return;
@@ -381,6 +397,8 @@ void Voter::StartWrite() {
   VoteRecord frame = std::exchange(unwritten_, {});
   frame.term = record_.term;
   frame.blank = record_.blank;
+  frame.epoch = record_.epoch;
+  frame.owner = record_.owner;
   if (replace) {
     frame = record_;
     frame.seats = seats_;
@@ -464,7 +482,7 @@ void Voter::UsePermit(Term highest) {
 }
 
 void Voter::SendGrant(std::uint64_t nonce) {
-  if (superseded_) return;
+  if (superseded_ || !takes_part()) return;
   wire::Grant grant{.nonce = nonce,
                     .granted = true,
                     .term = record_.term,
@@ -503,7 +521,10 @@ CommitPoint Voter::Report() const {
   if (!healed() || heard_term_ != record_.term) return std::nullopt;
   // What is acknowledged in a new era must not be open to the return of an old one.
   if (!fences_.durable()) return std::nullopt;
-  return VersionOf(committer_.committed());
+  const std::optional<Committed>& committed = committer_.committed();
+  if (committed && pin_.IsToNoteCommit(committed->header.version, TermOf(*committed)))
+    return std::nullopt;
+  return VersionOf(committed);
 }
 
 std::vector<wire::Ballot::Signed> Voter::SignVotes() {
@@ -523,7 +544,7 @@ std::vector<wire::Ballot::Signed> Voter::SignVotes() {
 }
 
 void Voter::SendBallot(NodeId stub, wire::Ballot ballot) {
-  if (superseded_) return;
+  if (superseded_ || !takes_part()) return;
   ballot.seat = seat_;
   ballot.term = record_.term;
   ballot.committed = Report();

@@ -12,6 +12,8 @@
 //   terms, and answers stubs and other healers (A8).
 // - It logs every seat that it hears of. Once another process has taken its own, it answers nobody
 //   (A12).
+// - Once it has committed a change it takes no further part in the epoch (M3), and in the next only
+//   once the handover is durable (M5). voter_epochs.cc has those rules.
 // - It votes in an era only once its pin holds that era, or cannot be written (A13).
 //
 // On a follower it keeps the term in memory, and reads the fence, and does nothing else.
@@ -26,6 +28,7 @@
 #include "protocol/seats.h"
 #include "replica/commit/committer.h"
 #include "replica/context.h"
+#include "replica/voting/handover_keeper.h"
 #include "replica/voting/permit_watch.h"
 #include "replica/voting/pin_keeper.h"
 #include "replica/voting/vote_log.h"
@@ -54,12 +57,14 @@ class Voter {
   // Whether another process with this validator's key has taken over from this one.
   bool superseded() const { return superseded_; }
   // Whether a later seat than its own is known, so that it must heal again.
-  bool outranked() const { return seats_.IsSuperseded(context_.options.self, seat_); }
+  bool outranked() const { return knows_seats() && seats_.IsSuperseded(context_.self(), seat_); }
   wire::BootId boot() const { return boot_; }
   bool healed() const { return health_ == Health::kHealed; }
-  bool blank() const { return record_.blank; }
+  bool blank() const { return record_.blank && context_.is_validator(); }
+  const std::optional<wire::Seat>& seat() const { return seat_; }
+  bool CanVote() const { return may_vote_ && healed() && failure_.ok() && takes_part(); }
   // One that it has not used.
-  const std::optional<Permit>& permit() const { return permit_.permit(); }
+  std::optional<Permit> permit() const { return permit_.permit(); }
   const Status& permit_failure() const { return permit_.failure(); }
   const Pin& pin() const { return pin_.pin(); }
   bool pin_failing() const { return pin_.failing(); }
@@ -72,6 +77,21 @@ class Voter {
   bool lacks_permitted_version() const { return permit() && permit()->version > held(); }
   // The genesis file stands for version 0, so every validator holds that.
   Version held() const { return committer_.chain().base().version; }
+
+  // The node has moved to a later epoch, which DriveEntering will bring its disk into.
+  void Leave();
+  void DriveEntering(Time now);
+  bool has_entered() const { return open_ && knows_seats() && holds_handover_; }
+  // Whether its seats are numbered as the epoch's validators are.
+  bool knows_seats() const { return record_.epoch == context_.epoch(); }
+  // Whether it may start up in the epoch, and count in its quorums.
+  bool takes_part() const { return absence() == Absence::kNone; }
+  std::string DescribeAbsence() const;
+  // The version at which it has durably closed the epoch.
+  CommitPoint closed() const;
+  bool MayClose(const Certificate& change) const;
+  // Its closing, if it has one, is its only answer to any question.
+  void ShowClosing(NodeId asker);
 
   void RaiseTerm(Term term);
   // It must come before anything else acts on a permit.
@@ -119,6 +139,14 @@ class Voter {
   };
   enum class Health : std::uint8_t { kUnhealed, kSyncing, kHealed };
 
+  enum class Absence : std::uint8_t { kNone, kEntering, kLacksHandovers, kVoid, kEnding };
+
+  Absence absence() const;
+  bool SecureHandover(Time now);
+  void EnterRecord();
+  void DriveClosing(Time now);
+  std::optional<Handover> ChangeToClose() const;
+
   // It writes the log afresh, as a blank disk, and heals again under a new boot id.
   void BecomeBlank();
   void OnLogLost();
@@ -135,7 +163,7 @@ class Voter {
   void SendGrant(std::uint64_t nonce);
   std::vector<wire::Voted> ListVotes() const;
   CommitPoint Report() const;
-  bool CanVote() const { return may_vote_ && healed() && failure_.ok(); }
+
   std::vector<wire::Ballot::Signed> SignVotes();
   void SendBallot(NodeId stub, wire::Ballot ballot);
 
@@ -175,6 +203,14 @@ class Voter {
   PermitWatch permit_;
   Fence heeded_;  // That of its permit, if that goes back.
   PinKeeper pin_;
+  HandoverKeeper handovers_{context_};
+  bool holds_handover_ =
+      context_.epoch() == Epoch{0};  // Durably, of the epoch that the node is in.
+  bool term_is_unused_ = false;      // As in an answer.
+  bool keeps_seat_ = false;          // While it heals only because it has entered an epoch.
+  int closings_sent_ = 0;
+  Time send_closing_at_ = Time::min();
+  std::map<NodeId, Time> show_closing_at_;
   Time rest_until_ = Time::min();  // No healer raises the term before this.
   Time raised_at_ = Time::min();
   Time stub_heard_at_ = Time::min();

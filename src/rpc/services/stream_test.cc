@@ -22,6 +22,8 @@ class LaggingReplica final : public Replica {
     return engine_.ReadAt(version);
   }
   const Engine* engine() const override { return &engine_; }
+  MemberChain members() const override { return MemberChain(ValidatorSet{}); }
+  void LearnMembers(MemberChain /*chain*/) override {}
   ReplicaStatus status() const override { return {}; }
 
   void OnMessage(NodeId /*from*/, std::shared_ptr<const std::string> /*message*/) override {}

@@ -1,4 +1,4 @@
-#include "orderer/handover.h"
+#include "orderer/yielder.h"
 
 #include <algorithm>
 #include <chrono>
@@ -19,20 +19,20 @@ constexpr int kReportsRemembered = 4;
 
 }  // namespace
 
-void Handover::OnEcho(NodeId from, const wire::Echo& echo) {
+void Yielder::OnEcho(NodeId from, const wire::Echo& echo) {
   if (probe_) probe_->Add(from, echo);
 }
 
-void Handover::OnAnswer(NodeId from, const wire::Answer& answer) {
+void Yielder::OnAnswer(NodeId from, const wire::Answer& answer) {
   if (question_) question_->Add(from, answer);
 }
 
-void Handover::OnPace(NodeId from, const wire::Pace& pace, Time now) {
+void Yielder::OnPace(NodeId from, const wire::Pace& pace, Time now) {
   if (context_.genesis.IsStub(from)) standbys_[from] = {milliseconds(pace.round_trip_ms), now};
 }
 
-void Handover::DriveOrdering(std::span<const NodeId> fed, Duration allowance, Duration overdue_for,
-                             Time now) {
+void Yielder::DriveOrdering(std::span<const NodeId> fed, Duration allowance, Duration overdue_for,
+                            Time now) {
   const Timing& timing = context_.timing;
   DriveProbe(fed, now);
   std::erase_if(standbys_,
@@ -58,7 +58,7 @@ void Handover::DriveOrdering(std::span<const NodeId> fed, Duration allowance, Du
   phase_ = is_due ? Phase::kGivingWay : Phase::kSteady;
 }
 
-void Handover::DriveStandingBy(Time now) {
+void Yielder::DriveStandingBy(Time now) {
   const Duration heartbeat = context_.timing.heartbeat;
   if (phase_ == Phase::kDraining) TimeDraining(now);
   const Duration before = round_trip_.value_or(Duration{});
@@ -81,11 +81,11 @@ void Handover::DriveStandingBy(Time now) {
       std::max(RoundTrip(now), now < thin_until_ ? thin_round_trip : Duration{});
   const wire::Pace pace{static_cast<std::uint32_t>(expected / milliseconds(1))};
   for (const NodeId stub : context_.genesis.ListedStubs()) {
-    if (stub != context_.options.self) context_.messenger.Send(stub, pace);
+    if (stub != context_.self()) context_.messenger.Send(stub, pace);
   }
 }
 
-void Handover::OnTermEnded(Time now) {
+void Yielder::OnTermEnded(Time now) {
   if (!gives_way()) return;
   phase_ = Phase::kDraining;
   beaten_for_ = {};
@@ -107,7 +107,7 @@ void Handover::OnTermEnded(Time now) {
   thin_until_ = now + memory;
 }
 
-void Handover::TimeDraining(Time now) {
+void Yielder::TimeDraining(Time now) {
   const Timing& timing = context_.timing;
   const Time since = std::exchange(timed_at_, now);
   if (now < answered_at_ + 2 * timing.takeover) held_up_for_ += now - since;
@@ -115,7 +115,7 @@ void Handover::TimeDraining(Time now) {
   const Duration gap = timing.takeover / 2;
   if (!question_) {
     if (now < answered_at_ + gap) return;
-    question_.emplace(context_.genesis, context_.options.self, context_.NewAsk(), gap, gap);
+    question_.emplace(context_.genesis, context_.self(), context_.NewAsk(), gap, gap);
   }
   if (question_->replies().size() < context_.genesis.quorum()) {
     return question_->Drive(context_.messenger, now);
@@ -124,13 +124,13 @@ void Handover::TimeDraining(Time now) {
   question_.reset();
 }
 
-bool Handover::DriveProbe(std::span<const NodeId> fed, Time now) {
+bool Yielder::DriveProbe(std::span<const NodeId> fed, Time now) {
   const Genesis& genesis = context_.genesis;
   const Duration gap = kProbeGap * context_.timing.heartbeat;
   if (!probe_) {
     if (genesis.ListedStubs().size() == 1 || now < probed_at_ + gap) return false;
-    probe_.emplace(genesis, context_.options.self,
-                   wire::Probe{context_.runtime.Random(), context_.badge}, gap, gap);
+    probe_.emplace(genesis, context_.self(), wire::Probe{context_.runtime.Random(), context_.badge},
+                   gap, gap);
     probed_at_ = now;
   }
   // In a large network a quorum can answer over links that carry no blocks.
@@ -146,7 +146,7 @@ bool Handover::DriveProbe(std::span<const NodeId> fed, Time now) {
   return true;
 }
 
-Duration Handover::RoundTrip(Time now) const {
+Duration Yielder::RoundTrip(Time now) const {
   return std::max(round_trip_.value_or(Duration{}), probe_ ? now - probed_at_ : Duration{});
 }
 

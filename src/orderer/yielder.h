@@ -27,9 +27,9 @@
 namespace tallyfold::orderer {
 
 // Runs on the stub's loop.
-class Handover {
+class Yielder {
  public:
-  explicit Handover(StubContext& context) : context_(context) {}
+  explicit Yielder(StubContext& context) : context_(context) {}
 
   void OnEcho(NodeId from, const wire::Echo& echo);
   void OnAnswer(NodeId from, const wire::Answer& answer);

@@ -1,0 +1,88 @@
+#include "orderer/muster.h"
+
+#include <algorithm>
+
+#include "base/text.h"
+#include "protocol/window.h"
+
+namespace tallyfold::orderer {
+namespace {
+
+std::optional<NodeId> MemberWith(const EpochView& view, const PublicKey& key) {
+  if (const auto place = view.chain().newest().PlaceOf(key)) return Genesis::Validator(*place);
+  if (view.genesis().peers == nullptr) return std::nullopt;
+  const std::vector<NodeId> followers = view.genesis().peers->Select(
+      [&](const Peers::Entry& entry) { return entry.replica_key == key; });
+  return followers.empty() ? std::nullopt : std::optional(followers.front());
+}
+
+}  // namespace
+
+Muster::Muster(StubContext& context, MemberRecord next, Version acknowledged, Time now)
+    : context_(context),
+      next_(std::move(next)),
+      acknowledged_(acknowledged),
+      nonce_(context.runtime.Random()),
+      refuse_at_(now + 2 * context.timing.takeover) {
+  for (const PublicKey& key : next_.validators) {
+    listed_.push_back({key, MemberWith(*context.view, key)});
+  }
+}
+
+void Muster::OnMustered(NodeId from, const wire::Mustered& answer) {
+  const auto sender = std::ranges::find(listed_, from, &Listed::member);
+  if (answer.nonce == nonce_ && sender != listed_.end()) sender->answer = answer;
+}
+
+std::optional<Status> Muster::Drive(Time now) {
+  Status verdict = Judge();
+  if (verdict.ok() || now >= refuse_at_) return verdict;
+  if (now < ask_at_) return std::nullopt;
+  ask_at_ = now + 2 * context_.timing.heartbeat;
+  for (const Listed& listed : listed_) {
+    if (listed.member)
+      context_.messenger.Send(*listed.member, wire::Muster{nonce_, context_.badge});
+  }
+  return std::nullopt;
+}
+
+std::string Muster::Lack(const Listed& listed) const {
+  if (!listed.member) return "is no validator or follower that the ordering stub lists";
+  if (!listed.answer) return "does not answer the ordering stub";
+  const CommitPoint serves = listed.answer->serves;
+  if (!serves || Number(*serves) + kWindowVersions < Number(acknowledged_))
+    return "has not caught up";
+  if (listed.answer->rules >= next_.rules.number) return {};
+  return fmt::format("runs a release that lacks rules {}", next_.rules.number);
+}
+
+Status Muster::Judge() const {
+  std::size_t ready = 0;
+  std::size_t healed = 0;
+  const Listed* unready = nullptr;
+  for (const Listed& listed : listed_) {
+    if (context_.genesis.FindStub(listed.key)) {
+      return Error(Code::kInvalid, "{} is an ordering stub's key", ToHex(listed.key.view()));
+    }
+    if (!Lack(listed).empty()) {
+      unready = &listed;
+      continue;
+    }
+    ++ready;
+    if (context_.genesis.IsValidator(*listed.member) && listed.answer->can_vote) ++healed;
+  }
+  if (ready < next_.quorum()) {
+    return Error(Code::kInvalid,
+                 "the change would leave no live, caught-up quorum: {} of its {} validators are "
+                 "ready, and it needs {}. For one, {} {}",
+                 ready, listed_.size(), next_.quorum(), ToHex(unready->key.view()), Lack(*unready));
+  }
+  const std::size_t needed = 2 * (listed_.size() - next_.quorum()) + 1;
+  if (healed >= needed) return {};
+  return Error(Code::kInvalid,
+               "only {} of the change's {} validators can vote now, and it needs {}: start those "
+               "that are down, or add fewer keys at a time, and before removing any",
+               healed, listed_.size(), needed);
+}
+
+}  // namespace tallyfold::orderer

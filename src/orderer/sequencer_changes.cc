@@ -1,0 +1,59 @@
+// When a term orders a change of the validators (M2).
+
+#include "orderer/sequencer.h"
+#include "protocol/era.h"
+
+namespace tallyfold::orderer {
+
+void Sequencer::OnMustered(NodeId from, const wire::Mustered& answer) {
+  if (muster_) muster_->OnMustered(from, answer);
+}
+
+bool Sequencer::EndsEpoch(const Block& block) const {
+  return ValidChangeIn(context_.view->chain().newest(), block.transactions).has_value();
+}
+
+// Nothing is logged above a change, so only the last block can be one. The fence depends on it, so
+// no other is ordered first.
+bool Sequencer::DropChangeOfEarlierEra(Time now) {
+  const Inheritance::Voted& last = inherited_.back();
+  if (EraOf(last.term) == EraOf(term_)) return true;
+  const BlockPointer block = retriever_.Find(last.block.version);
+  if (block == nullptr) return false;
+  if (!EndsEpoch(*block)) return true;
+  inherited_.pop_back();
+  inherited_head_ = Previous(block->version);
+  if (inherited_.empty()) OrderEmptyBlock(now);
+  return true;
+}
+
+void Sequencer::DriveChange(Time now) {
+  const auto refuse = [this](const Status& why) {
+    context_.Log(Severity::kWarning, "refused a change: {}", why.message());
+    intake_.RefuseChange(why.message());
+    muster_.reset();
+  };
+  if (!muster_) {
+    const Result<SignedChange> change = DecodeChange(intake_.change());
+    const Status valid =
+        change.ok() ? CheckChange(context_.view->chain().newest(), *change) : change.status();
+    if (!valid.ok()) return refuse(valid);
+    muster_.emplace(context_, change->record, acknowledged_, now);
+  }
+  const std::optional<Status> verdict = muster_->Drive(now);
+  if (!verdict) return;
+  if (!verdict->ok()) return refuse(*verdict);
+  if (!WindowHasRoom(now)) return;
+  // Once a quorum's pins hold this era, no earlier one's change can be closed (M2.2).
+  const bool is_first_era = context_.view->epoch() == Epoch{0} && EraOf(term_) == 0;
+  if (!is_first_era && acknowledged_ <= inherited_head_) {
+    if (head_.version == inherited_head_) OrderEmptyBlock(now);
+    return;
+  }
+  muster_.reset();
+  Order(intake_.CutChange(head_), now);
+  intake_.EndEpoch();
+  context_.Log(Severity::kInfo, "ordered a change as version {}", Number(head_.version));
+}
+
+}  // namespace tallyfold::orderer
