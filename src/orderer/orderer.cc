@@ -67,7 +67,7 @@ class ThreadedOrderer final : public Orderer {
     const Epoch epoch = wire::EpochOf(*bytes);
     if (epoch != view->epoch()) {
       loop_.Offer(size, [this, link, epoch, bytes, message = *std::move(message)] {
-        context_.succession.OnStranger(link, epoch, message, bytes);
+        context_.handovers.OnStranger(link, epoch, message, bytes);
       });
       return;
     }
@@ -79,7 +79,7 @@ class ThreadedOrderer final : public Orderer {
   MemberChain members() const override { return View()->chain(); }
 
   void LearnMembers(MemberChain chain) override {
-    loop_.Post([this, chain = std::move(chain)] { context_.succession.Learn(chain); });
+    loop_.Post([this, chain = std::move(chain)] { context_.handovers.Learn(chain); });
   }
 
   Result<std::string> OnCall(NodeId /*from*/, std::string_view /*request*/) override {
@@ -114,7 +114,7 @@ class ThreadedOrderer final : public Orderer {
     } else if (const auto* supply = std::get_if<wire::Supply>(&message)) {
       retriever_->OnSupply(*supply, context_.runtime.Now());
     } else if (const auto* closing = std::get_if<wire::Closing>(&message)) {
-      context_.succession.AddClosing(closing->closing);
+      context_.handovers.AddClosing(closing->closing);
     } else if (sequencer_) {
       PassToSequencer(from, message);
     } else {
@@ -188,7 +188,7 @@ class ThreadedOrderer final : public Orderer {
   Time Drive() {
     const Time now = context_.runtime.Now();
     Time next = now + context_.timing.retry / 4;
-    if (context_.succession.chain().epoch() > context_.view->epoch() &&
+    if (context_.handovers.chain().epoch() > context_.view->epoch() &&
         context_.options.epochs.link) {
       Enter(now);
     }
@@ -230,7 +230,7 @@ class ThreadedOrderer final : public Orderer {
           links.insert(one->LinkOf(Genesis::Validator(i)));
         }
       }
-      context_.succession.Announce({links.begin(), links.end()});
+      context_.handovers.Announce({links.begin(), links.end()});
     } else {
       campaign_->StandBy(now);
     }
@@ -238,7 +238,7 @@ class ThreadedOrderer final : public Orderer {
       const std::lock_guard lock(mutex_);
       published_view_ = context_.view;
     }
-    for (const auto& [link, bytes] : context_.succession.TakeKept()) OnMessage(link, bytes);
+    for (const auto& [link, bytes] : context_.handovers.TakeKept()) OnMessage(link, bytes);
   }
 
   void Publish(Time now) {

@@ -8,9 +8,9 @@
 #include "orderer/orderer.h"
 #include "orderer/pacer.h"
 #include "orderer/quorum_clock.h"
+#include "protocol/handover_exchange.h"
 #include "protocol/messenger.h"
 #include "protocol/seats.h"
-#include "protocol/succession.h"
 
 namespace tallyfold::orderer {
 
@@ -36,7 +36,7 @@ struct StubContext {
   void Enter() {
     const std::shared_ptr<const EpochView> earlier =
         std::exchange(view, std::make_shared<EpochView>(options.genesis, options.epochs,
-                                                        options.self, succession.chain()));
+                                                        options.self, handovers.chain()));
     genesis = view->genesis();
     messenger.Enter(view);
     seats = seats.CarriedOver(earlier->chain().newest(), view->chain().newest());
@@ -62,7 +62,7 @@ struct StubContext {
   Runtime& runtime;
   Messenger messenger;
   WorkerPool workers;
-  Succession succession{view->chain(), timing, runtime, messenger};
+  HandoverExchange handovers{view->chain(), timing, runtime, messenger};
   Seats seats;
   Pacer pacer{timing};  // What it knows of the links outlasts a term.
   QuorumClock clock{genesis.quorum()};

@@ -12,7 +12,7 @@ std::shared_ptr<const EpochView> Context::SharedView() const {
 void Context::Enter() {
   const std::shared_ptr<const EpochView> earlier =
       std::exchange(view, std::make_shared<EpochView>(options.genesis, options.epochs, options.self,
-                                                      succession.chain()));
+                                                      handovers.chain()));
   genesis = view->genesis();
   messenger.Enter(view);
   view->Renumber(*earlier, peers);

@@ -10,9 +10,9 @@
 #include "base/check.h"
 #include "disk/guarded_disk.h"
 #include "protocol/event_loop.h"
+#include "protocol/handover_exchange.h"
 #include "protocol/messenger.h"
 #include "protocol/origins.h"
-#include "protocol/succession.h"
 #include "replica/clients/rules_gate.h"
 #include "replica/replica.h"
 
@@ -60,7 +60,7 @@ class Context {
   std::shared_ptr<const EpochView> view;
   Genesis genesis;      // The view's. `options` has that of epoch 0.
   Messenger messenger;  // See there for other threads.
-  Succession succession{view->chain(), timing, runtime, messenger};
+  HandoverExchange handovers{view->chain(), timing, runtime, messenger};
 
   Epoch epoch() const { return view->epoch(); }
   NodeId self() const { return view->self(); }

@@ -48,7 +48,7 @@ void Protocol::OnMessage(NodeId from, const wire::Message& message, const wire::
   context_.peers[from].heard = context_.runtime.Now();
   if (IsEntering() && !std::holds_alternative<wire::Want>(message) &&
       !std::holds_alternative<wire::Inventory>(message)) {
-    return context_.succession.Keep(context_.view->LinkOf(from), bytes);
+    return context_.handovers.Keep(context_.view->LinkOf(from), bytes);
   }
   if (const auto* bulletin = std::get_if<wire::Bulletin>(&message)) {
     OnBulletin(from, *bulletin, bytes);
@@ -86,7 +86,7 @@ void Protocol::OnMessage(NodeId from, const wire::Message& message, const wire::
 
 Time Protocol::Drive() {
   const Time now = context_.runtime.Now();
-  if (context_.succession.chain().epoch() > context_.epoch() && context_.options.epochs.link)
+  if (context_.handovers.chain().epoch() > context_.epoch() && context_.options.epochs.link)
     Enter(now);
   voter_.DriveEntering(now);
   relay_.Drive(now);

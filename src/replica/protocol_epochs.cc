@@ -37,7 +37,7 @@ void Protocol::Enter(Time now) {
 
 // One validator's closing is enough for the others to fetch the change, and close too.
 void Protocol::OnClosing(const Handover& closing) {
-  context_.succession.AddClosing(closing);
+  context_.handovers.AddClosing(closing);
   if (voter_.open() && !lifecycle_.halt() && closing.version() > committer_.certified() &&
       voter_.MayClose(closing.certificate)) {
     committer_.AddCertificate(closing.certificate);

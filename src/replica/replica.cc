@@ -82,7 +82,7 @@ class ThreadedReplica final : public Replica {
     if (message.ok() && wire::EpochOf(*bytes) != view->epoch()) {
       context_.loop.Offer(
           wire::PlainSize(*bytes), [this, link, bytes, message = *std::move(message)] {
-            context_.succession.OnStranger(link, wire::EpochOf(*bytes), message, bytes);
+            context_.handovers.OnStranger(link, wire::EpochOf(*bytes), message, bytes);
           });
       return;
     }
@@ -158,7 +158,7 @@ class ThreadedReplica final : public Replica {
   MemberChain members() const override { return context_.SharedView()->chain(); }
 
   void LearnMembers(MemberChain chain) override {
-    context_.loop.Post([this, chain = std::move(chain)] { context_.succession.Learn(chain); });
+    context_.loop.Post([this, chain = std::move(chain)] { context_.handovers.Learn(chain); });
   }
 
   const Engine* engine() const override { return storage_.engine(); }
@@ -297,8 +297,8 @@ class ThreadedReplica final : public Replica {
 
   // Runs on the loop. Those of a still later epoch are kept again, and wait for that one.
   void DeliverKept() {
-    if (!context_.succession.HasKept(context_.epoch()) || protocol_.IsEntering()) return;
-    for (const auto& [link, bytes] : context_.succession.TakeKept()) OnMessage(link, bytes);
+    if (!context_.handovers.HasKept(context_.epoch()) || protocol_.IsEntering()) return;
+    for (const auto& [link, bytes] : context_.handovers.TakeKept()) OnMessage(link, bytes);
   }
 
   Result<std::string> AnswerAboutSeat(NodeId link, std::string_view request) {

@@ -55,7 +55,7 @@ void Relay::Enter(const EpochView& earlier) {
   std::vector<NodeId> links;
   links.reserve(subscribers_.size());
   for (const auto& [follower, renewed] : subscribers_) links.push_back(earlier.LinkOf(follower));
-  context_.succession.Announce(links);
+  context_.handovers.Announce(links);
   context_.view->Renumber(earlier, subscribers_);
   std::erase_if(subscribers_, [this](const auto& entry) {
     return !context_.genesis.IsFollower(entry.first) || entry.first <= context_.self();

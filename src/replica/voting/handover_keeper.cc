@@ -22,7 +22,7 @@ Status HandoverKeeper::Load() {
 void HandoverKeeper::Open() {
   if (!loaded_) return;
   if (loaded_is_durable_) saved_ = loaded_->epoch();
-  context_.succession.Learn(*std::exchange(loaded_, std::nullopt));
+  context_.handovers.Learn(*std::exchange(loaded_, std::nullopt));
 }
 
 void HandoverKeeper::Drive(Time now) {

@@ -27,7 +27,7 @@ std::uint64_t CountListings(const MemberChain& chain, Epoch first, const PublicK
 
 Voter::Absence Voter::absence() const {
   if (record_.epoch > context_.epoch()) return Absence::kLacksHandovers;
-  if (!has_entered() || context_.succession.chain().epoch() > context_.epoch())
+  if (!has_entered() || context_.handovers.chain().epoch() > context_.epoch())
     return Absence::kEntering;
   if (!context_.is_validator()) return Absence::kNone;
   const Epoch next = Next(context_.epoch());
@@ -76,7 +76,7 @@ bool Voter::MayClose(const Certificate& change) const {
 
 std::optional<Handover> Voter::ChangeToClose() const {
   // Another's closing also shows a change for what it is, if the stores cannot.
-  for (const Handover& other : context_.succession.closings()) {
+  for (const Handover& other : context_.handovers.closings()) {
     const bool holds_it = record_.committed && record_.committed->header == other.header();
     if (permit_.closes() ? permit_.closes() == other.header().block
                          : holds_it && MayClose(other.certificate)) {
@@ -111,7 +111,7 @@ void Voter::DriveClosing(Time now) {
   for (const NodeId stub : context_.genesis.ListedStubs()) context_.messenger.Send(stub, bytes);
   if (closings_sent_++ > 0) context_.SendToOtherValidators(*context_.view, bytes);
   send_closing_at_ = now + context_.timing.takeover / 2 * std::min(closings_sent_, 8);
-  context_.succession.AddClosing(closing);
+  context_.handovers.AddClosing(closing);
   context_.loop.Post([] {});  // It may be a quorum by itself.
 }
 
@@ -147,7 +147,7 @@ void Voter::Leave() {
 
 void Voter::DriveEntering(Time now) {
   if (!open_) return;
-  if (pin().handover) context_.succession.Learn(*pin().handover);
+  if (pin().handover) context_.handovers.Learn(*pin().handover);
   if (holds_handover_) return;
   handovers_.Drive(now);
   if (!SecureHandover(now) || !handovers_.durable()) return;

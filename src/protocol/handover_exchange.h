@@ -16,9 +16,9 @@
 namespace tallyfold {
 
 // One thread at a time may use it.
-class Succession {
+class HandoverExchange {
  public:
-  Succession(MemberChain known, const Timing& timing, Runtime& runtime, Messenger& messenger)
+  HandoverExchange(MemberChain known, const Timing& timing, Runtime& runtime, Messenger& messenger)
       : timing_(timing), runtime_(runtime), messenger_(messenger), chain_(std::move(known)) {}
 
   // It may be ahead of the epoch that the member has entered.

@@ -1,4 +1,4 @@
-#include "protocol/succession.h"
+#include "protocol/handover_exchange.h"
 
 #include <algorithm>
 #include <utility>
@@ -13,25 +13,25 @@ constexpr std::size_t kToldBytes = std::size_t{512} << 10;
 
 }  // namespace
 
-void Succession::Learn(MemberChain verified) {
+void HandoverExchange::Learn(MemberChain verified) {
   if (verified.epoch() <= chain_.epoch() || verified.Of(chain_.epoch()) != chain_.newest()) return;
   chain_ = std::move(verified);
   BeginEpoch();
 }
 
-void Succession::Learn(const Handover& handover) {
+void HandoverExchange::Learn(const Handover& handover) {
   if (handover.record.epoch == Next(chain_.epoch()) && chain_.Add(handover).ok()) BeginEpoch();
 }
 
 // What is still under way is of the old epoch, though its senders are being told already.
-void Succession::BeginEpoch() {
+void HandoverExchange::BeginEpoch() {
   closings_.clear();
   closers_.clear();
   quiet_until_ = runtime_.Now() + 3 * timing_.heartbeat;
   ask_at_ = Time::min();
 }
 
-void Succession::AddClosing(const Handover& closing) {
+void HandoverExchange::AddClosing(const Handover& closing) {
   if (closing.closings.size() != 1 || closing.version() <= chain_.floor()) return;
   const Vote& vote = closing.closings.front();
   if (closers_.contains(vote.validator)) return;
@@ -52,8 +52,8 @@ void Succession::AddClosing(const Handover& closing) {
   if (same->closings.size() >= ending.quorum()) Learn(Handover(*same));
 }
 
-void Succession::OnStranger(NodeId link, Epoch epoch, const wire::Message& message,
-                            const wire::Bytes& bytes) {
+void HandoverExchange::OnStranger(NodeId link, Epoch epoch, const wire::Message& message,
+                                  const wire::Bytes& bytes) {
   const auto* const told = std::get_if<wire::Handovers>(&message);
   if (told != nullptr) {
     for (const Handover& handover : told->handovers) Learn(handover);
@@ -68,7 +68,7 @@ void Succession::OnStranger(NodeId link, Epoch epoch, const wire::Message& messa
   }
 }
 
-void Succession::Tell(NodeId link, Epoch known) {
+void HandoverExchange::Tell(NodeId link, Epoch known) {
   Told& told = told_[link];
   const Time now = runtime_.Now();
   if (known <= told.after && now < told.again_at) return;
@@ -81,13 +81,13 @@ void Succession::Tell(NodeId link, Epoch known) {
   messenger_.SendOnLink(link, wire::Encode(std::move(message), chain_.epoch()));
 }
 
-void Succession::Announce(const std::vector<NodeId>& links) {
+void HandoverExchange::Announce(const std::vector<NodeId>& links) {
   const Epoch epoch = chain_.epoch();
   const wire::Bytes bytes = wire::Encode(wire::Handovers{{chain_.HandoverInto(epoch)}}, epoch);
   for (const NodeId link : links) messenger_.SendOnLink(link, bytes);
 }
 
-void Succession::Keep(NodeId link, const wire::Bytes& bytes) {
+void HandoverExchange::Keep(NodeId link, const wire::Bytes& bytes) {
   if (bytes->size() > kMostKeptBytes / 8) return;
   kept_.push_back({link, bytes});
   const Epoch epoch = wire::EpochOf(*bytes);
@@ -98,7 +98,7 @@ void Succession::Keep(NodeId link, const wire::Bytes& bytes) {
   }
 }
 
-std::deque<Succession::Early> Succession::TakeKept() {
+std::deque<HandoverExchange::Early> HandoverExchange::TakeKept() {
   kept_bytes_ = 0;
   earliest_kept_.reset();
   return std::exchange(kept_, {});
