@@ -63,6 +63,12 @@ void Scenario::Isolate(std::vector<NodeId> members) {
   });
 }
 
+void Scenario::Partition(std::set<NodeId> side) {
+  network().SetFilter([side = std::move(side)](NodeId from, NodeId to, const wire::Message*) {
+    return side.contains(from) == side.contains(to);
+  });
+}
+
 Submission Scenario::NextPayment() {
   const std::string from = AccountName(sequence_ % kOpeningAccounts);
   const std::string to = AccountName(++sequence_ % kOpeningAccounts);

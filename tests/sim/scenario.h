@@ -6,6 +6,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -48,6 +49,8 @@ class Scenario : public Cluster {
   void Sleep(Duration duration) { runtime().Sleep(duration); }
   // Cuts them off from everyone, each other included.
   void Isolate(std::vector<NodeId> members);
+  // Cuts them off from the rest only.
+  void Partition(std::set<NodeId> side);
   void Heal() { network().SetFilter({}); }
 
   // One transfer of 1 between two accounts, with the next sequence number.

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "sim/changes.h"
 #include "sim/scenario.h"
 #include "sim/twin.h"
 
@@ -32,19 +33,13 @@ std::unique_ptr<Twin> Supersede(Scenario& s, NodeId validator) {
   return twin;
 }
 
-void Partition(Scenario& s, Members side) {
-  s.network().SetFilter([side = std::move(side)](NodeId from, NodeId to, const wire::Message*) {
-    return side.contains(from) == side.contains(to);
-  });
-}
-
 // D misses a commit, and C loses its disk. They are left with the standby and A's earlier process.
 void LeaveWithoutACommit(Scenario& s, Twin& twin) {
-  Partition(s, {kD, kStandby});
+  s.Partition({kD, kStandby});
   s.Pay(kB);
   s.Stop(kC, Ending::kKill);
   s.RestoreImage(kC);
-  Partition(s, {kC, kD, kStandby});
+  s.Partition({kC, kD, kStandby});
   twin.Seclude({kC, kD, kStandby});
 }
 
@@ -92,11 +87,11 @@ TEST_P(SecondProcess, OneThatIsNeverToldCountsInNoQuorum) {
     s.Bring({kA});
     s.Sleep(seconds(1));
 
-    Partition(s, {kD, kStandby});
+    s.Partition({kD, kStandby});
     s.Pay(kB);
     s.Stop(kC, Ending::kKill);
     s.Wipe(kC);
-    Partition(s, {kC, kD, kStandby});
+    s.Partition({kC, kD, kStandby});
     twin.Seclude({kC, kD, kStandby});
     s.Start(kC);
     s.Sleep(seconds(10));
@@ -127,6 +122,47 @@ TEST_P(SecondProcess, ARestartForgetsNoSeat) {
     EXPECT_TRUE(twin->status().healed);
   };
   Scenario::Run(body, GetParam());
+}
+
+// M5.2. The new list has another order, so each seat must move with its key.
+TEST_P(SecondProcess, ANewEpochForgetsNoSeat) {
+  const auto body = [](Scenario& s) {
+    s.BringAll();
+    s.AwaitServing(s.replicas(), s.Pay(kB));
+    const std::unique_ptr<Twin> twin = Supersede(s, kA);
+    const wire::Seat seat = s.oracle().SeatOf(kA);
+    Change(s, kB, {kB, kC, kD, kA});
+    AwaitHealed(s, {kA, kB, kC, kD}, Epoch{1});
+    EXPECT_EQ(s.oracle().SeatOf(kA), seat);
+    LeaveWithoutACommit(s, *twin);
+    for (const NodeId member : {kD, kStandby}) {
+      if (GetParam() % 2 == 1) s.Stop(member, Ending::kPowerCut);
+    }
+    ExpectNoSecondLedger(s);
+    EXPECT_EQ(twin->status().epoch, Epoch{1});
+  };
+  RunWithNewcomers(0, body, GetParam());
+}
+
+// M8.3. E cannot have heard of the seat, and an added key is blank until it has.
+TEST_P(SecondProcess, ANewcomerDoesNotVouchForIt) {
+  const auto body = [](Scenario& s) {
+    s.Bring({kA, kB, kC, kD, kStub, kStandby});
+    s.AwaitServing({kA, kB, kC, kD}, s.Pay(kB));
+    const std::unique_ptr<Twin> twin = Supersede(s, kA);
+    Change(s, kB, {kA, kB, kC, kE});
+    s.Pay(kB);
+    for (const NodeId member : {kC, kStandby}) s.Stop(member, Ending::kKill);
+    s.RestoreImage(kC);
+    s.Partition({kC, kE, kStandby});
+    twin->Seclude({kC, kE, kStandby});
+    for (const NodeId member : {kC, kE, kStandby}) s.Start(member);
+    s.Await([&] { return s.StatusOf(kE).validates && twin->status().epoch == Epoch{1}; });
+    s.Sleep(seconds(10));
+    EXPECT_FALSE(s.StatusOf(kC).healed || s.StatusOf(kE).healed || twin->status().healed);
+    EXPECT_FALSE(s.StubStatusOf(kStandby).ordering);
+  };
+  RunWithNewcomers(1, body, GetParam());
 }
 
 TEST_P(SecondProcess, ASeatIsStoredThoughNoVoteOrGrantFollows) {
@@ -204,7 +240,7 @@ TEST_P(SecondProcess, AReaderLearnsTheSeatsThatItMissed) {
     s.AwaitServing(s.replicas(), s.Pay(kB));
     s.Isolate({kFollower});
     const std::array twins = {Supersede(s, kA), Supersede(s, kB)};
-    Partition(s, {kD, kFollower});
+    s.Partition({kD, kFollower});
     s.Pay(kC);
     // The answers that pass on seats come after those that they void.
     s.network().SetWeather({.uplinks = {{kB, {.delay = std::chrono::milliseconds(5)}},
