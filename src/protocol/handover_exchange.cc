@@ -56,7 +56,10 @@ void HandoverExchange::OnStranger(NodeId link, Epoch epoch, const wire::Message&
                                   const wire::Bytes& bytes) {
   const auto* const told = std::get_if<wire::Handovers>(&message);
   if (told != nullptr) {
-    for (const Handover& handover : told->handovers) Learn(handover);
+    for (const Handover& handover : told->handovers) {
+      Learn(handover);
+      if (handover.record.epoch > chain_.epoch()) break;
+    }
   } else if (epoch == chain_.epoch() || epoch == Next(chain_.epoch())) {
     Keep(link, bytes);
   }

@@ -130,6 +130,17 @@ TEST(ChangeModel, AKeyThatRunsTwiceIsLostAgainUntilANewcomerHasHeardOfItsSeat) {
   EXPECT_EQ(Play(model, before + "e is told; " + after), Violation::kNone);
 }
 
+// A12.3 with M5.2. The older process, e, enters with its seat, and wins a term unopposed.
+TEST(ChangeModel, ASeatThatComesLateInANewEpochIsTakenAgain) {
+  ExpectNeeded("seat-before-grants",
+               {To("abcd", {}, {.forks_only = true, .twin = true}),
+                Certify() + "a twinned; " + Close("bcd") + "handover; " + Each("abcde", "enters") +
+                    Heal('b', "cd") + Heal('c', "bd") + Heal('d', "bc") + Heal('e', "bc") +
+                    "a asks; " + Each("bc", "answers a") + WinTerm(2, 0, "bce") +
+                    Each("bc", "answers a") + "a heals; d is told; " + Each("bce", "votes t2 v2") +
+                    WipeAndHeal('c', "ad") + WinTerm(3, 2, "acd") + Each("acd", "votes t3 v2")});
+}
+
 TEST(ChangeModel, ASearchSaysWhenItStoppedAtItsLimit) {
   const Model model(To("a", {}, {.losses = 0}));
   EXPECT_TRUE(Search(model, 100).bounded_at.has_value());

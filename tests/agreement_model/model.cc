@@ -554,6 +554,7 @@ class Rules {
     Withdraw(validator);
     validator.healed = stays_healed;
     validator.closed = false;
+    validator.granted_without_seat = 0;
     if (!Has(kKeepSeats)) validator.knows_seat = false;
     // They are needed only after a lost pin, and would otherwise only multiply the states.
     if (!Has(kKeepBlocks) || (state_.pin_losses == 0 && !options_.without)) validator.kept = 0;

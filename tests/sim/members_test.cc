@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "protocol/window.h"
 #include "sim/changes.h"
 #include "sim/clients.h"
 #include "sim/revival.h"
@@ -215,6 +216,19 @@ TEST(Members, OneClosingIsEnoughForValidatorsThatCannotHeal) {
   }
 }
 
+TEST(Members, AnEmptyValidatorFetchesTheChangeOnceTheEpochCanOnlyEnd) {
+  RunWithNewcomers(0, [](Scenario& s) {
+    s.BringAll();
+    s.Pay(kA, kWindowVersions);
+    CloseOnly(s, {kA, kB}, {kA, kB});
+    for (const NodeId validator : {kC, kD}) s.Stop(validator, Ending::kPowerCut);
+    s.Heal();
+    s.Wipe(kD);
+    s.Bring({kD});
+    s.Pay(kD);
+  });
+}
+
 // A goes on alone. B and C come back from before the change, to D, which never heard of it.
 TEST(Members, ClosersGiveNoStaleReadWhateverTheirDisksHold) {
   for (const bool hear_handover : {false, true}) {
@@ -267,7 +281,7 @@ TEST(Members, NoClosingIsSentThatThePinDoesNotHold) {
   RunWithNewcomers(0, [](Scenario& s) {
     s.Bring({kA, kB, kC, kStub});
     s.Pay(kA);
-    s.disk(kC).Inject({.kind = Fault::Kind::kError, .path = "/keys", .times = Fault::kForever});
+    s.disk(kC).Inject({.path = "/keys", .times = Fault::kForever});
     s.replica(kA)->Submit(s.ChangeTo({kA, kB}), kPatience, [](const auto&) {});
     s.Await([&] { return s.StatusOf(kA).closed && s.StatusOf(kC).pin_failing; });
     s.Sleep(3s);

@@ -67,6 +67,17 @@ TEST(WideArea, AThirdLosePowerAndReturn) {
   EXPECT_LT(figures.until_all_serve, 20s);
 }
 
+TEST(WideArea, AChangeOfValidatorsPausesCommitsForUnderASecond) {
+  const WideAreaFigures figures = Measure({.validators = 13,
+                                           .followers = 1,
+                                           .fan_out = 4,
+                                           .transfers_per_second = 1'000,
+                                           .replaces_validator = true,
+                                           .warm_up = 1s,
+                                           .measured = 2s});
+  EXPECT_LT(figures.longest_pause, 1s);
+}
+
 TEST(WideArea, AReturningValidatorOutrunsABusyLedger) {
   const WideAreaFigures figures = Measure({.validators = 4,
                                            .transfers_per_second = 60'000,

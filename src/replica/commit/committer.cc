@@ -55,7 +55,7 @@ void Committer::MoveTo(std::optional<Committed> committed) {
   directly_certified_ = true;
   if (const Certificate* const floor = context_.view->floor_certificate();
       floor != nullptr && chain_.base().version < floor->header.version) {
-    AddProof({floor->header, std::make_shared<Certificate>(*floor), {}, true});
+    AddProof({floor->header, std::make_shared<Certificate>(*floor)});
   }
   if (!committed_) return;
   Result<Confirmation> confirmation = DecodeConfirmation(committed_->certificate);
@@ -256,6 +256,12 @@ std::optional<Committer::Proof> Committer::CheckedAnchor() {
 
 void Committer::AddProof(Proof proof) {
   const Version version = proof.header.version;
+  // The handover has proved this header, which the epoch's own keys cannot.
+  if (const Certificate* const floor = context_.view->floor_certificate();
+      floor != nullptr && proof.certificate->header == floor->header) {
+    proof.certificate = std::make_shared<Certificate>(*floor);
+    proof.checked = true;
+  }
   if (IsVoid(proof)) return;
   if (proof.certificate->header.version > certified() && !fence().Voids(*proof.certificate)) {
     newest_ = proof.certificate;

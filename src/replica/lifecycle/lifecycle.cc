@@ -148,10 +148,22 @@ Facts Lifecycle::Gather() const {
           .committed = committed ? CommitPoint(committed->header.version) : std::nullopt,
           .directly_certified = committer_.directly_certified(),
           .given_up = storage_.given_up(),
-          .target = startup_ ? startup_->target() : std::nullopt,
+          .target = Target(),
           .certified = committer_.certified(),
           .retained_versions = context_.options.engine.retained_versions,
           .replay_limit_versions = context_.options.replay_limit_versions};
+}
+
+// Once too many have closed for any quorum to be heard, the change is all that is left to reach.
+CommitPoint Lifecycle::Target() const {
+  if (!startup_) return std::nullopt;
+  const std::size_t spare = context_.genesis.validators.size() - context_.genesis.quorum();
+  for (const Handover& change : context_.handovers.closings()) {
+    if (!startup_->target() && change.closings.size() > spare &&
+        voter_.MayClose(change.certificate))
+      return change.version();
+  }
+  return startup_->target();
 }
 
 void Lifecycle::Watch(Time now) {

@@ -76,6 +76,7 @@ class Lifecycle {
   // Events.
   void Apply(const Event& event);
   Facts Gather() const;
+  CommitPoint Target() const;
   void Watch(Time now);
   void WatchProgress(Time now);
   void NoteProgress();
