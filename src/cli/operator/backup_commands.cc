@@ -211,6 +211,7 @@ class BackupCommand {
     TF_ASSIGN(options.engine, Destination());
     const std::string& directory = options.engine.directory;
     members_.LearnFrom(*disk_, directory);
+    context_.check_going_back = std::bind_front(&BackupCommand::CheckGoingBack, this);
     options.confirm_overwrite = [this](std::string_view consequence) {
       return Confirm(consequence, arguments_.yes);
     };
@@ -224,7 +225,7 @@ class BackupCommand {
       TF_TRY(WriteHandovers(*disk_, directory, {restored.header.ledger, founders}, handovers));
       TF_ASSIGN(const std::uint64_t pin_mark, MarkOfNamedPin());
       TF_ASSIGN(awaited, replica::SettleRestoredNode(*disk_, directory, restored, options.go_back,
-                                                     pin_mark));
+                                                     pin_mark, Epoch{handovers.size()}));
       return {};
     };
     TF_ASSIGN(const Restored restored, RestoreBackup(context_, options));
@@ -308,9 +309,28 @@ class BackupCommand {
     }
     Fence fence;
     for (const Sighting& sighting : SurveyNetwork(*target_)) {
-      fence = std::max(fence, FindFences(*genesis_, sighting, std::nullopt).agreed);
+      fence = std::max(fence, FindFences(target_->network, sighting, std::nullopt).agreed);
     }
     return fence;
+  }
+
+  Status CheckGoingBack(Version version) {
+    if (!target_) return CheckNotBelowHandover(members_.floor(), version);
+    const std::string name = target_->config ? target_->client.nodes.front().name : "";
+    const Locate locate = [&](const Member& member) {
+      return member.endpoint.name == name ? target_->config : std::nullopt;
+    };
+    const std::vector<Sighting> sightings =
+        SurveyNewestEpoch(target_->network, locate, [&] { return SurveyNetwork(*target_); });
+    TF_TRY(CheckNotBelowHandover(
+        std::max(members_.floor(), target_->network.cards->chain().floor()), version));
+    // Another closer may be one that the permits will leave out.
+    for (const Sighting& sighting : sightings) {
+      if (sighting.member->endpoint.name != name) continue;
+      TF_ASSIGN(const auto closing, FindClosing(target_->network, sighting, target_->config));
+      if (closing) return CheckNotBelowClosing(name, *closing, version);
+    }
+    return {};
   }
 
   // Rule H1. The node is stopped, so no peer can be relying on what it holds.

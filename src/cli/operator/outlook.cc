@@ -121,8 +121,8 @@ Status CheckPeersHold(const Target& target, const Stake& stake) {
     if (CheckHeldElsewhere(stake, peers).ok()) break;
   }
   TF_TRY(CheckHeldElsewhere(stake, peers));
-  TF_ASSIGN(const Genesis genesis, target.network.ToGenesis());
-  return CheckEnoughAnswered(stake, peers, genesis);
+  return CheckEnoughAnswered(stake, peers,
+                             {.validators = target.network.cards->chain().newest().validators});
 }
 
 }  // namespace tallyfold

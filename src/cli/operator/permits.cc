@@ -25,9 +25,6 @@
 namespace tallyfold {
 namespace {
 
-// Gives a member's configuration, if it is on this machine.
-using Locate = std::function<std::optional<Path>(const Member&)>;
-
 std::optional<Path> ConfigIn(const Path& directory, const Member& member) {
   const Path path = directory / member.endpoint.name / kConfigFile;
   return Exists(path) ? std::optional(path) : std::nullopt;
@@ -42,8 +39,10 @@ Status Denial(const std::string& name, Version reached, Version version, std::st
 
 // What all the nodes hold and know.
 struct Inquiry {
+  MemberChain chain;
   bool going_on = false;  // So no permit can give anything up, and the ledger is always ahead.
   std::vector<std::pair<std::string, Reach>> nodes;
+  std::vector<std::pair<std::string, Handover>> closers;
   Fence fence;  // The latest that the network has agreed on.
 
   CommitPoint HighestHeld() const {
@@ -60,7 +59,14 @@ struct Inquiry {
   }
 
   // A pin holds no versions, so it denies no permit: the newest backup is nearly always behind it.
-  void WarnOfPins(Version version) const {
+  void WarnOfLosses(const replica::Permit& permit) const {
+    const Version version = permit.version;
+    if (permit.closes) {
+      return PrintNote(
+          fmt::format("Closing gives up any other version {}, and all that followed it, though it "
+                      "was acknowledged. The nodes know of versions up to {}",
+                      Number(version), Number(Furthest(&Reach::known).second.known)));
+    }
     const auto ahead =
         std::ranges::max_element(nodes, {}, [](const auto& node) { return node.second.pinned; });
     if (going_on || ahead == nodes.end() || ahead->second.pinned <= version) return;
@@ -69,8 +75,40 @@ struct Inquiry {
         ahead->first, Number(ahead->second.pinned), Number(version)));
   }
 
+  // Too few validators are left for a quorum.
+  bool CanOnlyEnd() const {
+    return chain.newest().validators.size() - closers.size() < chain.newest().quorum();
+  }
+
+  // Rule M7.3.
+  Result<replica::Permit> PermitToClose() const {
+    if (!CanOnlyEnd()) {
+      return Error(Code::kDenied,
+                   "{} validators have closed epoch {}, so the others can go on without --close",
+                   closers.size(), Number(chain.epoch()));
+    }
+    const auto term_of = [](const auto& closer) { return closer.second.certificate.term; };
+    const Handover& closing = std::ranges::max_element(closers, {}, term_of)->second;
+    return replica::Permit{.version = closing.version(),
+                           .term = NewEra(),
+                           .epoch = chain.epoch(),
+                           .closes = closing.header().block};
+  }
+
   Result<replica::Permit> PermitFor(Version version, bool go_back) const {
+    TF_TRY(CheckNotBelowHandover(chain.floor(), version));
+    if (CanOnlyEnd()) {
+      return Error(Code::kDenied,
+                   "{} validators have closed epoch {}, so it can only end. Start the others, and "
+                   "if they do not close it too, give them permits with --close",
+                   closers.size(), Number(chain.epoch()));
+    }
+    for (const auto& [closer, closing] : closers) {
+      if (!going_on && !fence.Voids(closing.certificate))
+        TF_TRY(CheckNotBelowClosing(closer, closing, version));
+    }
     replica::Permit permit{version, NewEra(), fence};
+    permit.epoch = chain.epoch();
     if (nodes.empty()) return permit;
     const auto& [name, reach] = Furthest(&Reach::known);
     const auto& [hearer, hearsay] = Furthest(&Reach::heard);
@@ -111,51 +149,65 @@ struct Inquiry {
     const auto is_in_doubt = [&](const auto& node) {
       return node.second.held == version && EraOf(node.second.confirmed_in) < EraOf(fence.term);
     };
-    return HighestHeld() == version && std::ranges::none_of(nodes, is_in_doubt);
+    const bool was_handed_over = chain.epoch() > Epoch{0} && version == chain.floor();
+    return HighestHeld() == version &&
+           (was_handed_over || std::ranges::none_of(nodes, is_in_doubt));
   }
 };
 
-bool IsGoingOn(const Genesis& genesis, std::span<const Sighting> members) {
+bool IsGoingOn(std::size_t quorum, std::span<const Sighting> members) {
   const auto commits = [](const Sighting& sighting) {
     return sighting.member->role == Role::kValidator &&
            sighting.state == StateName(ReplicaState::kServing) && sighting.status.stall().empty();
   };
-  return std::cmp_greater_equal(std::ranges::count_if(members, commits), genesis.quorum());
+  return std::cmp_greater_equal(std::ranges::count_if(members, commits), quorum);
 }
 
-Result<std::set<std::string>> ParseNames(const Network& network, const Names& lists) {
+Result<std::set<std::string>> ParseNames(const Network& network, const PermitOptions& options) {
   std::set<std::string> names;
-  for (const std::string& list : lists) {
+  for (const std::string& list : options.without) {
     const Names parts = absl::StrSplit(list, ',', absl::SkipEmpty());
     names.insert(parts.begin(), parts.end());
   }
-  for (const std::string& name : names) TF_TRY(network.Find(name).status());
+  for (const std::string& name : names) {
+    TF_ASSIGN(const NodeId place, network.Find(name));
+    if (options.close && network.members[Number(place)].role == Role::kValidator) {
+      return Error(Code::kInvalid,
+                   "--close must hear every validator, since {} may have closed on a later change",
+                   name);
+    }
+  }
   return names;
 }
 
 Result<Inquiry> Inquire(const Network& network, std::span<const Sighting> members,
                         const Locate& locate, const std::set<std::string>& without) {
-  TF_ASSIGN(const Genesis genesis, network.ToGenesis());
-  Inquiry inquiry{.going_on = IsGoingOn(genesis, members)};
+  Inquiry inquiry{.chain = network.cards->chain()};
+  const std::size_t quorum = inquiry.chain.newest().quorum();
+  inquiry.going_on = IsGoingOn(quorum, members);
   Fence intended;
   std::size_t gone_back = 0;
   for (const Sighting& sighting : members) {
     if (without.contains(sighting.member->endpoint.name)) continue;
-    const replica::FenceRecord fences = FindFences(genesis, sighting, locate(*sighting.member));
+    const replica::FenceRecord fences = FindFences(network, sighting, locate(*sighting.member));
     inquiry.fence = std::max(inquiry.fence, fences.agreed);
     if (sighting.member->role != Role::kValidator || fences.intended <= fences.agreed) continue;
     intended = std::max(intended, fences.intended);
     ++gone_back;
   }
   // A restore's word is the network's only once a quorum has gone back.
-  const bool goes_back = gone_back >= genesis.quorum() && intended > inquiry.fence;
+  const bool goes_back = gone_back >= quorum && intended > inquiry.fence;
   const Fence fence = goes_back ? intended : inquiry.fence;
   Names unknown;
   Status first;
   for (const Sighting& sighting : members) {
     const std::string& name = sighting.member->endpoint.name;
     if (sighting.member->role == Role::kStub || without.contains(name)) continue;
-    const Result<Reach> reach = FindReach(genesis, sighting, locate(*sighting.member), fence);
+    const std::optional<Path> config_path = locate(*sighting.member);
+    const Result<std::optional<Handover>> closing = FindClosing(network, sighting, config_path);
+    if (closing.ok() && *closing) inquiry.closers.emplace_back(name, **closing);
+    const Result<Reach> reach =
+        closing.ok() ? FindReach(network, sighting, config_path, fence) : closing.status();
     // Even short of a quorum, its fence keeps it from ever holding those versions.
     if (reach.ok() && reach->outlived_going_back && !inquiry.going_on) {
       return Error(Code::kDenied,
@@ -171,62 +223,77 @@ Result<Inquiry> Inquire(const Network& network, std::span<const Sighting> member
     unknown.push_back(name);
     if (first.ok()) first = reach.status().During(name);
   }
-  if (unknown.empty() || inquiry.going_on) return inquiry;
+  if (unknown.empty() || (inquiry.going_on && !inquiry.CanOnlyEnd())) return inquiry;
   return Error(first.code(),
                "no permit was given, since {0} may hold a later version ({1}). Start or mend each, "
                "or give up whatever only they hold with --without {0}",
                fmt::format("{}", fmt::join(unknown, ",")), first.message());
 }
 
-Result<NodeConfig> LoadValidator(const Path& config_path) {
+Result<NodeConfig> LoadChecked(const Path& config_path) {
   TF_ASSIGN(const MemberSetup setup, LoadMemberSetup(config_path));
-  if (setup.member().role == Role::kValidator) return setup.config;
-  return Error(Code::kInvalid, "{} is a {}, and only validators take permits", setup.config.name,
-               RoleName(setup.member().role));
+  return setup.config;
 }
 
 Status GivePermit(const NodeConfig& validator, const replica::Permit& permit) {
   TF_TRY(replica::WritePermitOverPin(*NewRealDisk(), *NewRealRuntime(), validator.data_dir,
                                      validator.pin, permit));
-  PrintLine(
-      fmt::format("{} may go on once it holds version {}", validator.name, Number(permit.version)));
+  PrintLine(fmt::format("{} may {} once it holds version {}", validator.name,
+                        permit.closes ? "close the epoch" : "go on", Number(permit.version)));
   return {};
 }
 
 }  // namespace
 
 Status PermitValidator(const Path& config_path, Version version, const PermitOptions& options) {
-  TF_ASSIGN(const NodeConfig validator, LoadValidator(config_path));
-  TF_ASSIGN(const Target target, ResolveMember({.config = config_path}));
-  TF_ASSIGN(std::set<std::string> left_out, ParseNames(target.network, options.without));
-  // The same list may be given on every machine, but a node cannot go on without itself.
-  left_out.erase(validator.name);
+  TF_ASSIGN(const NodeConfig validator, LoadChecked(config_path));
+  TF_ASSIGN(Target target, ResolveMember({.config = config_path}));
   const Path around = AbsolutePath(config_path).parent_path().parent_path();
   const Locate locate = [&](const Member& member) -> std::optional<Path> {
     if (member.endpoint.name == validator.name) return config_path;
     return IsCluster(around) ? ConfigIn(around, member) : std::nullopt;
   };
-  TF_ASSIGN(const Inquiry inquiry,
-            Inquire(target.network, SurveyNetwork(target), locate, left_out));
-  TF_ASSIGN(const replica::Permit permit, inquiry.PermitFor(version, options.go_back));
-  inquiry.WarnOfPins(version);
+  const std::vector<Sighting> members =
+      SurveyNewestEpoch(target.network, locate, [&] { return SurveyNetwork(target); });
+  TF_ASSIGN(const NodeId place, target.network.Find(validator.name));
+  if (const Role role = target.network.members[Number(place)].role; role != Role::kValidator) {
+    return Error(Code::kInvalid, "{} is a {}, and only validators take permits", validator.name,
+                 RoleName(role));
+  }
+  TF_ASSIGN(std::set<std::string> left_out, ParseNames(target.network, options));
+  // The same list may be given on every machine, but a node cannot go on without itself.
+  left_out.erase(validator.name);
+  TF_ASSIGN(const Inquiry inquiry, Inquire(target.network, members, locate, left_out));
+  TF_ASSIGN(const replica::Permit permit,
+            options.close ? inquiry.PermitToClose() : inquiry.PermitFor(version, options.go_back));
+  if (permit.version != version) {
+    return Error(Code::kDenied,
+                 "the change to close on is at version {}: give the permit for that version",
+                 Number(permit.version));
+  }
+  inquiry.WarnOfLosses(permit);
   return GivePermit(validator, permit);
 }
 
-Status PermitCluster(const Path& directory, const Network& network, const PermitOptions& options) {
-  TF_ASSIGN(const std::set<std::string> left_out, ParseNames(network, options.without));
+Status PermitCluster(const Path& directory, Network network, const PermitOptions& options) {
   std::vector<const Member*> members;
-  for (const Member& member : network.members) {
-    if (member.role != Role::kStub) members.push_back(&member);
-  }
   const Locate locate = std::bind_front(ConfigIn, directory);
-  TF_ASSIGN(const Inquiry inquiry, Inquire(network, Survey(directory, members), locate, left_out));
+  const std::vector<Sighting> sightings = SurveyNewestEpoch(network, locate, [&] {
+    members.clear();
+    for (const Member& member : network.members) {
+      if (member.role != Role::kStub) members.push_back(&member);
+    }
+    return Survey(directory, members);
+  });
+  TF_ASSIGN(const std::set<std::string> left_out, ParseNames(network, options));
+  TF_ASSIGN(const Inquiry inquiry, Inquire(network, sightings, locate, left_out));
   const CommitPoint highest = inquiry.HighestHeld();
   if (!highest) {
     return Error(Code::kNotFound, "no node holds any version: restore a backup on one first");
   }
-  TF_ASSIGN(const replica::Permit permit, inquiry.PermitFor(*highest, options.go_back));
-  inquiry.WarnOfPins(*highest);
+  TF_ASSIGN(const replica::Permit permit,
+            options.close ? inquiry.PermitToClose() : inquiry.PermitFor(*highest, options.go_back));
+  inquiry.WarnOfLosses(permit);
 
   // One validator that cannot take its permit stops them all.
   std::vector<NodeConfig> validators;
@@ -234,7 +301,7 @@ Status PermitCluster(const Path& directory, const Network& network, const Permit
     const std::string& name = member->endpoint.name;
     if (member->role != Role::kValidator || left_out.contains(name)) continue;
     if (const std::optional<Path> config_path = locate(*member)) {
-      TF_ASSIGN(validators.emplace_back(), LoadValidator(*config_path));
+      TF_ASSIGN(validators.emplace_back(), LoadChecked(*config_path));
     } else {
       PrintNote(fmt::format("{} runs on another host: give it its permit there", name));
     }
@@ -248,6 +315,9 @@ void AddPermitOptions(Command& command, PermitOptions& options) {
       .Add("--without", options.without,
            "Do not consult these nodes, and give up what only they hold")
       .Named("NAME,...");
+  command.AddFlag(
+      "--close", options.close,
+      "Finish a change that too many validators have closed on, giving up any rival history");
   command.AddFlag("--go-back", options.go_back,
                   "Give up later versions that nodes know of, but none holds");
 }

@@ -19,12 +19,13 @@ using Names = std::vector<std::string>;
 struct PermitOptions {
   Names without;         // These nodes are not consulted.
   bool go_back = false;  // It gives up later versions that nodes have only heard of.
+  bool close = false;    // Rule M7.3.
 };
 
 Status PermitValidator(const Path& config_path, Version version, const PermitOptions& options);
 // Permits the validators in a cluster directory to go on from the highest version that any node
 // holds. It fails if none holds any.
-Status PermitCluster(const Path& directory, const Network& network, const PermitOptions& options);
+Status PermitCluster(const Path& directory, Network network, const PermitOptions& options);
 
 void AddPermitOptions(Command& command, PermitOptions& options);
 

@@ -6,10 +6,12 @@
 #include "base/check.h"
 #include "engine/directory/restore_record.h"
 #include "node/config/member_setup.h"
+#include "protocol/handover_store.h"
 #include "replica/lifecycle/given_up.h"
 #include "replica/voting/permit.h"
 #include "replica/voting/pin.h"
 #include "replica/voting/vote_log.h"
+#include "rpc/cards/courier.h"
 #include "rpc/messages.h"
 #include "tallyfold/directory.h"
 
@@ -18,10 +20,16 @@ namespace {
 
 // A node's own fence may void a version of its own that the network's later one does not.
 struct Fences {
+  const MemberChain& chain;
   Fence network;
   Fence own;
 
-  bool Voids(const auto&... what) const { return network.Voids(what...) || own.Voids(what...); }
+  bool Voids(Version version, Term term) const {
+    return network.Voids(version, term) || own.Voids(version, term);
+  }
+  bool Voids(const auto& certified) const {
+    return chain.Voids(certified.header) || network.Voids(certified) || own.Voids(certified);
+  }
 };
 
 // A node that stopped partway through a catch-up holds the certificate of a later version.
@@ -35,18 +43,23 @@ void Note(Reach& reach, const Committed& committed, const Fences& fences) {
   reach.heard = std::max(reach.heard, confirmation->certificate.header.version);
 }
 
-Fence FenceIn(const v1::Lineage& lineage) {
+// A fence counts only in its own epoch (M4).
+Fence FenceIn(const MemberChain& chain, const Sighting& sighting) {
+  if (Epoch{sighting.status.epoch()} != chain.epoch()) return {};
+  const v1::Lineage& lineage = sighting.lineage;
   return {Term{lineage.fence_term()}, Version{lineage.fence_version()}};
 }
 
-Result<Reach> ReachOfAnswer(const Sighting& sighting, const Fence& fence) {
+Result<Reach> ReachOfAnswer(const MemberChain& chain, const Sighting& sighting,
+                            const Fence& fence) {
   const v1::NodeStatus& status = sighting.status;
   if (status.name().empty()) return Error(Code::kUnavailable, "it does not answer");
   const v1::Lineage& lineage = sighting.lineage;
-  const Fences fences{fence, FenceIn(lineage)};
+  const Fences fences{chain, fence, FenceIn(chain, sighting)};
   Reach reach{.term = Term{status.term()}};
   if (!fences.Voids(Version{status.certified()}, Term{lineage.certified_term()})) {
     reach.heard = Version{status.certified()};
+    if (Epoch{status.epoch()} < chain.epoch()) reach.heard = std::min(reach.heard, chain.floor());
   }
   if (const auto noted = status.gauges().find("noted_version"); noted != status.gauges().end()) {
     reach.known = std::max(reach.known, Version{noted->second});
@@ -55,6 +68,8 @@ Result<Reach> ReachOfAnswer(const Sighting& sighting, const Fence& fence) {
   if (status.has_version()) {
     const Version version{status.version()};
     if (fences.Voids(version, Term{lineage.certificate().term()})) return reach;
+    const Result<Header> header = FromMessage(status.header());
+    if (header.ok() && chain.Voids(*header)) return reach;
     reach.held = version;
     reach.confirmed_in = Term{lineage.certificate().term()};
     reach.known = std::max(reach.known, version);
@@ -94,29 +109,42 @@ Status ReadNotes(Disk& disk, const std::string& directory, const Hash& ledger, c
 }
 
 // The node makes nothing of a pin that it cannot read either.
-void NotePin(Disk& disk, const NodeConfig& config, const Genesis& genesis, const Member& member,
-             const Fences& fences, const replica::FenceRecord& own, Reach& reach) {
-  if (member.role != Role::kValidator) return;
-  const auto index = std::ranges::find(genesis.validators, member.key) - genesis.validators.begin();
+std::optional<replica::Pin> PinOf(const Network& network, const Member& member,
+                                  const NodeConfig& config) {
+  if (!member.key || config.pin.empty()) return std::nullopt;
   const Result<replica::Pin> pin =
-      replica::ReadPin(disk, config.pin, genesis, genesis.validators[index]);
-  if (!pin.ok()) return;
+      replica::ReadPin(*NewRealDisk(), config.pin, {.ledger_id = network.ledger_id}, *member.key);
+  return pin.ok() ? std::optional(*pin) : std::nullopt;
+}
+
+void NotePin(Disk& disk, const NodeConfig& config, const Network& network, const Member& member,
+             const Fences& fences, const replica::FenceRecord& own, Reach& reach) {
+  const std::optional<replica::Pin> pin = PinOf(network, member, config);
+  if (member.role != Role::kValidator || !pin) return;
   reach.term = std::max(reach.term, pin->term);
+  if (pin->epoch < fences.chain.epoch()) return;
   if (!fences.Voids(pin->version, pin->certified_in)) reach.pinned = pin->version;
   if (own.intended <= own.agreed || !own.intended.Voids(pin->version, pin->certified_in)) return;
   const Result<std::uint64_t> mark = replica::MarkOfPin(disk, config.pin);
   reach.outlived_going_back = !mark.ok() || *mark != own.pin_mark;
 }
 
-bool IsOfAnotherLedger(const Genesis& genesis, const Inspection& found) {
-  return found.identity &&
-         *found.identity != Identity{genesis.LedgerHash(), genesis.ValidatorsHash()};
+Identity IdentityOf(const MemberChain& chain) {
+  return {chain.founders().ledger, chain.founders().hash};
 }
 
-Result<Reach> ReachOfStores(const Genesis& genesis, const EngineOptions& options,
-                            const Fences& fences, Disk& disk) {
+bool IsOfAnotherLedger(const MemberChain& chain, const Inspection& found) {
+  return found.identity && *found.identity != IdentityOf(chain);
+}
+
+replica::FenceRecord StoredFences(Disk& disk, const std::string& directory, Epoch epoch) {
+  const Result<replica::FenceRecord> record = replica::ReadFence(disk, directory);
+  return record.ok() && record->epoch == epoch ? *record : replica::FenceRecord{};
+}
+
+Result<Reach> ReachOfStores(const EngineOptions& options, const Fences& fences, Disk& disk) {
   TF_ASSIGN(const Inspection found, InspectDirectory(options, disk, *NewRealRuntime()));
-  if (IsOfAnotherLedger(genesis, found)) {
+  if (IsOfAnotherLedger(fences.chain, found)) {
     return Error(Code::kMismatch, "{} holds another ledger", options.directory);
   }
   Reach reach;
@@ -127,59 +155,134 @@ Result<Reach> ReachOfStores(const Genesis& genesis, const EngineOptions& options
   return reach;
 }
 
-replica::FenceRecord FencesOfFiles(const Genesis& genesis, const Path& config_path) {
+bool IsCertifiedBy(const ValidatorSet& set, const Committed& committed) {
+  const Result<Confirmation> confirmation = DecodeConfirmation(committed.certificate);
+  return confirmation.ok() && confirmation->certificate.header.validators == set.hash;
+}
+
+replica::FenceRecord FencesOfFiles(const MemberChain& chain, const Path& config_path) {
   const Result<NodeConfig> config = LoadNodeConfig(config_path);
   if (!config.ok() || config->data_dir.empty()) return {};
   const std::unique_ptr<Disk> disk = NewRealDisk();
   const Result<Inspection> found = InspectDirectory({config->data_dir}, *disk, *NewRealRuntime());
-  if (found.ok() && IsOfAnotherLedger(genesis, *found)) return {};
-  const Result<replica::FenceRecord> read = replica::ReadFence(*disk, config->data_dir);
-  replica::FenceRecord record = read.ok() ? *read : replica::FenceRecord{};
+  if (found.ok() && IsOfAnotherLedger(chain, *found)) return {};
+  replica::FenceRecord record = StoredFences(*disk, config->data_dir, chain.epoch());
   // A backup carries no fence.
-  if (found.ok() && found->committed) {
+  if (found.ok() && found->committed && IsCertifiedBy(chain.newest(), *found->committed)) {
     record.agreed = std::max(record.agreed, FenceOf(*found->committed));
   }
   return record;
 }
 
 // A follower may be anyone's, so only its certificate counts.
-Fence FenceOfAnswer(const Genesis& genesis, const Sighting& sighting) {
+Fence FenceOfAnswer(const MemberChain& chain, const Sighting& sighting) {
   const v1::Lineage& lineage = sighting.lineage;
-  const Fence fence = sighting.member->role == Role::kValidator ? FenceIn(lineage) : Fence{};
+  const Fence fence =
+      sighting.member->role == Role::kValidator ? FenceIn(chain, sighting) : Fence{};
   const Result<Certificate> certificate = FromMessage(lineage.certificate());
   if (!certificate.ok() || FenceOf(*certificate) <= fence) return fence;
-  return CheckCertificate(genesis, *certificate).ok() ? FenceOf(*certificate) : fence;
+  return CheckCertificate(chain.newest(), *certificate).ok() ? FenceOf(*certificate) : fence;
+}
+
+News HandoversInFiles(const Network& network, const Member& member, const Path& config_path) {
+  const Result<NodeConfig> config = LoadNodeConfig(config_path);
+  if (!config.ok() || config->data_dir.empty()) return {};
+  const Result<StoredHandovers> stored =
+      ReadStoredHandovers(*NewRealDisk(), config->data_dir, IdentityOf(network.cards->chain()));
+  News news;
+  if (stored.ok()) news.handovers = stored->encoded;
+  if (const auto pin = PinOf(network, member, *config); pin && pin->handover) {
+    news.handovers.push_back(EncodeHandover(*pin->handover));
+  }
+  return news;
 }
 
 }  // namespace
 
-Result<Reach> FindReach(const Genesis& genesis, const Sighting& sighting,
+std::vector<Sighting> SurveyNewestEpoch(Network& network, const Locate& locate,
+                                        const std::function<std::vector<Sighting>()>& survey) {
+  CardBook& book = *network.cards;
+  while (true) {
+    network.Learn();
+    const Epoch surveyed = book.epoch();
+    std::vector<Sighting> sightings = survey();
+    Epoch claimed{};
+    for (const Sighting& sighting : sightings) {
+      claimed = std::max(claimed, Epoch{sighting.status.epoch()});
+      if (const std::optional<Path> config_path = locate(*sighting.member)) {
+        book.Learn(HandoversInFiles(network, *sighting.member, *config_path));
+      }
+    }
+    if (claimed > book.epoch()) SeekNews(book, [&] { return book.epoch() >= claimed; });
+    if (book.epoch() == surveyed) return sightings;
+  }
+}
+
+Result<std::optional<Handover>> FindClosing(const Network& network, const Sighting& sighting,
+                                            const std::optional<Path>& config_path) {
+  const MemberChain chain = network.cards->chain();
+  const auto counts = [&](const Handover& closing) {
+    return CheckClosings(chain.newest(), closing, 1).ok();
+  };
+  if (sighting.member->role != Role::kValidator) return std::nullopt;
+  const Result<Handover> told = DecodeHandover(sighting.lineage.closing());
+  if (told.ok() && counts(*told)) return std::optional(*told);
+  if (!config_path) return std::nullopt;
+  TF_ASSIGN(const NodeConfig config, LoadNodeConfig(*config_path));
+  const std::optional<replica::Pin> pin = PinOf(network, *sighting.member, config);
+  if (!pin || pin->first_open_epoch() <= chain.epoch()) return std::nullopt;
+  if (pin->closing && counts(*pin->closing)) return pin->closing;
+  return Error(Code::kDenied,
+               "its pin knows of epoch {}, and the handovers after epoch {} are missing",
+               Number(pin->first_open_epoch()), Number(chain.epoch()));
+}
+
+Status CheckNotBelowHandover(Version floor, Version version) {
+  if (version >= floor) return {};
+  return Error(
+      Code::kDenied,
+      "the validators changed at version {}, and the ledger never goes back beyond a change: "
+      "go on from that version or a later one",
+      Number(floor));
+}
+
+Status CheckNotBelowClosing(const std::string& name, const Handover& closing, Version version) {
+  if (version >= closing.version()) return {};
+  return Error(Code::kDenied,
+               "{} has closed the epoch for a change at version {}, and never goes back beyond it. "
+               "Start it, so "
+               "that the others can finish the change",
+               name, Number(closing.version()));
+}
+
+Result<Reach> FindReach(const Network& network, const Sighting& sighting,
                         const std::optional<Path>& config_path, const Fence& fence) {
-  Result<Reach> reach = ReachOfAnswer(sighting, fence);
+  const MemberChain chain = network.cards->chain();
+  Result<Reach> reach = ReachOfAnswer(chain, sighting, fence);
   if (!config_path) return reach;
   TF_ASSIGN(const NodeConfig config, LoadNodeConfig(*config_path));
   TF_ASSIGN(const EngineOptions options, EngineOptionsOf(config));
   const std::unique_ptr<Disk> disk = NewRealDisk();
-  Fences fences{.network = fence};
-  const Result<replica::FenceRecord> own = replica::ReadFence(*disk, options.directory);
-  if (own.ok() && own->intended <= own->agreed) fences.own = own->agreed;
-  if (!reach.ok()) reach = ReachOfStores(genesis, options, fences, *disk);
+  Fences fences{.chain = chain, .network = fence};
+  const replica::FenceRecord own = StoredFences(*disk, options.directory, chain.epoch());
+  if (own.intended <= own.agreed) fences.own = own.agreed;
+  if (!reach.ok()) reach = ReachOfStores(options, fences, *disk);
   TF_TRY(reach.status());
   // Below the fence's version, a history that an earlier fence voided could pass for the ledger.
   if (fences.own == fence) reach->heard = std::max(reach->heard, fence.version);
-  NotePin(*disk, config, genesis, *sighting.member, fences,
-          own.ok() ? *own : replica::FenceRecord{}, *reach);
-  const Status read = ReadNotes(*disk, options.directory, genesis.LedgerHash(), fences, *reach);
+  NotePin(*disk, config, network, *sighting.member, fences, own, *reach);
+  const Status read = ReadNotes(*disk, options.directory, chain.founders().ledger, fences, *reach);
   // A running node may replace its vote log under the reader, and tells its peers what that holds.
   if (sighting.status.name().empty()) TF_TRY(read);
   return reach;
 }
 
-replica::FenceRecord FindFences(const Genesis& genesis, const Sighting& sighting,
+replica::FenceRecord FindFences(const Network& network, const Sighting& sighting,
                                 const std::optional<Path>& config_path) {
+  const MemberChain chain = network.cards->chain();
   replica::FenceRecord record;
-  if (config_path) record = FencesOfFiles(genesis, *config_path);
-  record.agreed = std::max(record.agreed, FenceOfAnswer(genesis, sighting));
+  if (config_path) record = FencesOfFiles(chain, *config_path);
+  record.agreed = std::max(record.agreed, FenceOfAnswer(chain, sighting));
   return record;
 }
 

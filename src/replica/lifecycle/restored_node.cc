@@ -44,7 +44,7 @@ Status KeepCommitPoint(Disk& disk, const std::string& directory, const Committed
 
 Result<CommitPoint> SettleRestoredNode(Disk& disk, const std::string& directory,
                                        const Restored& restored, bool go_back,
-                                       std::uint64_t pin_mark, Term era) {
+                                       std::uint64_t pin_mark, Epoch epoch, Term era) {
   // Both were an operator's word about the data that has been replaced.
   TF_TRY(ClearPermit(disk, directory));
   TF_TRY(ClearResyncRequest(disk, directory));
@@ -54,8 +54,10 @@ Result<CommitPoint> SettleRestoredNode(Disk& disk, const std::string& directory,
   TF_ASSIGN(VoteRecord record, log.Recover());
   const Result<FenceRecord> found = ReadFence(disk, directory);
   if (found.status().code() != Code::kCorrupt) TF_TRY(found.status());
-  FenceRecord fences{found.ok() ? found->agreed : Fence{}};
+  FenceRecord fences;
+  if (found.ok()) fences = {.agreed = found->agreed, .epoch = found->epoch};
   if (go_back) {
+    if (fences.epoch != epoch) fences = {.epoch = epoch};
     fences.intended = {std::max(era, NextEra(std::max(record.term, fences.agreed.term))),
                        header.version};
     fences.pin_mark = pin_mark;

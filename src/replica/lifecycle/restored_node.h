@@ -21,10 +21,11 @@ Status KeepCommitPoint(Disk& disk, const std::string& directory, const Committed
 
 // Readies the node to start on what was restored. Returns the later version that it will first have
 // to fetch from its peers, if there is one. Going back fences off the terms before `era` (A11),
-// for as long as the pin keeps this mark.
+// for as long as the pin keeps this mark and the epoch lasts.
 Result<CommitPoint> SettleRestoredNode(Disk& disk, const std::string& directory,
                                        const Restored& restored, bool go_back,
-                                       std::uint64_t pin_mark = 0, Term era = PresentEra());
+                                       std::uint64_t pin_mark = 0, Epoch epoch = {},
+                                       Term era = PresentEra());
 
 // Release 0.2.0 let a node run on an unfinished restore, and left the record there for good. If the
 // directory shows that this happened, its stores are the node's ledger, so this removes the record.

@@ -224,6 +224,7 @@ void DescribeLineage(const Replica& replica, v1::Lineage& out) {
   out.set_certified_term(Number(status.certified_term));
   out.set_fence_term(Number(status.fence.term));
   out.set_fence_version(Number(status.fence.version));
+  out.set_closing(status.closing);
   const Engine* const engine = replica.engine();
   const std::optional<Committed> marked = engine != nullptr ? engine->committed() : std::nullopt;
   if (!marked) return;

@@ -37,6 +37,8 @@ struct BackupContext {
   // its newest header. The second gets a backup's, before its certificate is checked.
   std::function<Result<Succession>(const Header& newest)> succession_to;
   std::function<Status(const Succession&)> learn_succession;
+  // If set, it may refuse to give up the versions after this one.
+  std::function<Status(Version)> check_going_back;
   // If set, succeeds only for the ledger's own version 0, which no certificate vouches for.
   std::function<Status(const Header&)> check_genesis;
   // Makes the marker's certificate for an earlier version, from its path in a confirmed one.

@@ -86,6 +86,7 @@ Result<Restored> RestoreBackup(const BackupContext& context, const RestoreOption
   }
   Restored restored{.proves_genesis = unproved == nullptr};
   if (options.go_back) {
+    if (context.check_going_back) TF_TRY(context.check_going_back(version));
     TF_TRY(backup::CheckCanGoOnFrom(context, folders, version));
     TF_TRY(backup::AskToGiveUp(options, backup::ConsequenceOfGoingBack(version, saved)));
   } else if (newest.version > version) {
