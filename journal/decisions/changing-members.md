@@ -16,9 +16,9 @@ An **epoch** counts changes, from 0. It has N validators and a quorum of Q, and 
 
 **M1. Changes.** A change is an unnumbered operation, with an optional registrar:
 
-    {"change":{"epoch":1,"validators":["HEX"],"rules":1,"registrar":{"threshold":1,"keys":["HEX"]},"signatures":[{"key":"HEX","signature":"HEX"}]}}
+    {"change":{"epoch":1,"validators":["HEX"],"rules":1,"registrar":{"threshold":1,"keys":["HEX"]},"previous":["HEX"],"signatures":[{"key":"HEX","signature":"HEX"}]}}
 
-Its **record** is its canonical bytes before the signatures. Operators sign `"tallyfold-change-1"`, the present `ledger` and `validators` header fields, and the record.
+Its **record** is its canonical bytes before [`previous`](members-in-the-data.md), the present list. Operators sign `"tallyfold-change-1"`, the present `ledger` and `validators` header fields, and the record.
 
 1. It is valid if it is alone in its block, names the next epoch, repeats no validator, and neither lowers `rules` nor drops the registrar. A quorum of each list, and every added validator, must have signed.
 2. That test reads only the previous record or the genesis, so stubs refuse failures before ordering. One that is ordered anyway is recorded as `invalid`, and the epoch goes on.
