@@ -8,6 +8,7 @@
 #include "base/check.h"
 #include "cli/operator/card_change.h"
 #include "node/config/card_files.h"
+#include "node/config/storage_checks.h"
 #include "rpc/cards/courier.h"
 #include "rpc/messages.h"
 #include "rpc/submission.h"
@@ -75,6 +76,7 @@ Status SignAsMember(const Network& network, const TargetArguments& member, Propo
   TF_ASSIGN(const SigningKey key, LoadSigningKey(config.signing_key));
   TF_TRY(SignWithKey(network, key, proposal));
   if (std::ranges::count(proposal.added, key.public_key(), &Proposal::Party::key) == 0) return {};
+  TF_TRY(CheckPin(config, target.network));
   return ChangeCard(member, {.joins = true}).status();
 }
 

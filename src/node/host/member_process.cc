@@ -188,10 +188,9 @@ class MemberProcess {
     ReplicaOptions options;
     options.genesis = std::move(genesis);
     options.self = setup_.self;
-    if (setup_.member().role == Role::kValidator) {
-      options.key = setup_.signing_key;
-      TF_TRY(CheckPin(config, setup_.network));
-    }
+    options.key = setup_.signing_key;
+    options.epochs = Epochs();
+    if (setup_.member().role == Role::kValidator) TF_TRY(CheckPin(config, setup_.network));
     options.pin = config.pin;
     TF_ASSIGN(options.engine, EngineOptionsOf(config));
     TF_ASSIGN(options.engine.memory_bytes, EngineMemoryOf(setup_));
@@ -208,6 +207,11 @@ class MemberProcess {
     options.pending_submission_bytes =
         std::min<std::size_t>(options.pending_submission_bytes, config.memory_bytes / 32);
     TF_ASSIGN(replica_, Replica::Start(std::move(options), disk(), runtime_, transport()));
+    members_.Serve({.learn = std::bind_front(&Replica::LearnMembers, replica_.get()),
+                    .has_settled = [this](Version change) {
+                      const ReplicaStatus status = replica_->status();
+                      return status.acknowledged >= change || (status.committed && status.committed->version > change);
+                    }});
     // Whatever keeps the node from this will fail the work too, with the right code.
     headroom_.SetCache(
         [this] { static_cast<void>(replica_->MakeRoom(setup_.config.memory_bytes)); });
@@ -220,6 +224,7 @@ class MemberProcess {
     options.genesis = std::move(genesis);
     options.self = setup_.self;
     options.key = setup_.signing_key;
+    options.epochs = Epochs();
     options.timing = config.timing;
     options.block_interval = config.block_interval;
     options.block_transactions = config.block_transactions;
@@ -227,7 +232,18 @@ class MemberProcess {
     options.queue_bytes = std::min<std::size_t>(options.queue_bytes, config.memory_bytes / 32);
     options.threads = config.threads.value_or(DefaultThreads(config.memory_bytes));
     TF_ASSIGN(orderer_, Orderer::Start(std::move(options), runtime_, transport()));
+    // Once a stub has the handover, it needs nothing from those who left.
+    members_.Serve({.learn = std::bind_front(&Orderer::LearnMembers, orderer_.get()),
+                    .has_settled = [](Version /*change*/) { return true; }});
     return {};
+  }
+
+  EpochHost Epochs() {
+    return {.known = setup_.network.cards->chain(), .link = [this](const MemberChain& chain) {
+              std::vector<NodeId> numbers = members_.Enter(chain);
+              gossip_.Wake();
+              return numbers;
+            }};
   }
 
   // A stub that stands by is doing its job.

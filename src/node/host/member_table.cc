@@ -41,11 +41,12 @@ void MemberTable::Replace(const std::vector<Member>& present) {
     const std::size_t index = Number(NumberOf(member));
     members_.resize(std::max(members_.size(), index + 1));
     members_[index] = member;
-    if (member.role == Role::kValidator || member.endpoint.welcome != Welcome::kListed) continue;
+    if (member.endpoint.welcome != Welcome::kListed) continue;
     listed.push_back({.id = static_cast<NodeId>(index),
                       .stub_key = member.role == Role::kStub ? member.key : std::nullopt,
                       .tag = TagOf(member),
-                      .may_submit = member.PassesOnSubmissions()});
+                      .may_submit = member.PassesOnSubmissions(),
+ .replica_key = member.role == Role::kStub ? std::nullopt : member.key});
   }
   peers_->Replace(std::move(listed));
 }

@@ -204,7 +204,8 @@ void DescribeReplica(const Replica& replica, std::span<const Endpoint> members,
   DescribeCounters(status.counters, *out.mutable_counters());
   Add(*out.mutable_gauges(), {{"pending_submissions", status.pending_submissions},
                               {"noted_version", Number(status.noted)},
-                              {"healed", status.healed ? 1 : 0},
+                              {"validates", status.validates ? 1 : 0},
+{"healed", status.healed ? 1 : 0},
                               {"blank", status.blank ? 1 : 0},
                               {"pin_failing", status.pin_failing ? 1 : 0}});
   ToMessage(status.ordered_to_committed, *out.mutable_commit_latency());
