@@ -91,6 +91,17 @@ def test_the_promises_hold_through_every_fault_and_planted_violations_are_caught
     )
 
 
+def test_the_promises_hold_while_members_change_amid_faults(make_cluster, record, cleanup):
+    cluster = make_cluster("--allow-faults", *SHAPE)
+    faults = ("--faults", "power-cut", "partition", "stub-kill")
+    run = start("run", cluster, record, "--gap", "300ms", "--change-members", *faults)
+    cleanup.callback(run.kill)
+    for wanted in ({"event": "new-key"}, {"event": "change", "result": "ok"}):
+        wait_for(lambda w=wanted: any(w.items() <= note.items() for note in notes(record)), wanted)
+    finish(run)
+    assert check(record)["checks"]["history"] > 0
+
+
 def test_groups_holds_and_signed_batches_are_checked(make_cluster, record, cleanup):
     cluster = make_cluster("--allow-faults", *SHAPE, *RULES)
     run = start("observe", cluster, record)

@@ -13,7 +13,6 @@
 #include "lab/chaos/host_rounds.h"
 #include "lab/chaos/nemesis.h"
 #include "lab/chaos/readers.h"
-#include "node/config/card_files.h"
 
 namespace tallyfold::chaos {
 namespace {
@@ -122,8 +121,9 @@ KeyChanger KeyChangerOf(const Path& cluster, CardBook& book) {
           .install = [cluster, &book](const std::string& name) -> Result<PublicKey> {
             TF_ASSIGN(const ClusterChange change, ClusterChange::OfKey(cluster, name));
             TF_TRY(change.Rekey());
-            TF_ASSIGN(const News news, LoadNews(cluster / kCardsFile));
-            book.Learn(news);
+            TF_ASSIGN(const Network now, LoadClusterNetwork(cluster));
+            book.Adopt(now.cards->chain());
+            for (const Card& card : now.cards->OwnCards()) book.Learn(card);
             TF_ASSIGN(const SigningKey key, LoadSigningKey(cluster / name / kSigningKeyFile));
             return key.public_key();
           }};

@@ -1,20 +1,8 @@
 #include "cli/lab/cluster_change.h"
 
-#include <algorithm>
-
 #include "base/check.h"
-#include "node/config/card_files.h"
 
 namespace tallyfold {
-namespace {
-
-// The cluster's commands then know the member's name with nobody to ask.
-Status PublishCard(const Path& directory, const std::string& name) {
-  TF_ASSIGN(const News own, LoadNews(OwnCardPath(directory / name / kTlsCertificateFile)));
-  return AppendToFile(directory / kCardsFile, '\n' + FormatNews(own));
-}
-
-}  // namespace
 
 Result<ClusterChange> ClusterChange::OfMembers(const Path& directory,
                                                const std::vector<std::string>& added,
@@ -27,7 +15,6 @@ Result<ClusterChange> ClusterChange::OfMembers(const Path& directory,
   for (const std::string& name : added) {
     TF_TRY(SignAsMember(change.target_.network, {.config = directory / name / kConfigFile},
                         change.proposal_));
-    TF_TRY(PublishCard(directory, name));
   }
   return change;
 }
@@ -63,7 +50,7 @@ Status ClusterChange::Rekey() const {
   TF_TRY(tallyfold::Rekey({.config = own / kConfigFile}, own / kNewKeysDirectory));
   std::error_code ignored;
   std::filesystem::remove_all(own / kNewKeysDirectory, ignored);
-  return PublishCard(directory_, rekeyed_);
+  return {};
 }
 
 Status ClusterChange::List(const std::vector<std::string>& names,

@@ -100,9 +100,9 @@ Status CheckPin(const NodeConfig& config, const Network& network) {
                  cause.message());
   }
   TF_ASSIGN(const Genesis genesis, network.ToGenesis());
-  TF_ASSIGN(const NodeId self, network.Find(config.name));
-  const Status read =
-      replica::ReadPin(*NewRealDisk(), config.pin, genesis, genesis.KeyOf(self)).status();
+  TF_ASSIGN(const NodeId place, network.Find(config.name));
+  const PublicKey& key = *network.members[Number(place)].key;
+  const Status read = replica::ReadPin(*NewRealDisk(), config.pin, genesis, key).status();
   return read.code() == Code::kCorrupt ? Status() : read;
 }
 

@@ -8,6 +8,27 @@
 #include "rpc/client/grpc_library.h"
 
 namespace tallyfold {
+namespace {
+
+// Each one's own card, and the handovers of the one that has saved the most.
+Result<News> NewsOfLocalMembers(const Path& cluster) {
+  News news;
+  std::pair<std::uintmax_t, Path> longest;
+  std::error_code error;
+  for (const auto& entry : std::filesystem::directory_iterator(cluster, error)) {
+    const Path& own = entry.path();
+    TF_ASSIGN(const News card, LoadNews(OwnCardPath(own / kTlsCertificateFile)));
+    news.cards.insert(news.cards.end(), card.cards.begin(), card.cards.end());
+    const Path saved = SavedCardsOf({.name = own.filename(), .tls_key = own / kTlsKeyFile});
+    const std::uintmax_t bytes = std::filesystem::file_size(saved, error);
+    if (!error) longest = std::max(longest, {bytes, saved});
+  }
+  TF_ASSIGN(News saved, LoadNews(longest.second));
+  news.handovers = std::move(saved.handovers);
+  return news;
+}
+
+}  // namespace
 
 ClientOptions Target::FirstNodes(std::size_t count) const {
   ClientOptions options = client;
@@ -19,14 +40,9 @@ Result<Network> LoadClusterNetwork(const Path& directory) {
   const Path followers = directory / kFollowersFile;
   TF_ASSIGN(Network network,
             LoadNetwork(directory / kGenesisFile, Exists(followers) ? followers : Path()));
-  News local;
-  for (const Member& member : network.members) {
-    TF_ASSIGN(const News own,
-              LoadNews(OwnCardPath(directory / member.endpoint.name / kTlsCertificateFile)));
-    local.cards.insert(local.cards.end(), own.cards.begin(), own.cards.end());
-  }
-  network.Learn(local);
+  TF_ASSIGN(const News local, NewsOfLocalMembers(directory));
   KeepNewsIn(directory / kCardsFile, *network.cards);
+  network.Learn(local);
   return network;
 }
 

@@ -210,7 +210,8 @@ class MemberProcess {
     members_.Serve({.learn = std::bind_front(&Replica::LearnMembers, replica_.get()),
                     .has_settled = [this](Version change) {
                       const ReplicaStatus status = replica_->status();
-                      return status.acknowledged >= change || (status.committed && status.committed->version > change);
+                      return status.acknowledged >= change ||
+                             (status.committed && status.committed->version > change);
                     }});
     // Whatever keeps the node from this will fail the work too, with the right code.
     headroom_.SetCache(

@@ -46,7 +46,7 @@ void MemberTable::Replace(const std::vector<Member>& present) {
                       .stub_key = member.role == Role::kStub ? member.key : std::nullopt,
                       .tag = TagOf(member),
                       .may_submit = member.PassesOnSubmissions(),
- .replica_key = member.role == Role::kStub ? std::nullopt : member.key});
+                      .replica_key = member.role == Role::kStub ? std::nullopt : member.key});
   }
   peers_->Replace(std::move(listed));
 }

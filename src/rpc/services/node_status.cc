@@ -205,7 +205,7 @@ void DescribeReplica(const Replica& replica, std::span<const Endpoint> members,
   Add(*out.mutable_gauges(), {{"pending_submissions", status.pending_submissions},
                               {"noted_version", Number(status.noted)},
                               {"validates", status.validates ? 1 : 0},
-{"healed", status.healed ? 1 : 0},
+                              {"healed", status.healed ? 1 : 0},
                               {"blank", status.blank ? 1 : 0},
                               {"pin_failing", status.pin_failing ? 1 : 0}});
   ToMessage(status.ordered_to_committed, *out.mutable_commit_latency());
