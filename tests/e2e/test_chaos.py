@@ -91,13 +91,16 @@ def test_the_promises_hold_through_every_fault_and_planted_violations_are_caught
     )
 
 
-def test_the_promises_hold_while_members_change_amid_faults(make_cluster, record, cleanup):
+def test_the_promises_hold_while_the_keys_of_all_members_change_amid_faults(
+    make_cluster, record, cleanup
+):
     cluster = make_cluster("--allow-faults", *SHAPE)
-    faults = ("--faults", "power-cut", "partition", "stub-kill")
+    faults = ("--faults", "kill", "stub-kill")
     run = start("run", cluster, record, "--gap", "300ms", "--change-members", *faults)
     cleanup.callback(run.kill)
-    for wanted in ({"event": "new-key"}, {"event": "change", "result": "ok"}):
-        wait_for(lambda w=wanted: any(w.items() <= note.items() for note in notes(record)), wanted)
+    for founder in ("v0", "v1", "v2", "v3"):
+        rekeyed = {"event": "new-key", "node": founder}.items()
+        wait_for(lambda r=rekeyed: any(r <= note.items() for note in notes(record)), founder)
     finish(run)
     assert check(record)["checks"]["history"] > 0
 

@@ -78,11 +78,12 @@ def test_all_four_founders_are_replaced_under_load_and_everyone_follows(
         process = harness.spawn("node", cluster.directory / name / "node.toml")
         cleanup.callback(process.communicate)
         cleanup.callback(process.kill)
-    wait_for(lambda: status(cluster, "stub1").get("epoch") == 8, "the standby to follow")
+    wait_for(lambda: status(cluster, "stub1").get("epoch") == "8", "the standby to follow")
     assert shown(cluster)[0] == 8
     cluster.converge()
 
     # These clients know only the founders and the stubs.
+    assert "v7" in outsider(cluster, tmp_path / "c").run("status").stdout
     assert commands.balance("bob") == 4 and commands.balance("alice", "--version", 1) == 100
     entries = commands.run("statement", "--entries", "--json", "account", "bob").stdout
     assert [entry["balance"] for entry in harness.json_lines(entries)][:4] == [4, 3, 2, 1]

@@ -70,6 +70,9 @@ func (a *audit) compareTransactions(who witness, version uint64, streamed []*api
 		if index == 0 && executed.Transaction.GetTick() != nil {
 			continue // The stub made it.
 		}
+		if executed.Transaction.GetChange() != nil && executed.Outcome == api.Outcome_OUTCOME_OK {
+			continue // The model has checked that the operators signed it.
+		}
 		if a.run.Injects || strings.HasPrefix(strings.TrimPrefix(executed.Transaction.GetClient(), "/"), a.run.Prefix) {
 			a.unsent[ran.transaction] = where
 		}

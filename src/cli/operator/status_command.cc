@@ -15,6 +15,7 @@
 #include "cli/program.h"
 #include "node/host/console.h"
 #include "node/monitor/metrics.h"
+#include "rpc/cards/courier.h"
 #include "tallyfold/v1/ledger.grpc.pb.h"
 
 namespace tallyfold {
@@ -218,16 +219,30 @@ class Watcher {
   }
 
  private:
+  // Any member may say that the validators have changed.
+  std::vector<Sighting> SurveyNewest() {
+    Network& network = target_.network;
+    for (CardBook& book = *network.cards;; network.Learn()) {
+      const Epoch surveyed = book.epoch();
+      std::vector<const Member*> members;
+      members.reserve(network.members.size());
+      for (const Member& member : network.members) members.push_back(&member);
+      std::vector<Sighting> sightings = Survey(arguments_.target.cluster, members);
+      const auto is_ahead = [&](const Sighting& one) {
+        return Epoch{one.status.epoch()} > book.epoch();
+      };
+      if (std::ranges::any_of(sightings, is_ahead)) SeekNews(book);
+      if (book.epoch() == surveyed) return sightings;
+    }
+  }
+
   Lines LookAtAll() {
-    std::vector<const Member*> members;
-    members.reserve(target_.network.members.size());
-    for (const Member& member : target_.network.members) members.push_back(&member);
     const auto row = [](const auto&... cells) {
       return fmt::format("{:<9}{:<12}{:>10}{:>9}{:>8}  {}", cells...);
     };
     Lines lines;
     if (!arguments_.json) lines.push_back(row("NAME", "STATE", "VERSION", "TX/S", "P99 MS", ""));
-    for (Sighting& sighting : Survey(arguments_.target.cluster, members)) {
+    for (Sighting& sighting : SurveyNewest()) {
       v1::NodeStatus& status = sighting.status;
       status.set_name(sighting.member->endpoint.name);
       status.set_state(sighting.state);
@@ -247,7 +262,7 @@ class Watcher {
   }
 
   const StatusArguments& arguments_;
-  const Target target_;
+  Target target_;
   Client client_;
   std::map<std::string, v1::NodeStatus> last_;
 };
