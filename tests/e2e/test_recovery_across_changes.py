@@ -1,11 +1,23 @@
 """Backups, restores and permits follow the handovers, and never go back beyond one."""
 
+import contextlib
 import json
 
-from harness import DENIED, tallyfold
+from harness import DENIED, INVALID, spawn, tallyfold, wait_for
 from revival import empty, open_one, permit, restore
 
 CORRUPT = 10
+
+
+def makes_directory(path):
+    with contextlib.suppress(FileExistsError):
+        path.mkdir()
+    return path.is_dir()
+
+
+def has_closed(cluster, name):
+    """Only a closing puts a header and a quorum's signatures in the first epoch's pin."""
+    return (cluster.directory / name / "signing.key.pin").stat().st_size > 500
 
 
 def back_up(cluster, backups):
@@ -51,3 +63,30 @@ def test_a_network_that_lost_every_disk_goes_on_with_its_later_validators(make_c
     assert cluster.balance("after", "--prove") == 1
     assert cluster.submit([[{"open": {"account": "given up", "balance": 2}}]])
     assert cluster.balance("given up", "--prove") == 2
+
+
+def test_an_epoch_that_too_many_have_closed_takes_only_permits_to_close(make_cluster, cleanup):
+    cluster = make_cluster()
+    before = open_one(cluster, "before")
+    cluster.converge()
+    # A validator that cannot write its pin does not close.
+    drafts = [cluster.directory / name / "signing.key.pin.new" for name in ("v2", "v3")]
+    for draft in drafts:
+        wait_for(lambda draft=draft: makes_directory(draft), "a pin to be written")
+    removal = spawn("cluster", "remove", "--dir", cluster.directory, "v3")
+    cleanup.callback(removal.kill)
+    for name in ("v0", "v1"):
+        wait_for(lambda name=name: has_closed(cluster, name), f"{name} to close")
+    removal.kill()
+    removal.communicate()
+
+    # One closing comes from an answer, and the other from a pin.
+    cluster.stop("v1")
+    assert "can only end" in permit(cluster, "v2", before, code=DENIED).stderr
+    permit(cluster, "v2", before + 1, "--close", "--without", "v0", code=INVALID)
+    refusal = permit(cluster, "v2", before, "--close", code=DENIED)
+    assert f"is at version {before + 1}" in refusal.stderr
+    assert "may close the epoch" in permit(cluster, "v2", before + 1, "--close").stdout
+    drafts[0].rmdir()
+    cluster.start("v1")
+    assert open_one(cluster, "after") > before + 1

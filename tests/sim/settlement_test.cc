@@ -3,6 +3,7 @@
 #include "settlement/execution.h"
 #include "settlement/state_keys.h"
 #include "sim/banks.h"
+#include "sim/changes.h"
 #include "sim/ledger_model.h"
 #include "sim/scenario.h"
 
@@ -210,6 +211,26 @@ TEST(RulesInTheState, WithNoneThereAreNoTicksOrNewOperations) {
     EXPECT_TRUE(HasCode(s.replica(kA)->Submit(SignedBatch(s, 1), kPatience), Code::kInvalid));
     EXPECT_EQ(s.Pay(kA), Version{1});
     EXPECT_EQ(TransactionsAt(s, Version{1}).size(), 1U);
+  });
+}
+
+TEST(RulesInTheState, AChangeSwitchesThemOnAndTheNextHasNoTick) {
+  RunWithNewcomers(0, [](Scenario& s) {
+    s.BringAll();
+    EXPECT_FALSE(IsTick(TransactionsAt(s, s.Pay(kA))[0]));
+    for (const Epoch epoch : {Epoch{1}, Epoch{2}}) {
+      SignedChange change{{epoch, s.genesis().validators, {1}}};
+      for (const NodeId signer : {kA, kB, kC}) {
+        SignChange(s.replica(kA)->members().newest(), Cluster::KeyOf(signer), change);
+      }
+      Submission submission;
+      submission.transactions.Add(EncodeChange(change));
+      const auto done = s.replica(kA)->Submit(submission, kPatience);
+      ASSERT_OK(done);
+      EXPECT_EQ(done->receipts[0].outcome, Outcome::kOk);
+      s.Pay(kA);
+      EXPECT_TRUE(IsTick(TransactionsAt(s, s.Pay(kA))[0]));
+    }
   });
 }
 
