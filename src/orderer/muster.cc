@@ -23,7 +23,7 @@ Muster::Muster(StubContext& context, MemberRecord next, Version acknowledged, Ti
       next_(std::move(next)),
       acknowledged_(acknowledged),
       nonce_(context.runtime.Random()),
-      refuse_at_(now + 2 * context.timing.takeover) {
+      refuse_at_(now + context.timing.takeover) {
   for (const PublicKey& key : next_.validators) {
     listed_.push_back({key, MemberWith(*context.view, key)});
   }

@@ -218,7 +218,7 @@ class ThreadedReplica final : public Replica {
     TF_TRY(Refusal());
     const std::optional<Committed> committed = engine()->committed();
     const Status catching_up = replica::RefusalOf(ReplicaState::kCatchingUp, "it fell behind");
-    if (!committed) return catching_up;
+    if (!committed || context_.SharedView()->IsRetired(committed->header)) return catching_up;
     CertifiedSnapshot certified;
     if (committed->header.version != Version{0}) {
       TF_ASSIGN(Confirmation confirmation, DecodeConfirmation(committed->certificate));

@@ -14,7 +14,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   const Result<wire::Message> message = wire::Decode(genesis, bytes);
   if (!message.ok() || wire::IsPacked(bytes)) return 0;
   const auto* const bulletin = std::get_if<wire::Bulletin>(&*message);
-  TF_CHECK(bytes == *(bulletin != nullptr ? wire::SignBulletin(*bulletin, stub_key)
-                                          : wire::Encode(*message)));
+  TF_CHECK(bytes == *(bulletin != nullptr
+                          ? wire::SignBulletin(*bulletin, stub_key, wire::EpochOf(bytes))
+                          : wire::Encode(*message, wire::EpochOf(bytes))));
   return 0;
 }

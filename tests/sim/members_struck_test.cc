@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <array>
 #include <random>
 
 #include "sim/changes.h"
@@ -17,8 +18,8 @@ using Ending = Cluster::Ending;
 enum class Step : std::uint8_t { kMuster, kOrder, kCertify, kClose, kHandOver, kHeal, kClaim };
 constexpr std::uint64_t kSteps = 7;
 
-enum class Blow : std::uint8_t { kCrashes, kBlackout, kPartition, kLostDisk, kStubDies };
-constexpr std::uint64_t kBlows = 5;
+enum class Blow : std::uint8_t { kCrashes, kBlackout, kPartition, kLostDisk, kStubDies, kBadDisks };
+constexpr std::uint64_t kBlows = 6;
 
 constexpr std::size_t kChangesEach = 3;
 constexpr Duration kLongestRecovery = 90s;
@@ -44,6 +45,10 @@ class Striker {
     Deal(blow, loser);
     s_.Sleep(1ms * (random_() % 3000));
     s_.Heal();
+    for (const NodeId one : s_.replicas()) {
+      s_.disk(one).ClearFaults();
+      if (s_.disk(one).down()) s_.Stop(one, Ending::kPowerCut);
+    }
     s_.StartAll();
     EXPECT_TRUE(s_.WaitFor(kLongestRecovery, [&] { return HaveAllReached(epoch); }))
         << "step " << static_cast<int>(step) << ", blow " << static_cast<int>(blow) << Describe();
@@ -120,6 +125,15 @@ class Striker {
         s_.RestoreImage(loser, Cluster::Image::kDataOnly);
         if (random_() % 2 == 0) s_.Partition(some);
         return s_.Start(loser);
+      case Blow::kBadDisks:
+        for (const NodeId one : s_.replicas()) {
+          s_.disk(one).Inject(
+              {.kind = random_() % 2 == 0 ? Fault::Kind::kFail : Fault::Kind::kPowerCut,
+               .path = std::array{"/keys", "/handovers", "/votes", "/data"}[random_() % 4],
+               .after = random_() % 8,
+               .error = random_() % 2 == 0 ? Code::kIo : Code::kDiskFull});
+        }
+        return;
       case Blow::kStubDies:
         return s_.Stop(s_.StubStatusOf(kStandby).ordering ? kStandby : kStub, Ending::kKill);
     }
@@ -164,6 +178,12 @@ TEST_P(Struck, KeepsEveryPromiseAndConverges) {
     options.adjust_stub = [](OrdererOptions& stub) {
       stub.fan_out = 2;
       stub.least_coded_bytes = 0;
+    };
+  }
+  if (random() % 3 == 0) {
+    options.adjust_replica = [](ReplicaOptions& replica) {
+      replica.engine.retained_versions = 8;
+      replica.replay_limit_versions = 16;
     };
   }
   Scenario::Run(options, [&](Scenario& s) {
