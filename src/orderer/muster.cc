@@ -52,6 +52,7 @@ std::string Muster::Lack(const Listed& listed) const {
   const CommitPoint serves = listed.answer->serves;
   if (!serves || Number(*serves) + kWindowVersions < Number(acknowledged_))
     return "has not caught up";
+  if (listed.answer->pin_failing) return "cannot write its pin";
   if (listed.answer->rules >= next_.rules.number) return {};
   return fmt::format("runs a release that lacks rules {}", next_.rules.number);
 }

@@ -50,7 +50,7 @@ void Fields(auto& f, Is<ShardLabel> auto& m) { f(m.term, m.serial, m.shards, m.b
 void Fields(auto& f, Is<Shard> auto& m) { f(m.label, m.signature, m.index, m.proof, m.bytes); }
 void Fields(auto& /*f*/, Is<Knock> auto& /*m*/) {}
 void Fields(auto& f, Is<Muster> auto& m) { f(m.nonce, m.badge); }
-void Fields(auto& f, Is<Mustered> auto& m) { f(m.nonce, m.serves, m.can_vote, m.rules, m.seat); }
+void Fields(auto& f, Is<Mustered> auto& m) { f(m.nonce, m.serves, m.can_vote, m.rules, m.seat, m.pin_failing); }
 void Fields(auto& f, Is<Closing> auto& m) { f(m.closing); }
 void Fields(auto& f, Is<Handovers> auto& m) { f(m.handovers); }
 // clang-format on

@@ -369,6 +369,7 @@ struct Mustered {
   bool can_vote = false;
   std::uint64_t rules = 0;  // The newest that its release has.
   std::optional<Seat> seat;
+  bool pin_failing = false;  // It could neither close nor enter.
 };
 
 struct Closing {

@@ -49,7 +49,8 @@ void Protocol::OnMuster(NodeId from, const wire::Muster& muster) {
   wire::Mustered answer{.nonce = muster.nonce,
                         .can_vote = voter_.CanVote(),
                         .rules = kNewestRules,
-                        .seat = voter_.seat()};
+                        .seat = voter_.seat(),
+                        .pin_failing = voter_.pin_failing()};
   if (standing_.state == ReplicaState::kServing) answer.serves = committer_.chain().base().version;
   context_.messenger.Send(from, answer);
 }

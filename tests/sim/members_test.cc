@@ -281,7 +281,15 @@ TEST(Members, NoClosingIsSentThatThePinDoesNotHold) {
   RunWithNewcomers(0, [](Scenario& s) {
     s.Bring({kA, kB, kC, kStub});
     s.Pay(kA);
-    s.disk(kC).Inject({.path = "/keys", .times = Fault::kForever});
+    const Fault unwritable{.path = "/keys", .times = Fault::kForever};
+    s.disk(kC).Inject(unwritable);
+    s.Pay(kA);
+    s.Await([&] { return s.StatusOf(kC).pin_failing; });
+    EXPECT_THAT(RefusalOf(s, s.ChangeTo({kA, kC})), HasSubstr("cannot write its pin"));
+    s.disk(kC).ClearFaults();
+    s.Await([&] { return !s.StatusOf(kC).pin_failing; });
+
+    s.disk(kC).Inject(unwritable);
     s.replica(kA)->Submit(s.ChangeTo({kA, kB}), kPatience, [](const auto&) {});
     s.Await([&] { return s.StatusOf(kA).closed && s.StatusOf(kC).pin_failing; });
     s.Sleep(3s);

@@ -59,5 +59,30 @@ TEST_P(RealThreads, KeepEveryPromiseUnderFaults) {
   EXPECT_GT(clients.acknowledged(), 0);
 }
 
+TEST(RealThreadsOfMembers, EnterEachEpochUnderLoad) {
+  const std::unique_ptr<Runtime> runtime = NewRealRuntime();
+  const auto in_shards = [](OrdererOptions& stub) {
+    stub.fan_out = 2;
+    stub.least_coded_bytes = 0;
+  };
+  Cluster cluster(
+      *runtime,
+      {.followers = 1, .disk_latency = {}, .adjust_stub = in_shards, .members_change = true});
+  cluster.StartAll();
+  Clients clients(cluster, 1, milliseconds(100));
+  std::vector<NodeId> members = cluster.replicas();
+  for (int round = 0; round < 3; ++round) {
+    std::ranges::rotate(members, members.begin() + 1);
+    const Submission change = cluster.ChangeTo({members.begin(), members.end() - 1});
+    ASSERT_TRUE(cluster.WaitFor(kLimit, [&] {
+      return cluster.replica(members.back())->Submit(change, kLimit).ok();
+    })) << cluster.oracle().verdict().message();
+  }
+  EXPECT_TRUE(cluster.WaitFor(
+      kLimit, [&] { return cluster.Serve(members, Next(cluster.chain().floor())); }));
+  clients.Stop();
+  EXPECT_OK(cluster.oracle().verdict());
+}
+
 }  // namespace
 }  // namespace tallyfold::sim
