@@ -277,6 +277,17 @@ TEST(Members, RemovedValidatorsSupplyTheChange) {
   });
 }
 
+TEST(Members, ARemovedValidatorForgetsItsVoteLogsFailure) {
+  RunWithNewcomers(0, [](Scenario& s) {
+    s.BringAll();
+    s.disk(kD).Inject({.path = "/votes", .times = Fault::kForever, .error = Code::kDiskFull});
+    s.Pay(kA);
+    s.AwaitState(kD, ReplicaState::kDiskFull);
+    Change(s, kA, {kA, kB, kC});
+    s.AwaitServing({kD}, s.Pay(kA));
+  });
+}
+
 TEST(Members, NoClosingIsSentThatThePinDoesNotHold) {
   RunWithNewcomers(0, [](Scenario& s) {
     s.Bring({kA, kB, kC, kStub});
