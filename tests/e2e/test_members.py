@@ -151,6 +151,36 @@ def test_operators_replace_a_leaked_key_and_the_thief_is_shut_out(make_cluster, 
     members(cluster, "v1", "submit", tmp_path / "rash.toml", code=harness.INVALID)
 
 
+def test_a_newcomer_that_one_validator_lists_comes_to_count_in_quorums(
+    make_cluster, base_port, tmp_path
+):
+    cluster = make_cluster(validators=3)
+    cluster.submit([[open_account("alice", 7)]])
+    own, proposal = cluster.directory / "west", tmp_path / "change.toml"
+    address = ("--address", f"127.0.0.1:{base_port}")
+    tallyfold("init", "--dir", own, "--name", "west", "--role", "follower", *address)
+    shutil.copy(cluster.directory / "genesis.toml", own)
+    for holder in (own, cluster.directory):
+        shutil.copy(own / "member.toml", holder / "followers.toml")
+    cluster.run("reload", "--node", "v0")
+    cluster.start("west")
+    (cluster.directory / "followers.toml").write_text("")
+    wait_for(lambda: status(cluster, "west").get("state") == "serving", "it to catch up")
+
+    members(cluster, "v1", "propose", "--add", own / "member.toml", proposal)
+    for name in ("v0", "v1", "v2"):
+        members(cluster, name, "sign", "--yes", proposal)
+    assert (
+        "has not signed" in members(cluster, "v1", "submit", proposal, code=harness.INVALID).stderr
+    )
+    members(cluster, "west", "sign", "--yes", proposal)
+    members(cluster, "v1", "submit", *PATIENT, proposal)
+    cluster.stop("v0")
+    payment = harness.block_lines([[open_account("bob", 1)]])
+    cluster.run("submit", "-", *PATIENT, input=payment)
+    assert status(cluster, "west")["role"] == "validator"
+
+
 @pytest.mark.parametrize(
     ("old", "new", "complaint"),
     [
