@@ -48,3 +48,13 @@ Pointing `node.toml` at a new folder was simpler, but left the saved cards behin
 
 The harness addresses members by their place, and a fault claims its victims. A change that claimed the validators would keep blackouts away from exactly the steps under test.
 So one thread keeps ending epochs with the same list, claiming nobody, and a fault replaces one validator's key, which covers a leaver and a blank newcomer. The two also race each other.
+
+## What was run
+
+Both runs were on one machine that was several times overloaded, so their times are upper bounds.
+
+- A chaos run of four validators and a follower had every kind of fault for 120 s. It went through 46 epochs and acknowledged 36,066 transactions, and the checker found no violation.
+- With 40 validators under load, eight keys were replaced and a validator was added, and no transfer was lost. In the last two changes the stub entered the next epoch 0.33 and 0.39 s after ordering the change.
+  Clients that held only the genesis then followed all nine handovers, which make a file of 103 KB.
+
+The first client took the reply that told it of a handover as fresh, although a retired node could have sent an old version under a new certificate. Reading found that, and a fresh read below the newest known change is now refused.

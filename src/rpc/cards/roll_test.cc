@@ -133,5 +133,22 @@ TEST_F(RollTest, AClientThatHasSeenAHandoverTrustsRetiredKeysOnlyForItsHeader) {
   EXPECT_EQ(CodeFrom(of_saved_proofs, by_founders(11)), Code::kCorrupt);
 }
 
+TEST_F(RollTest, NoFreshReadIsFromBeforeAKnownHandover) {
+  Genesis genesis = genesis_;
+  genesis.state.read = [](const Prefix& /*prefix*/) { return EntryList(); };
+  v1::GetBatchReply reply;
+  ToMessage(Header{.ledger = book_.ledger(),
+                   .validators = genesis.ValidatorsHash(),
+                   .accumulator_root = Frontier().Root()},
+            *reply.mutable_confirmation()->mutable_header());
+  const auto book = std::make_shared<CardBook>(genesis.Founders(), entries_);
+  v1::GetBatchRequest request;
+  EXPECT_OK(Verifier(genesis, book).Check(request, reply));
+  book->Learn(HandOver("ab", "c"));
+  EXPECT_EQ(Verifier(genesis, book).Check(request, reply).code(), Code::kUnavailable);
+  request.set_version(0);
+  EXPECT_OK(Verifier(genesis, book).Check(request, reply));
+}
+
 }  // namespace
 }  // namespace tallyfold

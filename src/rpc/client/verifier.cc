@@ -108,6 +108,12 @@ Status Verifier::Check(const v1::GetBatchRequest& request, const v1::GetBatchRep
   TF_ASSIGN(const Header header, Check(reply.confirmation()));
   TF_TRY(CheckVersion(header, reply.version()));
   if (request.has_version()) TF_TRY(CheckVersion(header, request.version()));
+  // The reply that brought word of a handover may itself be a retired validator's.
+  if (book_ && !request.has_version() && header.version < chain_.floor()) {
+    return Error(Code::kUnavailable,
+                 "a fresh read got version {}, from before the validators changed",
+                 reply.version());
+  }
   if (reply.entries_size() != request.keys_size()) {
     return Error(Code::kCorrupt, "{} keys got {} answers", request.keys_size(),
                  reply.entries_size());

@@ -79,6 +79,9 @@ class Freshness:
         acknowledged = known[Mark.ACKNOWLEDGED]
 
         def check(version: int) -> None:
+            # The reply that brought word of a handover may itself be a retired validator's.
+            if (change := self._cards.epochs.newest.handed_over) and version < change.version:
+                raise UnavailableError("a fresh read is from before the validators changed")
             is_stale = version < acknowledged and not self._is_newest_at_a_quorum(version, seconds)
             is_older = version < acknowledged or (mark is Mark.READ and version < known[mark])
             # Unless its reads are verified, the client does not know which era they were of.
