@@ -203,6 +203,9 @@ std::vector<Sighting> SurveyNewestEpoch(Network& network, const Locate& locate,
                                         const std::function<std::vector<Sighting>()>& survey) {
   CardBook& book = *network.cards;
   while (true) {
+    // A backup has a later validator's key, but not its name or address.
+    const auto has_no_card = [](const Member& member) { return member.endpoint.address.empty(); };
+    if (std::ranges::any_of(book.Members(), has_no_card)) SeekNews(book);
     network.Learn();
     const Epoch surveyed = book.epoch();
     std::vector<Sighting> sightings = survey();
