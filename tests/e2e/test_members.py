@@ -11,6 +11,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from harness import finish_load, open_account, tallyfold, wait_for
 from saved_data import network_of, unpack
 from tallyfold import Change, Client, UnavailableError, VerificationError
+from tallyfold.v1 import ledger_pb2 as pb
 from tallyfold.v1.confirmation_pb2 import Confirmation
 from test_cards import outsider
 from test_folder_upgrade import put_in_place
@@ -101,6 +102,12 @@ def test_all_four_founders_are_replaced_under_load_and_everyone_follows(
         changes = [each.operation for each in ran if isinstance(each.operation, Change)]
         assert [change.epoch for change in changes] == list(range(1, 9))
         assert [entry.balance for entry in client.entries("bob")][:5] == [5, 4, 3, 2, 1]
+        request = pb.GetMembersRequest(known_epoch=6)
+        served = client._nodes.all[0].call(
+            "GetMembers", request, pb.GetMembersReply, harness.PATIENCE_SECONDS
+        )
+        assert (served.epoch, [each.name for each in served.validators]) == shown(cluster)
+        assert [handover[0] for handover in served.handovers] == [7, 8]
         for version, refusal in ((1, UnavailableError), (last, VerificationError)):
             forged = replace(client.header(1), version=version, state_root=bytes(32))
             with pytest.raises(refusal):
