@@ -25,6 +25,17 @@ def members(cluster, name, command, *arguments, **options):
     return tallyfold("members", command, "--config", config, *arguments, **options)
 
 
+def submit(cluster, name, *proposals):
+    """A stub refuses a change while any validator that it needs is slow to answer."""
+
+    def attempt():
+        result = members(cluster, name, "submit", "--json", *PATIENT, *proposals, code=None)
+        assert result.returncode == 0 or "validators" in result.stderr, result.stderr
+        return result.stdout
+
+    return wait_for(attempt, "the change to be taken")
+
+
 def shown(cluster):
     found = json.loads(cluster.run("members", "show", "--json").stdout)
     return found["epoch"], [validator["name"] for validator in found["validators"]]
@@ -136,7 +147,7 @@ def test_operators_replace_a_leaked_key_and_the_thief_is_shut_out(make_cluster, 
     short = members(cluster, "v1", "submit", *copies[:2], code=harness.INVALID)
     assert "2 of the 4" in short.stderr
     members(cluster, "v0", "rekey", "--keys", keys, code=harness.INVALID)
-    first = members(cluster, "v1", "submit", "--json", *PATIENT, *copies).stdout
+    first = submit(cluster, "v1", *copies)
     assert members(cluster, "v2", "submit", "--json", *PATIENT, *copies).stdout == first
 
     wait_for(lambda: cluster.run(*as_thief, code=None).returncode == harness.DENIED, "a refusal")
@@ -181,7 +192,7 @@ def test_a_newcomer_that_one_validator_lists_comes_to_count_in_quorums(
         "has not signed" in members(cluster, "v1", "submit", proposal, code=harness.INVALID).stderr
     )
     members(cluster, "west", "sign", "--yes", proposal)
-    members(cluster, "v1", "submit", *PATIENT, proposal)
+    submit(cluster, "v1", proposal)
     cluster.stop("v0")
     payment = harness.block_lines([[open_account("bob", 1)]])
     cluster.run("submit", "-", *PATIENT, input=payment)
@@ -222,7 +233,7 @@ def test_a_ledger_of_an_earlier_release_switches_on_the_rules(make_cluster, tmp_
     proposal = tmp_path / "rules.toml"
     members(network, "v0", "propose", "--rules", 1, proposal)
     members(network, "v0", "sign", "--yes", proposal)
-    members(network, "v0", "submit", *PATIENT, proposal)
+    submit(network, "v0", proposal)
     network.run("submit", "-", *PATIENT, "--node", "v0", input=group)
     network.converge()
     assert network.balance("new", "--node", "f0") == 5
