@@ -54,7 +54,7 @@ struct EngineOptions {
   // is taken for an unmounted volume: kNotFound, and nothing is written.
   std::map<std::string, std::string> store_directories;
   Hash ledger;
-  Hash validators;
+  Hash validators;  // Version 0's, which identify the directory whatever later headers name.
   std::uint64_t memory_bytes = std::uint64_t{256} << 20;
   std::size_t threads = 4;
   // How many of the newest versions to keep. Empty keeps them all.
@@ -267,6 +267,8 @@ class Engine {
   virtual Phase phase() const = 0;
   virtual std::optional<Committed> committed() const = 0;
   virtual CommitPoint floor() const = 0;
+  // The `validators` of version 0.
+  virtual Hash founders() const = 0;
   virtual Result<std::shared_ptr<const Snapshot>> ReadAt(Version version) const = 0;
   virtual Result<Header> HeaderAt(Version version) const = 0;
   // It works after version 0 has gone, unless the engine was restored and never given the proof, or

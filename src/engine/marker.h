@@ -35,15 +35,16 @@ namespace tallyfold {
 inline constexpr std::uint32_t kDataFormat = 4;
 // The state may name settlement rules, which change what an open, a transfer or a write does.
 inline constexpr std::uint64_t kRulesFeature = 4;
+inline constexpr std::uint64_t kMembersFeature = 8;  // The validators may have changed.
 inline constexpr std::uint64_t kCatalogFeature = 1;  // The hash of a catalog follows the body.
 // The vote log may hold seats, and a note of the pin.
 inline constexpr std::uint64_t kSeatsFeature = 16;
 // The catalog may list marks, snapshots and log positions, and records may end with high nodes.
 inline constexpr std::uint64_t kMarksFeature = 32;
-inline constexpr std::uint64_t kHorizonFeature =
-    2;  // The logs' horizons follow the catalog's hash.
-inline constexpr std::uint64_t kKnownFeatures =
-    kCatalogFeature | kHorizonFeature | kMarksFeature | kRulesFeature | kSeatsFeature;
+// The logs' horizons follow the catalog's hash.
+inline constexpr std::uint64_t kHorizonFeature = 2;
+inline constexpr std::uint64_t kKnownFeatures = kCatalogFeature | kHorizonFeature | kMarksFeature |
+                                                kRulesFeature | kSeatsFeature | kMembersFeature;
 
 enum class ArchiveState : std::uint8_t {
   kNone,  // Whatever is in the archive's directory belongs to whoever is building it.

@@ -34,6 +34,7 @@ std::vector<std::string> KeysOfShard(std::size_t shard, std::size_t count);
 struct TestBlock {
   Hash hash;
   BlockRecords records;
+  std::optional<Hash> validators;  // Unset keeps its parent's.
 
   // Adds a transaction that makes these writes.
   void AddTransaction(const std::vector<Write>& writes, std::string_view transaction = "t",

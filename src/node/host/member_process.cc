@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <functional>
 #include <memory>
 #include <optional>
 
@@ -59,7 +60,6 @@ ServerOptions ServerOptionsOf(const MemberSetup& setup, Headroom& headroom, Rece
   const std::uint64_t memory_bytes =
       std::max(setup.config.memory_bytes, setup.network.block_limit().least_memory_bytes());
   options.peers.max_reply_bytes = BlockLimit(memory_bytes).cost_bytes() / 2;
-  options.peers.validators = setup.network.Count(Role::kValidator);
   return options;
 }
 
@@ -107,6 +107,7 @@ class MemberProcess {
                            .memory_bytes = setup_.config.memory_bytes,
                            .block_limit = limit,
                            .headroom = &headroom_,
+                           .book = setup_.network.cards.get(),
                            .status = [this] { return Describe(); },
                            .ready = [this] { return IsReady(); },
                            .reload = [this] { return Reload(); }};
@@ -187,10 +188,9 @@ class MemberProcess {
     ReplicaOptions options;
     options.genesis = std::move(genesis);
     options.self = setup_.self;
-    if (setup_.member().role == Role::kValidator) {
-      options.key = setup_.signing_key;
-      TF_TRY(CheckPin(config, setup_.network));
-    }
+    options.key = setup_.signing_key;
+    options.epochs = Epochs();
+    if (setup_.member().role == Role::kValidator) TF_TRY(CheckPin(config, setup_.network));
     options.pin = config.pin;
     TF_ASSIGN(options.engine, EngineOptionsOf(config));
     TF_ASSIGN(options.engine.memory_bytes, EngineMemoryOf(setup_));
@@ -207,6 +207,12 @@ class MemberProcess {
     options.pending_submission_bytes =
         std::min<std::size_t>(options.pending_submission_bytes, config.memory_bytes / 32);
     TF_ASSIGN(replica_, Replica::Start(std::move(options), disk(), runtime_, transport()));
+    members_.Serve({.learn = std::bind_front(&Replica::LearnMembers, replica_.get()),
+                    .has_settled = [this](Version change) {
+                      const ReplicaStatus status = replica_->status();
+                      return status.acknowledged >= change ||
+                             (status.committed && status.committed->version > change);
+                    }});
     // Whatever keeps the node from this will fail the work too, with the right code.
     headroom_.SetCache(
         [this] { static_cast<void>(replica_->MakeRoom(setup_.config.memory_bytes)); });
@@ -219,6 +225,7 @@ class MemberProcess {
     options.genesis = std::move(genesis);
     options.self = setup_.self;
     options.key = setup_.signing_key;
+    options.epochs = Epochs();
     options.timing = config.timing;
     options.block_interval = config.block_interval;
     options.block_transactions = config.block_transactions;
@@ -226,7 +233,18 @@ class MemberProcess {
     options.queue_bytes = std::min<std::size_t>(options.queue_bytes, config.memory_bytes / 32);
     options.threads = config.threads.value_or(DefaultThreads(config.memory_bytes));
     TF_ASSIGN(orderer_, Orderer::Start(std::move(options), runtime_, transport()));
+    // Once a stub has the handover, it needs nothing from those who left.
+    members_.Serve({.learn = std::bind_front(&Orderer::LearnMembers, orderer_.get()),
+                    .has_settled = [](Version /*change*/) { return true; }});
     return {};
+  }
+
+  EpochHost Epochs() {
+    return {.known = setup_.network.cards->chain(), .link = [this](const MemberChain& chain) {
+              std::vector<NodeId> numbers = members_.Enter(chain);
+              gossip_.Wake();
+              return numbers;
+            }};
   }
 
   // A stub that stands by is doing its job.
@@ -240,15 +258,15 @@ class MemberProcess {
     const std::vector<Endpoint> members = EndpointsOf(members_.Members());
     v1::NodeStatus status;
     status.set_name(setup_.config.name);
-    status.mutable_role()->assign(RoleName(setup_.member().role));
     status.set_ledger(setup_.network.ledger_id);
     DescribePeers(server_.transport(), members, status);
     if (replica_) {
       DescribeReplica(*replica_, members, status);
       DescribeDisk(disk(), setup_.config.data_dir, status);
     } else {
-      const std::size_t validators = setup_.network.Count(Role::kValidator);
-      DescribeOrderer(*orderer_, std::span(members).first(validators), status);
+      std::vector<Endpoint> validators = members;
+      std::erase_if(validators, std::not_fn(&Endpoint::validates));
+      DescribeOrderer(*orderer_, validators, status);
     }
     members_.Describe(status);
     v1::Process& process = *status.mutable_process();

@@ -206,6 +206,7 @@ void DescribeReplica(const Replica& replica, std::span<const Endpoint> members,
   DescribeCounters(status.counters, *out.mutable_counters());
   Add(*out.mutable_gauges(), {{"pending_submissions", status.pending_submissions},
                               {"noted_version", Number(status.noted)},
+                              {"validates", status.validates ? 1 : 0},
                               {"healed", status.healed ? 1 : 0},
                               {"blank", status.blank ? 1 : 0},
                               {"pin_failing", status.pin_failing ? 1 : 0}});
@@ -226,6 +227,7 @@ void DescribeLineage(const Replica& replica, v1::Lineage& out) {
   out.set_certified_term(Number(status.certified_term));
   out.set_fence_term(Number(status.fence.term));
   out.set_fence_version(Number(status.fence.version));
+  out.set_closing(status.closing);
   const Engine* const engine = replica.engine();
   const std::optional<Committed> marked = engine != nullptr ? engine->committed() : std::nullopt;
   if (!marked) return;

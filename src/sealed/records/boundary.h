@@ -33,6 +33,7 @@ using RootVisitor = std::function<void(Version, const ShardRoots&)>;
 struct VersionEnd {
   Hash block;
   ShardRoots shard_roots;
+  std::optional<Hash> validators;  // Set if they are not its parent's.
 
   friend bool operator==(const VersionEnd&, const VersionEnd&) = default;
 };
