@@ -340,6 +340,36 @@ TEST(WithoutLogs, TheHorizonMovesUnderAReader) {
   });
 }
 
+TEST(WithoutLogs, FramesGoUnderAnExecutionThatBeganAfterTheHorizonRose) {
+  CrashRig::Run({}, [](CrashRig& rig) {
+    const std::vector<std::string> keys = LongKeys(2);
+    Twins twins(rig, StateOf(keys));
+    twins.Write(keys, Noise(2000));
+    twins.Write({}, "");
+    twins.Restart();
+    // The deletion waits for the first read. The second begins meanwhile, and outlasts it.
+    std::size_t reads = 0;
+    bool stalls = false;
+    rig.observe = [&](Operations operation, const std::string& path) {
+      if (operation == Operations::kRead && path.ends_with(".log") &&
+          std::exchange(stalls, false)) {
+        ++reads;
+        rig.runtime().Sleep(std::chrono::seconds(60));
+      }
+    };
+    const auto read_slowly = [&] {
+      stalls = true;
+      twins.CompareExecution(keys);
+    };
+    const std::unique_ptr<Thread> first = rig.runtime().Spawn("first", read_slowly);
+    rig.runtime().Sleep(std::chrono::seconds(30));
+    EXPECT_EQ(rig.engine().statistics().sealed.horizon, Version{2});
+    read_slowly();
+    EXPECT_EQ(reads, 2);
+    rig.observe = nullptr;
+  });
+}
+
 TEST(WithoutLogs, NoReadTakesALargeValueThatItDoesNotGive) {
   CrashRig::Run({}, [](CrashRig& rig) {
     const std::vector<std::string> keys = LongKeys(9);

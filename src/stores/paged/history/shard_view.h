@@ -48,8 +48,11 @@ class ShardView {
 
   // kPruned if the version is older than the base.
   Status CheckRetained() const;
-  // Whether pruning has replaced the base. If so, nothing that the view gave can be trusted.
-  bool stale() const { return shard_.base() != base_; }
+  // Whether the base has been replaced, or the log's start dropped. If so, nothing that the view
+  // gave can be trusted.
+  bool stale() const {
+    return shard_.base() != base_ || shard_.log().begin_position() != log_begin_;
+  }
 
   // Where this version ends in the log.
   Result<std::uint64_t> Bound();
@@ -119,6 +122,7 @@ class ShardView {
   const Subtree* const root_;
   TierMemo* const memo_;
   const std::shared_ptr<const Base> base_;
+  const std::uint64_t log_begin_ = shard_.log().begin_position();
   std::optional<std::uint64_t> bound_;
   std::deque<std::string> bytes_;
   std::vector<BucketRef> buckets_;
