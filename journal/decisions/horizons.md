@@ -7,7 +7,21 @@ A version takes a sector in each of 22 logs, which is 90,115 bytes on a disk wit
 
 ## What it gives
 
-RESULTS
+These are single runs with names of 64 digits, on a machine that had two to six times as much work as cores. Sizes are the blocks of the sealed files.
+
+| Load | Records | Marks | Tables | Lasting bytes | Goal |
+|---|---|---|---|---|---|
+| 986,000 versions of one transfer, on a million accounts | 217 | 121 | 21 | **359** a version | 1,000 |
+| 30,000 versions at 200 numbered transfers a second, 2.8 in each | 466 | 340 | 102 | **908** a version | 1,000, and its transactions |
+| 6.3 million Zipf transfers at 15,000 a second, on 10 million accounts | 78 | 44 | 25 | **147** a transfer | 220 |
+| 10.8 million, on 30 million accounts, which have the deeper marks | 79 | 60 | 26 | **165** a transfer | 220 |
+
+None of these ran long enough for a snapshot. Ten million versions and a hundred million transfers were not measured.
+
+An idle node's logs came to rest at 6 MB. Directories of 0.3.2, and of a build that sealed and deleted nothing, went from 73 and 317 MB of logs to the same.
+A start took 0.11 to 0.18 s at 28,000 versions, and 0.14 to 0.28 s at 986,000, with the files in memory. One more took 3.5 s, about when the run before it was ending. With 46,000 versions still in the logs it took 1.2 to 1.6 s.
+
+The logs peaked at 0.50 GB at 200 transfers a second, and at 0.55 to 0.75 GB at 15,000. Sealing did not keep up with a thousand versions a second on that machine, and the logs reached 1.9 GB before the load ended.
 
 ## Options
 
@@ -34,7 +48,7 @@ The sealer raises the horizons, so that no file can be given up between its chec
 
 - **A restored node's first version was in no file.** Sealing starts after the floor, since a file begins with the shard roots of the version before, which such a node never had. That version now gets a file of its own, which begins with no roots.
 - **A node that had once pruned never shrank.** An upgrade of real data showed it. Its shards' bases lay below the floor, where no table led, and a new base would not have freed a whole segment. Holding the horizons back now counts as a reason for one.
-- **A long merge let the logs grow.** One thread did both, and at 15,000 transfers a second the logs reached 1.5 GB behind a merge of 630 MB. Merges and snapshots now get a thread of their own, and sealing goes on beside one that lasts.
+- **A long merge let the logs grow.** One thread did both, and at 15,000 transfers a second the logs reached 1.6 GB behind merges of 630 MB. Merges and snapshots now get a thread of their own, and sealing goes on beside one that lasts. The same load then peaked at 0.55 GB, on a machine that was somewhat less busy.
 - **A file that was proved long ago may have rotted.** An upgraded node has months of sealed files that nothing has depended on. Each is read back before any frame that it replaces goes.
 - **A merge's inputs were deleted even if a restart found the output lost.** That was harmless while the logs held everything. They are now listed again.
 - **A directory with only sealed files counted as empty,** and its next start would have deleted them.

@@ -89,7 +89,9 @@ TEST(Retention, ASizeKeepsAboutThatMuchHistory) {
     ASSERT_OK(SealInRounds(rig, 0));
     for (int version = 1; version <= 64; ++version) {
       ASSERT_OK(rig.Commit(NoisyBlock(rig)));
-      if (version % 2 == 0) ASSERT_OK(rig.engine().Compact());
+      if (version % 2 == 0) {
+        ASSERT_OK(rig.engine().Compact());
+      }
       rig.Settle();
       const std::uint64_t bytes = BytesUnder(rig, CrashRig::kDirectory);
       EXPECT_LT(bytes, kLimitBytes * 4 / 3) << version;
@@ -109,7 +111,9 @@ TEST(Retention, ASizeThatIsSetLaterFreesAFullDiskOfSealedFilesOrOfOneLargeSegmen
       ASSERT_OK(SealInRounds(rig, 0));
       for (int version = 1; version <= 18; ++version) {
         ASSERT_OK(rig.Commit(NoisyBlock(rig)));
-        if (is_sealed && version % 2 == 0) ASSERT_OK(rig.engine().Compact());
+        if (is_sealed && version % 2 == 0) {
+          ASSERT_OK(rig.engine().Compact());
+        }
       }
       rig.Settle();
       Inject(rig, "full");

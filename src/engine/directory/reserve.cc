@@ -20,8 +20,8 @@ std::uint64_t ReserveBytes(const EngineOptions& options) {
 Reserve::Reserve(const Site& site)
     : site_(site),
       path_(JoinPath(site.options.directory, kReserveName)),
-      size_bytes_(ReserveBytes(site.options)),
-      mutex_(site.runtime) {}
+      mutex_(site.runtime),
+      size_bytes_(ReserveBytes(site.options)) {}
 
 Status Reserve::Take() {
   const std::lock_guard lock(mutex_);
