@@ -44,6 +44,7 @@ each design decision, with the options that lost and their figures. Both record 
 - [When a slow stub gives way](decisions/stub-handover.md)
 - [Stubs are known by key](decisions/stubs-by-key.md)
 - [Changing the validators while the ledger runs](decisions/changing-members.md)
+- [Entering an epoch with the engine running](decisions/entering-an-epoch.md)
 - [A change of members in the ledger's data](decisions/members-in-the-data.md)
 - [Cards, reloads and guests](decisions/cards.md)
 - [Spreading blocks to 300 nodes](decisions/dissemination.md)

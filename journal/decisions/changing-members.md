@@ -1,6 +1,6 @@
 # Changing the validators while the ledger runs
 
-Nothing here is built yet. These are the rules that the node is to follow, and the evidence for them.
+These are the rules, and the evidence for them. [Entering an epoch](entering-an-epoch.md) says how the node follows them.
 
 ## The problem
 
@@ -206,4 +206,6 @@ No model has signatures, snapshots, cards, clients' saved handovers or the rules
 A new model of one validator's copies (`copies.h`) has the pin's mark in permits and in a restore's fence, and damaged pins. Each is needed. It showed that the rules rested on two assumptions:
 that [every era reaches the pin](../bugs/an-unpinned-era-overrode-the-pin.md), and that [damage never repeats](../bugs/a-permit-overrode-the-same-damage-twice.md). The model of revivals now has the fence that voids a pin.
 
-The counts for doubled keys above are from before those three were mended. M5.2 takes no new seat on entering, and has not been checked against A12.3, which came with the first fix.
+The counts for doubled keys above are from before those three were mended. M5.2 takes no new seat on entering, and a validator that enters forgets which grants came before a seat (A12.3).
+With that, `twin forks-only epochs=01 begun losses=0` is complete to `a` in 396,034 states, and with `swift` to `abcd` in 4,037,669. Those lose no disk, so the evidence that matters is
+a schedule: A12.3's own fork, played in a new epoch, is stopped with the rule and happens without it.

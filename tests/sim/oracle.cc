@@ -140,6 +140,8 @@ void Oracle::CheckVoteLog(NodeId validator, const replica::VoteRecord& found) {
   for (const auto& [key, header] : known.votes) {
     const auto [version, turn] = key;
     const Term term = turn.second;
+    // A handover voids the votes that a superseded term left above its change.
+    if (turn.first < found.epoch && version > lists_.at(Number(turn.first) + 1).floor) continue;
     const auto logged = found.voted.find(version);
     const bool kept = logged != found.voted.end() &&
                       (logged->second.term > term ||
