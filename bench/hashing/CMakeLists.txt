@@ -1,6 +1,3 @@
 find_package(benchmark REQUIRED)
 add_executable(hashing_benchmark hashing_benchmark.cc)
 target_link_libraries(hashing_benchmark PRIVATE tallyfold_merkle benchmark::benchmark_main)
-if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
-  target_sources(hashing_benchmark PRIVATE interleaved_sha_ni.cc)
-endif()

@@ -56,12 +56,12 @@ void NodesInLanes(benchmark::State& state) {
 }
 BENCHMARK(NodesInLanes)->Arg(4)->Arg(5)->Arg(16)->Arg(1024);
 
-void NodesInAvx2Lanes(benchmark::State& state) {
+void NodesWithoutAvx512(benchmark::State& state) {
   hwy::DisableTargets(HWY_AVX3 | HWY_AVX3_DL);
   NodesInLanes(state);
   hwy::DisableTargets(0);
 }
-BENCHMARK(NodesInAvx2Lanes)->Arg(1024);
+BENCHMARK(NodesWithoutAvx512)->Arg(1024);
 
 void MessagesOneByOne(benchmark::State& state) {
   const ByteList messages = Entries(1024, state.range(0)).values;

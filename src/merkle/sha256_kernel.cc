@@ -5,9 +5,7 @@
 
 #include <algorithm>
 #include <array>
-#include <cstring>
 
-#include "base/check.h"
 #include "merkle/sha256_constants.h"
 
 #undef HWY_TARGET_INCLUDE
@@ -162,8 +160,6 @@ HWY_INLINE const Job& JobOfLane(std::span<const Job> jobs, std::size_t lane) {
   return jobs[std::min(lane, jobs.size() - 1)];
 }
 
-std::size_t LaneCount() { return kLanes; }
-
 void HashNodes(std::uint8_t tag, std::span<const NodeJob> jobs) {
   Sources lefts;
   Sources rights;
@@ -199,35 +195,21 @@ void HashNodes(std::uint8_t tag, std::span<const NodeJob> jobs) {
 }
 
 void HashMessages(std::span<const MessageJob> jobs) {
-  // Whole blocks are read where they lie. The rest of a message is copied out to be padded.
   const std::size_t block_count = BlockCount(jobs[0].size);
-  alignas(64) std::array<std::array<std::uint8_t, 2 * kBlockBytes>, kLanes> tails;
-  std::array<std::size_t, kLanes> whole_bytes;
-  Sources messages;
+  PaddedMessages messages;
   Targets targets;
   for (std::size_t lane = 0; lane < kLanes; ++lane) {
     const MessageJob& job = JobOfLane(jobs, lane);
-    messages[lane] = reinterpret_cast<const std::uint8_t*>(job.data);
+    messages.Set(lane, job);
     targets[lane] = job.out->bytes.data();
-    const std::size_t rest = job.size % kBlockBytes;
-    whole_bytes[lane] = job.size - rest;
-    auto& tail = tails[lane];
-    std::memset(tail.data(), 0, kBlockBytes);
-    std::memset(tail.data() + kBlockBytes, 0, kBlockBytes);
-    if (rest != 0) std::memcpy(tail.data(), job.data + whole_bytes[lane], rest);
-    tail[rest] = 0x80;
-    const std::uint64_t bits = __builtin_bswap64(job.size * 8);
-    std::memcpy(&tail[BlockCount(rest) * kBlockBytes - sizeof(bits)], &bits, sizeof(bits));
   }
 
   Words state[8];
   Start(state);
   for (std::size_t offset = 0; offset < block_count * kBlockBytes; offset += kBlockBytes) {
     Sources sources;
-    for (std::size_t lane = 0; lane < kLanes; ++lane) {
-      sources[lane] = offset < whole_bytes[lane] ? messages[lane] + offset
-                                                 : &tails[lane][offset - whole_bytes[lane]];
-    }
+    for (std::size_t lane = 0; lane < kLanes; ++lane)
+      sources[lane] = messages.BlockAt(lane, offset);
     Words block[16];
     LoadWords<16>(sources, block);
     Compress(state, block);
@@ -235,11 +217,14 @@ void HashMessages(std::span<const MessageJob> jobs) {
   StoreDigests(state, targets);
 }
 
+// A pass costs the same however few lanes are in use.
+Kernel VectorKernel() {
+  return {kLanes, kLanes == kMaxLanes ? 5 : kLanes, HashNodes, HashMessages};
+}
+
 #else
 
-std::size_t LaneCount() { return 0; }
-void HashNodes(std::uint8_t /*tag*/, std::span<const NodeJob> jobs) { TF_CHECK(jobs.empty()); }
-void HashMessages(std::span<const MessageJob> jobs) { TF_CHECK(jobs.empty()); }
+Kernel VectorKernel() { return {}; }
 
 #endif
 
@@ -249,17 +234,9 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace tallyfold::sha256_kernel {
 
-HWY_EXPORT(LaneCount);
-HWY_EXPORT(HashNodes);
-HWY_EXPORT(HashMessages);
+HWY_EXPORT(VectorKernel);
 
-std::size_t LaneCount() { return HWY_DYNAMIC_DISPATCH(LaneCount)(); }
-
-void HashNodes(std::uint8_t tag, std::span<const NodeJob> jobs) {
-  HWY_DYNAMIC_DISPATCH(HashNodes)(tag, jobs);
-}
-
-void HashMessages(std::span<const MessageJob> jobs) { HWY_DYNAMIC_DISPATCH(HashMessages)(jobs); }
+Kernel VectorKernel() { return HWY_DYNAMIC_DISPATCH(VectorKernel)(); }
 
 }  // namespace tallyfold::sha256_kernel
 #endif

@@ -10,12 +10,17 @@
 namespace tallyfold {
 namespace {
 
+using sha256_kernel::Kernel;
 using sha256_kernel::kMaxLanes;
 using sha256_kernel::MessageJob;
 
-// A pass of the kernel costs the same however few lanes are in use. Below this many, hashing one
-// by one is faster.
-constexpr std::size_t MinBusyLanes(std::size_t lanes) { return lanes == kMaxLanes ? 5 : lanes; }
+// The SHA instructions are slower than sixteen vector lanes, and faster than eight.
+Kernel FastestKernel() {
+  const Kernel vectors = sha256_kernel::VectorKernel();
+  if (vectors.lanes == kMaxLanes) return vectors;
+  const Kernel instructions = sha256_kernel::InstructionKernel();
+  return instructions.lanes != 0 ? instructions : vectors;
+}
 
 // Longer messages seldom find others of their length to share a pass with.
 constexpr std::size_t kMaxLaneBlocks = 32;
@@ -25,13 +30,13 @@ class MessageBatcher {
  public:
   void Add(std::string_view message, Hash& out) {
     const std::size_t blocks = sha256_kernel::BlockCount(message.size());
-    if (blocks > kMaxLaneBlocks || lanes_ == 0) {
+    if (blocks > kMaxLaneBlocks || kernel_.lanes == 0) {
       out = Sha256(message);
       return;
     }
     const std::size_t sort = blocks - 1;
     waiting_[sort][counts_[sort]++] = {message.data(), message.size(), &out};
-    if (counts_[sort] == lanes_) Run(sort);
+    if (counts_[sort] == kernel_.lanes) Run(sort);
   }
 
   void Finish() {
@@ -43,15 +48,15 @@ class MessageBatcher {
  private:
   void Run(std::size_t sort) {
     const std::span<const MessageJob> jobs(waiting_[sort].data(), counts_[sort]);
-    if (jobs.size() >= MinBusyLanes(lanes_)) {
-      sha256_kernel::HashMessages(jobs);
+    if (jobs.size() >= kernel_.least_jobs) {
+      kernel_.hash_messages(jobs);
     } else {
       for (const MessageJob& job : jobs) *job.out = Sha256({job.data, job.size});
     }
     counts_[sort] = 0;
   }
 
-  const std::size_t lanes_ = sha256_kernel::LaneCount();
+  const Kernel kernel_ = FastestKernel();
   std::array<std::uint8_t, kMaxLaneBlocks> counts_{};
   std::array<std::array<MessageJob, kMaxLanes>, kMaxLaneBlocks> waiting_;
 };
@@ -67,13 +72,13 @@ void HashMessages(const Messages& messages, std::span<Hash> out) {
 // Runs job_at(0) to job_at(count - 1), in order.
 template <typename JobAt>
 void HashNodes(std::uint8_t tag, std::size_t count, const JobAt& job_at) {
-  const std::size_t lanes = sha256_kernel::LaneCount();
+  const Kernel kernel = FastestKernel();
   std::array<NodeJob, kMaxLanes> jobs;
   std::size_t done = 0;
-  while (lanes != 0 && count - done >= MinBusyLanes(lanes)) {
-    const std::size_t busy = std::min(lanes, count - done);
+  while (kernel.lanes != 0 && count - done >= kernel.least_jobs) {
+    const std::size_t busy = std::min(kernel.lanes, count - done);
     for (std::size_t lane = 0; lane < busy; ++lane) jobs[lane] = job_at(done++);
-    sha256_kernel::HashNodes(tag, {jobs.data(), busy});
+    kernel.hash_nodes(tag, {jobs.data(), busy});
   }
   for (; done < count; ++done) {
     const NodeJob job = job_at(done);

@@ -1,6 +1,6 @@
 #pragma once
 
-// SHA-256 of many independent messages, side by side in the widest vector lanes that the
+// SHA-256 of many independent messages, side by side in the fastest way that the
 // processor has. Batches of 64 or more run at full speed, and a small one costs no more than
 // hashing its messages one by one. Any thread may call these.
 

@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "merkle/sha256_kernel.h"
 #include "merkle/sha256_lanes.h"
 #include "support/expect.h"
 #include "support/model.h"
@@ -106,6 +107,33 @@ TEST_P(LanesTest, TwoListsInPlace) {
     std::vector<Hash> out = right;
     Sha256Nodes(tag, left, out, out);
     for (std::size_t i = 0; i < count; ++i) ASSERT_EQ(out[i], ExpectedNode(tag, left[i], right[i]));
+  }
+}
+
+// The tests above reach only the kernel that is fastest here.
+TEST_P(LanesTest, EachKernelWithEveryNumberOfJobs) {
+  for (const auto& kernel : {sha256_kernel::VectorKernel(), sha256_kernel::InstructionKernel()}) {
+    for (std::size_t count = 1; count <= kernel.lanes; ++count) {
+      const std::vector<Hash> children = RandomHashes(2 * count);
+      std::vector<Hash> out = children;
+      std::vector<NodeJob> nodes(count);
+      for (std::size_t i = 0; i < count; ++i) nodes[i] = {&out[2 * i], &out[2 * i + 1], &out[i]};
+      const auto tag = static_cast<std::uint8_t>(count * 15);
+      kernel.hash_nodes(tag, nodes);
+      for (std::size_t i = 0; i < count; ++i) {
+        ASSERT_EQ(out[i], ExpectedNode(tag, children[2 * i], children[2 * i + 1]));
+      }
+
+      // These sizes all take three blocks, of which one or two need padding.
+      std::vector<std::string> messages(count);
+      std::vector<sha256_kernel::MessageJob> jobs(count);
+      for (std::size_t i = 0; i < count; ++i) {
+        messages[i] = RandomBytes(random_, 120 + random_() % 64);
+        jobs[i] = {messages[i].data(), messages[i].size(), &out[i]};
+      }
+      kernel.hash_messages(jobs);
+      for (std::size_t i = 0; i < count; ++i) ASSERT_EQ(out[i], ModelSha256(messages[i]));
+    }
   }
 }
 
