@@ -14,7 +14,10 @@ constexpr std::size_t kMostPagesPerRound = 4096;
 constexpr std::size_t kShardMemoryPerPage = 24 << 10;
 constexpr std::size_t kGapBytesPerRound = 4 << 20;
 
-constexpr std::size_t kPagesPerTask = 96;
+// A small block waits for its pages to be hashed, so even its few are shared out.
+constexpr std::size_t kLeastPagesPerTask = 32;
+constexpr std::size_t kMostPagesPerTask = 96;
+constexpr std::size_t kWantedTasks = 8;
 // Enough to fill the lanes at every height, and few enough to stay in the processor's cache.
 constexpr std::size_t kPagesPerGroup = 16;
 constexpr std::size_t kLargestBodyBytes = 1 << PageAddress::kLengthBits;
@@ -67,10 +70,12 @@ Status LoadFromPages(std::span<BucketHandle* const> handles,
 Status LoadRound(Disk& disk, std::span<BucketHandle* const> handles, const LoadOptions& options) {
   std::vector<std::string_view> pages;
   TF_ASSIGN(const AlignedBuffer buffer, ReadPages(disk, handles, options.gap_bytes, pages));
-  const std::size_t task_count = (handles.size() + kPagesPerTask - 1) / kPagesPerTask;
+  const std::size_t per_task =
+      std::clamp(handles.size() / kWantedTasks, kLeastPagesPerTask, kMostPagesPerTask);
+  const std::size_t task_count = (handles.size() + per_task - 1) / per_task;
   const auto task = [&](std::size_t index) {
-    const std::size_t begin = index * kPagesPerTask;
-    const std::size_t count = std::min(kPagesPerTask, handles.size() - begin);
+    const std::size_t begin = index * per_task;
+    const std::size_t count = std::min(per_task, handles.size() - begin);
     return LoadFromPages(handles.subspan(begin, count), std::span(pages).subspan(begin, count),
                          options.cache);
   };
