@@ -14,6 +14,7 @@ each design decision, with the options that lost and their figures. Both record 
 - [One state layout, taken up in place](decisions/one-state-layout.md)
 - [Small changes to the large case, each by itself](decisions/small-speed-changes.md)
 - [Rebuilding the tree and the cache](decisions/rebuilt-tree.md)
+- [Following the large case to the disk's limit](decisions/disk-limit.md)
 - [Opening a ledger with a billion accounts](decisions/opening-a-billion.md)
 - [The commit's path outside the tree](decisions/commit-path.md)
 - [Hashing](decisions/hashing.md)

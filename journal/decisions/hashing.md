@@ -22,12 +22,12 @@ other jobs were sharing. They are medians of five to nine runs, whose spread was
 | Highway, 8 lanes of AVX2 | 88 |
 | **Highway, 16 lanes of AVX-512** | **28** |
 
-Sixteen lanes won. The interleaved code stays in the benchmark. Single hashes use the deprecated
+Sixteen lanes won. Single hashes use the deprecated
 calls, which need no code of ours for each processor.
 
-The choice has a cost: on a processor with SHA instructions and no AVX-512, the interleaved code
-would be twice as fast as what we run. Those eight-lane figures are from this same processor with
-AVX-512 switched off; no older one was measured. On Arm we hash one by one through OpenSSL.
+Those eight-lane figures are from this same processor with AVX-512 switched off. At first a processor
+with SHA instructions and no AVX-512 ran them too, which [proved dear](disk-limit.md), so it now
+interleaves two nodes. On Arm we hash one by one through OpenSSL.
 
 I expected interleaving to double the SHA instructions' rate. It gave 15%, presumably because the
 processor already overlaps neighbouring nodes by itself.

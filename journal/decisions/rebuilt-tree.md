@@ -73,7 +73,7 @@ The nodes, the slots and changing in place were written together, and were not t
 
 ## Wrong guesses, and what is left
 
-- We expected about 30 µs. On tmpfs a half-size state took 37, with a flat profile: SHA-256 16%, the kernel 20%, zstd 7%, signatures 6%, and no function of the tree above 2.5%. The quiet machines take 20 µs more, for old and new code alike. We did not find out why.
+- We expected about 30 µs. On tmpfs a half-size state took 37, with a flat profile: SHA-256 16%, the kernel 20%, zstd 7%, signatures 6%, and no function of the tree above 2.5%. The quiet machines take 20 µs more, for old and new code alike. The cause was [found later](disk-limit.md).
 - Changing in place should have helped the cached case. But an entry's length changes with its chain, so half a bucket still moves, and cache misses cost what they did.
 - A cache far over its limit first gave up its whole sample, hot keys included. It now gives up half at most.
 - The scan for hot keys was not what held uniform traffic back. It ran at 43,800 after 20 s too, in one disturbed run, at 86,000 reads a second.

@@ -41,7 +41,7 @@ The machine had four to five times as much work as cores.
 | Versions sealed, of 9,000, by the one sealing that falls due | 5,880, 6,300, 6,300 | |
 
 It keeps up: in the third run, which was watched, 63 s of load were sealed and merged in 19 s. The effect on the p99 is not settled. The machine's noise is as large as the difference,
-and the second run's stall is unexplained. The peak grew by about 40 MB, which is more than the sealer's thirty-second, though far from the bound.
+and the second run's stall is unexplained, though it [did not recur on a quiet machine](disk-limit.md#sealing). The peak grew by about 40 MB, which is more than the sealer's thirty-second, though far from the bound.
 In single runs with a million accounts, it stayed 230 to 400 versions behind at 100,000 a second, and flat out it fell back to one thread for 8 of 14 ranges.
 
 A model-labelled review found that workers could take half of the sealer's memory, that a loop's thread count does not limit workers that are already awake, so merges need a pool of their own size,
