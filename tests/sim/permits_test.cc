@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "protocol/window.h"
 #include "sim/revival.h"
 
 namespace tallyfold::sim {

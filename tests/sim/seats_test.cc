@@ -201,6 +201,27 @@ TEST_P(SecondProcess, TheEarlierOneStandsDownThoughTheLaterHasRestartedSince) {
   Scenario::Run(body, GetParam());
 }
 
+// M5.2. It has to heal again in the new epoch, but is no later process for that.
+TEST_P(SecondProcess, TheEarlierOneStandsDownThoughItHasEnteredAnEpochSince) {
+  const auto body = [](Scenario& s) {
+    s.BringAll();
+    s.AwaitServing(s.replicas(), s.Pay(kB));
+    const std::unique_ptr<Twin> twin = Supersede(s, kA);
+    s.Stop(kA, Ending::kClean);
+    s.Bring({kA});
+    Change(s, kB, s.replicas());
+    AwaitHealed(s, s.replicas(), Epoch{1});
+    s.on_message = [&](NodeId from, NodeId to, const wire::Message& message) {
+      if (to == kA && Is<wire::Seated>(&message)) twin->Tell(from, std::get<wire::Seated>(message));
+    };
+    LeaveWithoutACommit(s, *twin);
+    ExpectNoSecondLedger(s);
+    EXPECT_THAT(twin->status().reason, HasSubstr("another process has the same key"));
+    s.StopAll(Ending::kKill);
+  };
+  RunWithNewcomers(0, body, GetParam());
+}
+
 // The stub of that term has not heard of the seat, and would count votes that A knows nothing of.
 TEST_P(SecondProcess, AHealerClosesATermThatWasWonBetweenItsRounds) {
   const auto body = [](Scenario& s) {

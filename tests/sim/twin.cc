@@ -11,6 +11,7 @@ Twin::Twin(Cluster& cluster, NodeId validator, Options options)
     : cluster_(cluster), self_(validator), options_(options), disk_(NewMemoryDisk()) {
   const std::string data(kDataDirectory);
   if (options.copies_data) TF_CHECK(CopyAll(cluster.files(self_), data, *disk_, data).ok());
+  TF_CHECK(CreateDirectories(*disk_, ParentOf(kPinPath)).ok());
   replica_ = *Replica::Start(cluster.OptionsOf(self_), *disk_, cluster.runtime(), *this);
   cluster.SetTap(self_, [this](NodeId from, const wire::Message& message, Epoch epoch) {
     if (!Admits(from, message)) return;

@@ -27,7 +27,7 @@ class Twin final : public Transport {
   // From now on it hears only these, is heard only by them, and is told of no seat.
   void Seclude(std::set<NodeId> company);
   void Tell(NodeId from, const wire::Seated& seated) {
-    replica_->OnMessage(from, wire::Encode(seated));
+    replica_->OnMessage(from, wire::Encode(seated, status().epoch));
   }
   ReplicaStatus status() const { return replica_->status(); }
 

@@ -111,7 +111,8 @@ bool Voter::IsResting(Time now) const {
 
 void Voter::BeginHealing() {
   health_ = Health::kUnhealed;
-  if (!keeps_seat_ || outranked()) seat_.reset();
+  keeps_seat_ = keeps_seat_ && !outranked();
+  if (!keeps_seat_) seat_.reset();
 }
 
 // A permit's term outranks the seats that blank disks have forgotten.
@@ -140,7 +141,7 @@ void Voter::LearnSeats(std::span<const wire::Seating> seatings) {
   KeepSeats(seatings);
   if (!outranked()) return;
   const wire::Seat displaced = seats_.Of(context_.self())->displaced;
-  const bool is_twice_outranked = healed() && displaced.number > seat_->number;
+  const bool is_twice_outranked = has_healed_with_seat() && displaced.number > seat_->number;
   if (displaced.boot != boot_ && !is_twice_outranked) return;
   context_.Log(
       Severity::kError,
@@ -163,7 +164,6 @@ void Voter::FinishHealing(const std::map<Version, VoteRecord::Voted>& adopted) {
   record_.blank = false;
   must_write_ = true;
   health_ = Health::kSyncing;
-  keeps_seat_ = false;
   healing_write_ = writes_started_ + 1;
 }
 
@@ -437,7 +437,10 @@ void Voter::StartWrite() {
     secured_ = std::max(secured_, holds);
     secured_term_ = holds_term;
     blank_on_disk_ = blank;
-    if (health_ == Health::kSyncing && healing_write_ <= write) health_ = Health::kHealed;
+    if (health_ == Health::kSyncing && healing_write_ <= write) {
+      health_ = Health::kHealed;
+      keeps_seat_ = false;
+    }
     if (term == voting_term_) logged_ = std::max(logged_, through);
     if (promise_ && !promise_->durable && promise_->write <= write) {
       promise_->durable = true;

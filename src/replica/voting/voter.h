@@ -150,6 +150,7 @@ class Voter {
   // It writes the log afresh, as a blank disk, and heals again under a new boot id.
   void BecomeBlank();
   void OnLogLost();
+  bool has_healed_with_seat() const { return healed() || keeps_seat_; }
   void KeepSeats(std::span<const wire::Seating> seatings);
   void DrivePin();
   void NoteClaimant(NodeId stub, Time now);

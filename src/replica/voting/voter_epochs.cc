@@ -128,8 +128,8 @@ void Voter::ShowClosing(NodeId asker) {
 
 void Voter::Leave() {
   holds_handover_ = false;
+  keeps_seat_ = has_healed_with_seat();
   health_ = Health::kUnhealed;
-  keeps_seat_ = seat_.has_value();
   if (!open_) seats_ = {};
   promise_.reset();
   claimant_.reset();
@@ -183,6 +183,7 @@ void Voter::EnterRecord() {
   if (!is_added) return;
   record_.blank = blank_on_disk_ = true;
   seat_.reset();
+  keeps_seat_ = false;
 }
 
 }  // namespace tallyfold::replica
