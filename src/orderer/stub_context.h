@@ -39,7 +39,7 @@ struct StubContext {
                                                         options.self, handovers.chain()));
     genesis = view->genesis();
     messenger.Enter(view);
-    seats = seats.CarriedOver(earlier->chain().newest(), view->chain().newest());
+    seats = seats.CarriedOver(view->chain(), earlier->epoch());
     clock = QuorumClock(genesis.quorum());
     returned.reset();
   }

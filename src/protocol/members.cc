@@ -78,6 +78,11 @@ const Handover& MemberChain::HandoverInto(Epoch epoch) const {
   return links_[Number(epoch)]->handover;
 }
 
+bool MemberChain::ListsThroughout(const PublicKey& key, Epoch first) const {
+  return std::ranges::all_of(std::span(links_).subspan(Number(first)),
+                             [&](const auto& link) { return link->set.PlaceOf(key).has_value(); });
+}
+
 const ValidatorSet& MemberChain::At(Version version) const {
   const auto later = std::partition_point(links_.begin() + 1, links_.end(), [&](const auto& link) {
     return link->handover.version() < version;

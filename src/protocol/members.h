@@ -64,6 +64,8 @@ class MemberChain {
   // The version of the newest change, or 0.
   Version floor() const { return links_.back()->handover.version(); }
 
+  // Whether every epoch from `first` on lists the key.
+  bool ListsThroughout(const PublicKey& key, Epoch first) const;
   // Who certifies that version, as far as this chain knows.
   const ValidatorSet& At(Version version) const;
   // Whom the header names. It is null for another ledger's header, or a later epoch's.

@@ -36,14 +36,14 @@ std::vector<wire::Seating> Seats::List() const {
   return seatings;
 }
 
-Seats Seats::CarriedOver(const MemberRecord& earlier, const MemberRecord& later) const {
+Seats Seats::CarriedOver(const MemberChain& chain, Epoch from) const {
+  const std::vector<PublicKey>& keys = chain.Of(from).validators;
   Seats carried;
   for (wire::Seating seating : List()) {
-    if (Number(seating.validator) >= earlier.validators.size()) continue;
-    if (const auto place = later.PlaceOf(earlier.validators[Number(seating.validator)])) {
-      seating.validator = Genesis::Validator(*place);
-      carried.Learn({&seating, 1});
-    }
+    const std::size_t place = Number(seating.validator);
+    if (place >= keys.size() || !chain.ListsThroughout(keys[place], from)) continue;
+    seating.validator = Genesis::Validator(*chain.newest().PlaceOf(keys[place]));
+    carried.Learn({&seating, 1});
   }
   return carried;
 }

@@ -25,8 +25,8 @@ class Seats {
   // The latest that it has heard of.
   std::optional<wire::Seating> Of(NodeId validator) const;
   std::vector<wire::Seating> List() const;
-  // The seats of the keys that are in both lists, at their places in the later one (M5.2).
-  Seats CarriedOver(const MemberRecord& earlier, const MemberRecord& later) const;
+  // The seats of the keys that have stayed since that epoch, at their newest places (M5.2).
+  Seats CarriedOver(const MemberChain& chain, Epoch from) const;
   // Equal for two members only if they know the same seats.
   std::uint64_t mark() const { return mark_; }
 

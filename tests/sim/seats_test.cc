@@ -313,6 +313,30 @@ TEST(Seats, AProcessThatGetsNoMessagesFindsOutByACall) {
   });
 }
 
+// D sleeps while A leaves and joins again, so only D could remember A's earlier seats.
+TEST(Seats, ASleeperBringsBackNoneOfAKeyThatLeft) {
+  RunWithNewcomers(1, [](Scenario& s) {
+    s.BringAll();
+    Change(s, kB, s.replicas());
+    for (int start = 0; start < 2; ++start) {
+      s.Pay(kB);
+      s.Stop(kA, Ending::kClean);
+      s.Bring({kA});
+    }
+    s.AwaitServing(s.replicas(), s.Pay(kB));
+    s.Stop(kD, Ending::kClean);
+    Change(s, kB, {kB, kC, kD, kE});
+    AwaitHealed(s, {kB, kC, kE}, Epoch{2});
+    Change(s, kB, s.replicas());
+    AwaitHealed(s, {kA}, Epoch{3});
+    s.Bring({kD});
+    s.Stop(kE, Ending::kKill);
+    for (const NodeId stub : s.stubs()) s.Stop(stub, Ending::kKill);
+    s.Start(kStub);
+    s.AwaitServing({kA}, s.Pay(kB));
+  });
+}
+
 TEST(Seats, ALaterSeatOfADeadProcessOnlyMakesItHealAgain) {
   Scenario::Run([](Scenario& s) {
     s.BringAll();

@@ -14,13 +14,11 @@
 namespace tallyfold::replica {
 namespace {
 
-// How many of the epochs from `first` on list the key.
-std::uint64_t CountListings(const MemberChain& chain, Epoch first, const PublicKey& key) {
-  std::uint64_t listings = 0;
-  for (Epoch epoch = first; epoch <= chain.epoch(); epoch = Next(epoch)) {
-    if (chain.Of(epoch).PlaceOf(key)) ++listings;
+bool WasEverListed(const MemberChain& chain, const PublicKey& key) {
+  for (Epoch epoch{0}; epoch <= chain.epoch(); epoch = Next(epoch)) {
+    if (chain.Of(epoch).PlaceOf(key)) return true;
   }
-  return listings;
+  return false;
 }
 
 }  // namespace
@@ -158,7 +156,7 @@ void Voter::DriveEntering(Time now) {
 // A key that no epoch has listed has no pin.
 bool Voter::SecureHandover(Time now) {
   const MemberChain& chain = context_.view->chain();
-  if (!context_.has_key() || CountListings(chain, Epoch{0}, record_.owner) == 0) return true;
+  if (!context_.has_key() || !WasEverListed(chain, record_.owner)) return true;
   pin_.SetHandover(chain.HandoverInto(chain.epoch()));
   pin_.Drive(now);
   const std::optional<Handover>& saved = pin_.saved().handover;
@@ -172,14 +170,13 @@ void Voter::EnterRecord() {
   const Certificate& last = chain.HandoverInto(Next(left)).certificate;
   record_.voted.erase(record_.voted.upper_bound(last.header.version), record_.voted.end());
   context_.origins.ForgetAbove(last.term);
-  seats_ = seats_.CarriedOver(chain.Of(left), chain.newest());
+  seats_ = seats_.CarriedOver(chain, left);
   unwritten_ = {};
   record_.term = std::max(record_.term, context_.view->floor_term());
   term_is_unused_ = committer_.certified() <= chain.floor();
   if (!context_.is_validator()) return;
   must_write_ = must_replace_ = true;
-  const bool is_added =
-      CountListings(chain, left, record_.owner) <= Number(chain.epoch()) - Number(left);
+  const bool is_added = !chain.ListsThroughout(record_.owner, left);
   if (!is_added) return;
   record_.blank = blank_on_disk_ = true;
   seat_.reset();
