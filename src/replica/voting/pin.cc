@@ -42,6 +42,7 @@ Result<Pin> ReadPin(Disk& disk, const std::string& path, const Genesis& genesis,
     pin.epoch = Epoch{reader.ReadVarint()};
     if (reader.ReadBool()) pin.handover = ReadHandover(reader);
     if (reader.ReadBool()) pin.closing = ReadHandover(reader);
+    pin.damage_stamp = reader.ReadVarint();
   }
   pin.later_fields = reader.rest();
   if (!reader.ok()) return Error(Code::kCorrupt, "the pin {} is malformed", path);
@@ -57,7 +58,7 @@ Result<Pin> ReadPin(Disk& disk, const std::string& path, const Genesis& genesis,
 Status WritePin(Disk& disk, const std::string& path, const Genesis& genesis, const PublicKey& key,
                 const Pin& pin) {
   std::string contents;
-  const bool has_epochs = pin.first_open_epoch() > Epoch{0};
+  const bool has_epochs = pin.first_open_epoch() > Epoch{0} || pin.damage_stamp != 0;
   PutByte(contents, has_epochs ? kFormat : kFormatOfEpochZero);
   PutBytes(contents, OwnerOf(genesis, key));
   PutVarint(contents, Number(pin.term));
@@ -70,6 +71,7 @@ Status WritePin(Disk& disk, const std::string& path, const Genesis& genesis, con
       PutByte(contents, one->has_value());
       if (*one) PutHandover(contents, **one);
     }
+    PutVarint(contents, pin.damage_stamp);
   }
   return WriteCheckedFile(disk, path, contents + pin.later_fields);
 }

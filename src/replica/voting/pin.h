@@ -26,6 +26,8 @@ struct Pin {
   // These two may run ahead of the disk (M5.4).
   std::optional<Handover> handover;  // The newest.
   std::optional<Handover> closing;   // Its own, until a handover ends that epoch.
+  // Random if they replaced a damaged pin, and 0 once the validator has healed (A13.2).
+  std::uint64_t damage_stamp = 0;
 
   // That of its commit point, if that was certified in this epoch, and otherwise 0.
   std::uint64_t EraOfCommit(Epoch in, Version floor) const {

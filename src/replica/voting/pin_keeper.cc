@@ -20,9 +20,10 @@ Status PinKeeper::Load(CommitPoint marked, VoteRecord& votes) {
   const ReplicaOptions& options = context_.options;
   const Result<Pin> found =
       ReadPin(context_.disk, options.pin, options.genesis, options.key->public_key());
-  if (found.status().code() == Code::kCorrupt) {
+  if (found.ok() ? found->damage_stamp != 0 : found.status().code() == Code::kCorrupt) {
     context_.Log(Severity::kWarning, "its disk is blank until it has healed, since {}",
-                 found.status().message());
+                 found.ok() ? "its pin was damaged" : found.status().message());
+    loaded_ = found.ok() ? *found : Pin{.damage_stamp = context_.runtime.Random() | 1};
     votes.blank = true;
     return RemoveOutdatedPermit();
   }
@@ -72,6 +73,7 @@ void PinKeeper::Set(Term term, const Committed& committed) {
   // No permit can give anything up before the first commit.
   if (header.version == Version{0} && pin_.version == Version{0} && EraOf(term) == EraOf(pin_.term))
     return;
+  pin_.damage_stamp = 0;
   pin_.epoch = context_.epoch();
   pin_.term = term;
   pin_.version = header.version;

@@ -1,0 +1,50 @@
+// What pins must keep across a change of the validators (A13, M3, M5).
+
+#include <gmock/gmock.h>
+
+#include "disk/files.h"
+#include "sim/changes.h"
+#include "sim/revival.h"
+
+namespace tallyfold::sim {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+using Ending = Cluster::Ending;
+
+// Each start saves the handover in the pin, long before the validator has healed.
+TEST(Members, ADamagedPinKeepsAnOldCopyBlankAtEveryStart) {
+  RunWithNewcomers(0, [](Scenario& s) {
+    const std::vector copied = {kA, kB, kC};
+    s.BringAll();
+    Change(s, kA, s.replicas());
+    const Version old = s.Pay(kA);
+    s.AwaitServing(s.replicas(), old);
+    s.StopAll(Ending::kClean);
+    for (const NodeId validator : copied) s.SaveImage(validator);
+    s.BringAll();
+    const Version last = s.Pay(kA, 2);
+    s.AwaitServing(s.replicas(), last);
+    s.StopAll(Ending::kClean);
+    for (const NodeId validator : copied) {
+      ASSERT_OK(WriteRawFile(s.disk(validator), kPinPath, "no longer a pin"));
+    }
+    for (int start = 0; start < 2; ++start) {
+      for (const NodeId validator : copied) s.RestoreImage(validator, Cluster::Image::kDataOnly);
+      for (const NodeId member : {kA, kB, kC, kStub}) s.Start(member);
+      s.Sleep(5s);
+      EXPECT_THAT(s.StatusOf(kA).reason, HasSubstr("have blank disks"));
+      s.StopAll(Ending::kClean);
+    }
+
+    GivePermits(s, copied, {.version = last, .term = kSecondEra, .epoch = Epoch{1}});
+    s.BringAll();
+    EXPECT_EQ(s.Pay(kA), Next(last));
+    s.StopAll(Ending::kClean);
+    s.Bring(copied);
+  });
+}
+
+}  // namespace
+}  // namespace tallyfold::sim
