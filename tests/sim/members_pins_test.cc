@@ -46,5 +46,29 @@ TEST(Members, ADamagedPinKeepsAnOldCopyBlankAtEveryStart) {
   });
 }
 
+// The kill leaves a pin that reads back, and that a power cut would take away.
+TEST(Members, NoClosingIsSentFromAPinThatWasNeverSynced) {
+  RunWithNewcomers(0, [](Scenario& s) {
+    s.Bring({kA, kB, kC, kStub});
+    s.Pay(kA);
+    s.Sleep(2s);
+    const Fault unsynced{.operations = Operations::kSyncDirectory,
+                         .path = "/keys",
+                         .times = Fault::kForever,
+                         .effect = Fault::Effect::kNone};
+    s.disk(kC).Inject(unsynced);
+    s.replica(kA)->Submit(s.ChangeTo({kA, kB}), kPatience, [](const auto&) {});
+    s.Await([&] { return s.StatusOf(kA).closed && s.StatusOf(kC).pin_failing; });
+    s.Sleep(2s);
+    s.Stop(kC, Ending::kKill);
+    s.disk(kC).Inject(unsynced);
+    s.Start(kC);
+    s.Sleep(3s);
+    EXPECT_EQ(s.chain().epoch(), Epoch{0});
+    s.disk(kC).ClearFaults();
+    AwaitHealed(s, {kA, kB}, Epoch{1});
+  });
+}
+
 }  // namespace
 }  // namespace tallyfold::sim

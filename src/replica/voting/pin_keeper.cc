@@ -52,6 +52,13 @@ Status PinKeeper::Load(CommitPoint marked, VoteRecord& votes) {
   return RemoveOutdatedPermit();
 }
 
+// The last write may be only in the cache, so it writes again whatever that may have added.
+void PinKeeper::Open() {
+  pin_ = saved_ = loaded_;
+  saved_.closing.reset();
+  if (saved_.first_open_epoch() > saved_.epoch) saved_.handover.reset();
+}
+
 // A validator that has healed removes its permit, so only a copy can hold one for an earlier pin.
 Status PinKeeper::RemoveOutdatedPermit() {
   const std::string& directory = context_.options.engine.directory;

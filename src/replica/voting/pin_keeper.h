@@ -21,7 +21,7 @@ class PinKeeper {
   // Blocks, and may run on any thread. If the disk is behind the pin, or the pin is damaged, it
   // marks `votes` as blank. Open then takes what it has read.
   Status Load(CommitPoint marked, VoteRecord& votes);
-  void Open() { pin_ = saved_ = loaded_; }
+  void Open();
 
   // Only for a validator that has healed, and so may lower its pin. Both values are durable.
   void Set(Term term, const Committed& committed);
