@@ -70,5 +70,26 @@ TEST(Members, NoClosingIsSentFromAPinThatWasNeverSynced) {
   });
 }
 
+// The founders' keys are stolen once they have retired, and sign another first handover.
+TEST(Members, AnEmptiedValidatorEntersByNoRivalOfItsPinsHandover) {
+  RunWithNewcomers(0, [](Scenario& s) {
+    s.BringAll();
+    Change(s, kA, {kA, kB});
+    AwaitHealed(s, {kA, kB}, Epoch{1});
+    Handover rival = s.chain().HandoverInto(Epoch{1});
+    rival.record.validators.resize(1);
+    for (auto& [closer, signature] : rival.closings) {
+      signature = Cluster::KeyOf(closer).Sign(ClosingMessage(rival.header(), rival.record));
+    }
+    s.StopAll(Ending::kClean);
+    s.Wipe(kA);
+    s.Start(kA);
+    s.network().Inject(kD, kA, wire::Encode(wire::Handovers{{rival}}, Epoch{1}));
+    s.AwaitState(kA, ReplicaState::kStarting);
+    s.Sleep(3s);
+    EXPECT_THAT(s.StatusOf(kA).reason, HasSubstr("its pin holds another handover to epoch 1"));
+  });
+}
+
 }  // namespace
 }  // namespace tallyfold::sim

@@ -142,6 +142,8 @@ class Voter {
   enum class Absence : std::uint8_t { kNone, kEntering, kLacksHandovers, kVoid, kEnding };
 
   Absence absence() const;
+  // Whether its pin holds another handover than the one that it has been shown.
+  bool PinsRival() const;
   bool SecureHandover(Time now);
   void EnterRecord();
   void DriveClosing(Time now);

@@ -45,6 +45,12 @@ std::string Voter::DescribeAbsence() const {
     case Absence::kNone:
       return {};
     case Absence::kEntering:
+      if (PinsRival()) {
+        return fmt::format(
+            "its pin holds another handover to epoch {} than a peer gave it, so a quorum's keys "
+            "have signed two",
+            Number(pin().handover->record.epoch));
+      }
       if (!handovers_.failure().ok()) return handovers_.failure().message();
       return fmt::format("it is saving the handover to epoch {}{}", epoch, pin_trouble);
     case Absence::kLacksHandovers:
@@ -146,11 +152,19 @@ void Voter::Leave() {
 void Voter::DriveEntering(Time now) {
   if (!open_) return;
   if (pin().handover) context_.handovers.Learn(*pin().handover);
-  if (holds_handover_) return;
+  if (holds_handover_ || PinsRival()) return;
   handovers_.Drive(now);
   if (!SecureHandover(now) || !handovers_.durable()) return;
   holds_handover_ = true;
   if (record_.epoch < context_.epoch()) EnterRecord();
+}
+
+// A node with no data learns the handovers from anyone, even before it has read its pin.
+bool Voter::PinsRival() const {
+  const std::optional<Handover>& pinned = pin().handover;
+  if (!pinned || pinned->record.epoch > context_.epoch()) return false;
+  const Handover& shown = context_.view->chain().HandoverInto(pinned->record.epoch);
+  return shown.header() != pinned->header() || shown.record != pinned->record;
 }
 
 // A key that no epoch has listed has no pin.
