@@ -186,5 +186,35 @@ TEST(Permits, OneThatCannotBeReadIsNamed) {
   });
 }
 
+// A's vote log has the first era's certificate of a version, and its stores get the second's.
+TEST(Permits, AValidatorReportsAVersionThatTwoErasCertified) {
+  Scenario::Run([](Scenario& s) {
+    const std::vector others = {kB, kC, kD};
+    s.Bring({kA, kB, kC, kD, kStub});
+    const Version before = s.Pay(kA, kWindowVersions);
+    s.AwaitServing(others, before);
+    s.network().SetFilter([&](NodeId, NodeId to, const wire::Message* message) {
+      const auto* const bulletin = std::get_if<wire::Bulletin>(message);
+      return to == kA || bulletin == nullptr || bulletin->certified <= before;
+    });
+    s.PayLater(kA);
+    s.AwaitServing({kA}, Next(before));
+    s.StopAll(Ending::kClean);
+    s.Heal();
+    for (const NodeId validator : {kB, kC}) s.oracle().NoteLoss(validator);
+    RemoveVoteLogs(s, {kB, kC});
+    GivePermits(s, {kB, kC}, {before, kSecondEra});
+    s.Bring({kB, kC, kD, kStub});
+    s.AwaitServing(others, Next(before));
+
+    s.Bring({kA});
+    ASSERT_OK(s.replica(kA)->Resync({.last_copy = true}));
+    s.Await([&] { return s.StatusOf(kA).counters.snapshot_syncs == 1 && s.Serve({kA}); });
+    for (const NodeId member : {kD, kStub}) s.Stop(member, Ending::kKill);
+    s.Start(kStub);
+    s.Pay(kB);
+  });
+}
+
 }  // namespace
 }  // namespace tallyfold::sim

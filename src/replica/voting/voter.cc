@@ -529,9 +529,12 @@ CommitPoint Voter::Report() const {
   // What is acknowledged in a new era must not be open to the return of an old one.
   if (!fences_.durable()) return std::nullopt;
   const std::optional<Committed>& committed = committer_.committed();
-  if (committed && pin_.IsToNoteCommit(committed->header.version, TermOf(*committed)))
-    return std::nullopt;
-  return VersionOf(committed);
+  if (!committed) return std::nullopt;
+  // Two eras may have certified it, and the pin takes the vote log's certificate.
+  const bool is_logged = record_.committed && record_.committed->header == committed->header;
+  const Term certified_in = TermOf(is_logged ? *record_.committed : *committed);
+  if (pin_.IsToNoteCommit(committed->header.version, certified_in)) return std::nullopt;
+  return committed->header.version;
 }
 
 std::vector<wire::Ballot::Signed> Voter::SignVotes() {
