@@ -277,6 +277,19 @@ TEST(Members, RemovedValidatorsSupplyTheChange) {
   });
 }
 
+// Only D has granted this term, so the new epoch's terms stay below it.
+TEST(Members, ARemovedValidatorForgetsItsTerm) {
+  RunWithNewcomers(0, [](Scenario& s) {
+    s.Bring({kA, kB, kC, kD, kStub});
+    s.network().SetFilter([](NodeId from, NodeId, const wire::Message*) { return from != kD; });
+    s.Claim(kStandby, Term{50}, {kD});
+    Change(s, kA, {kA, kB, kC});
+    s.Heal();
+    s.AwaitServing({kD}, s.Pay(kA));
+    s.Pay(kD);
+  });
+}
+
 TEST(Members, ARemovedValidatorForgetsItsVoteLogsFailure) {
   RunWithNewcomers(0, [](Scenario& s) {
     s.BringAll();

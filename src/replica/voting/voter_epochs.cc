@@ -186,6 +186,8 @@ void Voter::EnterRecord() {
   context_.origins.ForgetAbove(last.term);
   seats_ = seats_.CarriedOver(chain, left);
   unwritten_ = {};
+  // No stub hears of a follower's term, so it might never take a higher one.
+  if (!context_.is_validator()) record_.term = Term{0};
   record_.term = std::max(record_.term, context_.view->floor_term());
   term_is_unused_ = committer_.certified() <= chain.floor();
   if (!context_.is_validator()) return;
