@@ -26,38 +26,43 @@ Muster::Muster(StubContext& context, MemberRecord next, Version acknowledged, Ti
       refuse_at_(now + context.timing.takeover) {
   for (const PublicKey& key : next_.validators) {
     listed_.push_back({key, MemberWith(*context.view, key)});
+    if (listed_.back().member) answers_.try_emplace(*listed_.back().member);
+  }
+  for (std::size_t i = 0; i < context.genesis.validators.size(); ++i) {
+    answers_.try_emplace(Genesis::Validator(i));
   }
 }
 
 void Muster::OnMustered(NodeId from, const wire::Mustered& answer) {
-  const auto sender = std::ranges::find(listed_, from, &Listed::member);
-  if (answer.nonce == nonce_ && sender != listed_.end()) sender->answer = answer;
+  const auto sender = answers_.find(from);
+  if (answer.nonce == nonce_ && sender != answers_.end()) sender->second = answer;
 }
 
 std::optional<Status> Muster::Drive(Time now) {
-  Status verdict = Judge();
+  Status verdict = JudgeNewList();
+  if (verdict.ok()) verdict = JudgeClosers();
   if (verdict.ok() || now >= refuse_at_) return verdict;
   if (now < ask_at_) return std::nullopt;
   ask_at_ = now + 2 * context_.timing.heartbeat;
-  for (const Listed& listed : listed_) {
-    if (listed.member)
-      context_.messenger.Send(*listed.member, wire::Muster{nonce_, context_.badge});
+  for (const auto& [member, answer] : answers_) {
+    context_.messenger.Send(member, wire::Muster{nonce_, context_.badge});
   }
   return std::nullopt;
 }
 
 std::string Muster::Lack(const Listed& listed) const {
   if (!listed.member) return "is no validator or follower that the ordering stub lists";
-  if (!listed.answer) return "does not answer the ordering stub";
-  const CommitPoint serves = listed.answer->serves;
+  const std::optional<wire::Mustered>& answer = answers_.at(*listed.member);
+  if (!answer) return "does not answer the ordering stub";
+  const CommitPoint serves = answer->serves;
   if (!serves || Number(*serves) + kWindowVersions < Number(acknowledged_))
     return "has not caught up";
-  if (listed.answer->pin_failing) return "cannot write its pin";
-  if (listed.answer->rules >= next_.rules.number) return {};
+  if (answer->pin_failing) return "cannot write its pin";
+  if (answer->rules >= next_.rules.number) return {};
   return fmt::format("runs a release that lacks rules {}", next_.rules.number);
 }
 
-Status Muster::Judge() const {
+Status Muster::JudgeNewList() const {
   std::size_t ready = 0;
   std::size_t healed = 0;
   const Listed* unready = nullptr;
@@ -70,7 +75,8 @@ Status Muster::Judge() const {
       continue;
     }
     ++ready;
-    if (context_.genesis.IsValidator(*listed.member) && listed.answer->can_vote) ++healed;
+    if (context_.genesis.IsValidator(*listed.member) && answers_.at(*listed.member)->can_vote)
+      ++healed;
   }
   if (ready < next_.quorum()) {
     return Error(Code::kInvalid,
@@ -84,6 +90,17 @@ Status Muster::Judge() const {
                "only {} of the change's {} validators can vote now, and it needs {}: start those "
                "that are down, or add fewer keys at a time, and before removing any",
                healed, listed_.size(), needed);
+}
+
+Status Muster::JudgeClosers() const {
+  const std::size_t closers = std::ranges::count_if(answers_, [this](const auto& entry) {
+    return context_.genesis.IsValidator(entry.first) && entry.second && !entry.second->pin_failing;
+  });
+  if (closers >= context_.genesis.quorum()) return {};
+  return Error(Code::kInvalid,
+               "the change would leave no live, caught-up quorum: only {} of the present "
+               "validators answer and can write their pins, and {} must close the epoch",
+               closers, context_.genesis.quorum());
 }
 
 }  // namespace tallyfold::orderer

@@ -3,6 +3,7 @@
 // Rule M2.1: before a change is ordered, the validators that it lists must show that they could go
 // on. A quorum of them must serve, be level with the ledger and have its rules. And since an added
 // key begins blank, enough must be healed validators already for one more disk to be lost (A9).
+// A quorum of the present validators must also be able to close.
 
 #include <cstdint>
 #include <map>
@@ -25,12 +26,12 @@ class Muster {
   struct Listed {
     PublicKey key;
     std::optional<NodeId> member;  // Empty if the stub has no link to it.
-    std::optional<wire::Mustered> answer;
   };
 
   // Empty if it is ready.
   std::string Lack(const Listed& listed) const;
-  Status Judge() const;
+  Status JudgeNewList() const;
+  Status JudgeClosers() const;
 
   StubContext& context_;
   const MemberRecord next_;
@@ -39,6 +40,7 @@ class Muster {
   const Time refuse_at_;
   Time ask_at_ = Time::min();
   std::vector<Listed> listed_;
+  std::map<NodeId, std::optional<wire::Mustered>> answers_;  // Of everyone in either list.
 };
 
 }  // namespace tallyfold::orderer

@@ -50,7 +50,7 @@ void Protocol::OnMuster(NodeId from, const wire::Muster& muster) {
                         .can_vote = voter_.CanVote(),
                         .rules = kNewestRules,
                         .seat = voter_.seat(),
-                        .pin_failing = voter_.pin_failing()};
+                        .pin_failing = !voter_.CanWritePin()};
   if (standing_.state == ReplicaState::kServing) answer.serves = committer_.chain().base().version;
   context_.messenger.Send(from, answer);
 }

@@ -70,6 +70,30 @@ TEST(Members, NoClosingIsSentFromAPinThatWasNeverSynced) {
   });
 }
 
+TEST(Members, AChangeIsRefusedIfTooFewCouldCloseTheEpoch) {
+  RunWithNewcomers(0, [](Scenario& s) {
+    s.Bring({kA, kB, kC, kStub});
+    s.disk(kC).Inject({.path = "/keys", .times = Fault::kForever});
+    s.Pay(kA);
+    s.Await([&] { return s.StatusOf(kC).pin_failing; });
+    const Result<Acknowledgement> answer = s.replica(kA)->Submit(s.ChangeTo({kA, kB}), 5s);
+    EXPECT_TRUE(HasCode(answer, Code::kInvalid));
+    EXPECT_THAT(answer.status().message(), HasSubstr("only 2 of the present validators"));
+    s.Pay(kA);
+  });
+}
+
+TEST(Members, AChangeIsRefusedIfItNeedsANewcomerThatCannotWriteItsPin) {
+  RunWithNewcomers(1, [](Scenario& s) {
+    s.BringAll();
+    s.disk(kE).Inject({.path = "/keys", .times = Fault::kForever});
+    EXPECT_THAT(s.replica(kA)->Submit(s.ChangeTo({kA, kE}), 5s).status().message(),
+                HasSubstr("cannot write its pin"));
+    s.disk(kE).ClearFaults();
+    Change(s, kA, {kA, kE});
+  });
+}
+
 // The founders' keys are stolen once they have retired, and sign another first handover.
 TEST(Members, AnEmptiedValidatorEntersByNoRivalOfItsPinsHandover) {
   RunWithNewcomers(0, [](Scenario& s) {

@@ -111,6 +111,11 @@ void PinKeeper::Drive(Time now) {
   if ((now >= write_at_ || is_awaited) && pin_ != saved_) Save();
 }
 
+bool PinKeeper::Probe() {
+  if (write_at_ != Time::max()) Save();
+  return has_written_ && !failing_;
+}
+
 void PinKeeper::Save() {
   if (!std::exchange(started_, true)) writer_.Start("pin");
   write_at_ = Time::max();
@@ -125,6 +130,7 @@ void PinKeeper::Save() {
     }
     context_.loop.Post([this, pin, next_at, written = status.ok()] {
       write_at_ = next_at;
+      has_written_ = true;
       if (written) saved_ = pin;
     });
   });

@@ -40,6 +40,8 @@ class PinKeeper {
   // The same for the report of a commit, if it is the first of its era (M3.2).
   bool IsToNoteCommit(Version version, Term certified_in) const;
   bool failing() const { return failing_; }
+  // Writes the pin as it is, and says whether the write before that succeeded.
+  bool Probe();
 
  private:
   Status RemoveOutdatedPermit();
@@ -49,6 +51,7 @@ class PinKeeper {
   Pin loaded_;  // Only Load and Open use it.
   Pin pin_;
   Pin saved_;
+  bool has_written_ = false;
   bool started_ = false;
   std::atomic<bool> failing_ = false;  // The last write failed.
   Time write_at_ = Time::min();        // Never, while it writes.

@@ -65,6 +65,10 @@ std::string Voter::DescribeAbsence() const {
   return {};
 }
 
+bool Voter::CanWritePin() {
+  return open_ && context_.has_key() && (context_.is_validator() ? !pin_failing() : pin_.Probe());
+}
+
 // Closing.
 
 CommitPoint Voter::closed() const {
