@@ -27,7 +27,7 @@ Protocol::Protocol(Context& context, Storage& storage)
       fetcher_(std::in_place, context, committer_, relay_),
       census_(context, [this] { return lifecycle_.inventory(); }),
       lifecycle_(context, storage, committer_, voter_, *fetcher_, census_),
-      stall_watch_(context, census_, committer_, relay_),
+      stall_watch_(context, census_, committer_, relay_, voter_),
       submitter_(context, committer_, relay_),
       reads_(context, voter_.seats()) {}
 

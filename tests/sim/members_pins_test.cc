@@ -94,6 +94,28 @@ TEST(Members, AChangeIsRefusedIfItNeedsANewcomerThatCannotWriteItsPin) {
   });
 }
 
+TEST(Members, ANodeThatCannotCloseOrEnterSaysWhy) {
+  RunWithNewcomers(1, [](Scenario& s) {
+    const auto await_stall = [&](NodeId node, std::string_view why) {
+      s.Await([&] {
+        const std::optional<Stall> stall = s.StatusOf(node).stall;
+        return stall && stall->message.ends_with(why);
+      });
+    };
+    s.Bring({kA, kB, kC, kE, kStub});
+    const Fault unwritable{.path = "/keys", .times = Fault::kForever};
+    s.disk(kC).Inject(unwritable);
+    s.replica(kA)->Submit(s.ChangeTo({kA, kE}), kPatience, [](const auto&) {});
+    await_stall(kA, "waits for 3 validators to close");
+    await_stall(kC, "to close, and cannot write its pin");
+    s.disk(kE).Inject(unwritable);
+    s.disk(kC).ClearFaults();
+    await_stall(kE, "saving the handover to epoch 1, and cannot write its pin");
+    s.disk(kE).ClearFaults();
+    AwaitHealed(s, {kA, kE}, Epoch{1});
+  });
+}
+
 // The founders' keys are stolen once they have retired, and sign another first handover.
 TEST(Members, AnEmptiedValidatorEntersByNoRivalOfItsPinsHandover) {
   RunWithNewcomers(0, [](Scenario& s) {

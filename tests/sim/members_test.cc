@@ -260,6 +260,24 @@ TEST(Members, ClosersGiveNoStaleReadWhateverTheirDisksHold) {
   }
 }
 
+TEST(Members, ANewcomerThatRunsWithoutItsKeyTakesNoPartAndSaysWhy) {
+  ClusterOptions options{.stubs = 2, .followers = 1, .members_change = true};
+  options.adjust_replica = [](ReplicaOptions& replica) {
+    if (replica.self == kE) replica.key.reset();
+  };
+  Scenario::Run(options, [](Scenario& s) {
+    s.BringAll();
+    Change(s, kA, s.replicas());
+    s.AwaitState(kE, ReplicaState::kStarting);
+    EXPECT_THAT(s.StatusOf(kE).reason, HasSubstr("keys.signing_key"));
+    s.on_message = [](NodeId from, NodeId, const wire::Message& message) {
+      EXPECT_FALSE(from == kE && Is<wire::Closing>(&message));
+    };
+    Change(s, kA, {kA, kB, kC, kD});
+    s.AwaitServing({kE}, s.Pay(kA));
+  });
+}
+
 TEST(Members, RemovedValidatorsSupplyTheChange) {
   RunWithNewcomers(0, [](Scenario& s) {
     s.BringAll();

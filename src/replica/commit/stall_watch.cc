@@ -14,11 +14,12 @@ constexpr int kStandstill = 10;
 }  // namespace
 
 StallWatch::StallWatch(Context& context, Census& census, const Committer& committer,
-                       const Relay& relay)
+                       const Relay& relay, const Voter& voter)
     : context_(context),
       census_(census),
       committer_(committer),
       relay_(relay),
+      voter_(voter),
       moved_at_(context.runtime.Now()) {}
 
 void StallWatch::Drive(Time now, bool serving, bool awaits_placement) {
@@ -67,6 +68,7 @@ Stall StallWatch::Diagnose(Time now, bool hears_stub, bool awaits_placement) con
                              genesis.validators.size(), what, genesis.quorum())};
   };
   if (answering < genesis.quorum()) return too_few(answering, "can be reached from this node");
+  if (!voter_.takes_part()) return {Stall::Cause::kNoCommits, voter_.DescribeAbsence()};
   if (serving < genesis.quorum()) return too_few(serving, "are serving");
   if (!hears_stub) {
     const auto unlisted = context_.messenger.unlisted_stub();

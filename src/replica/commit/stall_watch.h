@@ -9,13 +9,15 @@
 #include "replica/commit/committer.h"
 #include "replica/commit/relay.h"
 #include "replica/custody/census.h"
+#include "replica/voting/voter.h"
 
 namespace tallyfold::replica {
 
 // Runs on the replica's loop.
 class StallWatch {
  public:
-  StallWatch(Context& context, Census& census, const Committer& committer, const Relay& relay);
+  StallWatch(Context& context, Census& census, const Committer& committer, const Relay& relay,
+             const Voter& voter);
 
   // Only a node that serves can be stalled. Any other says why it does not.
   void Drive(Time now, bool serving, bool awaits_placement);
@@ -28,6 +30,7 @@ class StallWatch {
   Census& census_;
   const Committer& committer_;
   const Relay& relay_;
+  const Voter& voter_;
 
   Version committed_{};
   Time moved_at_;  // When it last committed, or could have if there had been a block.

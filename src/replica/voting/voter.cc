@@ -331,7 +331,7 @@ void Voter::Drive(bool may_vote, Version known) {
   const bool is_level =
       may_vote && (!context_.is_validator() || (!blank_on_disk_ && record_.voted.empty()));
   if (is_level || held() >= permit_.reached()) permit_.DropReached(context_.runtime.Now());
-  if (!context_.is_validator()) {
+  if (!context_.is_validator() || !context_.has_key()) {
     // One that a change has removed will not write its log again.
     failure_ = {};
     return ForgetFailures();

@@ -141,7 +141,14 @@ class Voter {
   };
   enum class Health : std::uint8_t { kUnhealed, kSyncing, kHealed };
 
-  enum class Absence : std::uint8_t { kNone, kEntering, kLacksHandovers, kVoid, kEnding };
+  enum class Absence : std::uint8_t {
+    kNone,
+    kEntering,
+    kLacksKey,
+    kLacksHandovers,
+    kVoid,
+    kEnding
+  };
 
   Absence absence() const;
   // Whether its pin holds another handover than the one that it has been shown.

@@ -28,6 +28,7 @@ Voter::Absence Voter::absence() const {
   if (!has_entered() || context_.handovers.chain().epoch() > context_.epoch())
     return Absence::kEntering;
   if (!context_.is_validator()) return Absence::kNone;
+  if (!context_.has_key()) return Absence::kLacksKey;
   const Epoch next = Next(context_.epoch());
   if (pin().closing && pin().closing->record.epoch == next) return Absence::kEnding;
   if (pin().first_open_epoch() >= next) return Absence::kLacksHandovers;
@@ -53,6 +54,8 @@ std::string Voter::DescribeAbsence() const {
       }
       if (!handovers_.failure().ok()) return handovers_.failure().message();
       return fmt::format("it is saving the handover to epoch {}{}", epoch, pin_trouble);
+    case Absence::kLacksKey:
+      return "it has become a validator: set keys.signing_key, and restart it";
     case Absence::kLacksHandovers:
       return fmt::format(
           "its files are of a later epoch than {}, whose handover it must get from a peer", epoch);
