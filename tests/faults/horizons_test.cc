@@ -162,6 +162,25 @@ TEST(Horizons, ARestoredFloorOutlastsItsLogs) {
   }
 }
 
+TEST(Horizons, APeerThatWasRestoredAtTheSameVersionSuppliesTheFirstRecords) {
+  CrashRig::Run({.damages_files = true, .cuts_logs = true}, [](CrashRig& rig) {
+    CrashRig twin(rig.runtime(), rig.options());
+    for (CrashRig* one : {&rig, &twin}) {
+      ASSERT_OK(Restore(*one, /*with_records=*/false));
+      ASSERT_OK(one->Commit(WideBlock("the same")));
+      ASSERT_OK(one->engine().Compact());
+    }
+    rig.Stop();
+    RemoveEach(rig, PathsWith(rig, ".sealed", PathOf("transactions")));
+    ASSERT_OK(rig.Open());
+    rig.Settle();
+    HealthyPeer peer(twin);
+    ASSERT_OK(rig.engine().FetchLostHistory(peer));
+    ASSERT_OK(rig.engine().Compact());
+    rig.RecoverAndCheck();
+  });
+}
+
 TEST(Horizons, NoLogGoesUntilBothCopiesOfTheMarkerAndEveryCheckpointAreDurable) {
   for (const char* const path : {"marker.1", "tree_15_"}) {
     CrashRig::Run({.cuts_logs = true}, [&](CrashRig& rig) {

@@ -122,10 +122,11 @@ Result<ByteList> ReadShardRoots(const View& view, Version first, std::size_t cou
   SealedLedger files(view);
   ByteList encoded;
   for (Version version = first; encoded.size() < count; version = Next(version)) {
-    const auto summary = files.Summarise(version);
-    sealed::ShardRoots roots = summary ? summary->end.shard_roots : sealed::ShardRoots();
+    const Result<sealed::Boundary> end = files.EndOf(version);
+    if (!view.IsLogged(version)) TF_TRY(end.status());
+    sealed::ShardRoots roots = end.ok() ? end->shard_roots : sealed::ShardRoots();
     StoreSet& stores = view.StoresAt(version);
-    for (std::size_t shard = 0; shard < kShardCount && !summary; ++shard) {
+    for (std::size_t shard = 0; shard < kShardCount && !end.ok(); ++shard) {
       const std::unique_ptr<ShardHistory> history = stores.state().HistoryOf(shard);
       if (history == nullptr)
         return Error(Code::kInvalid, "this state layout keeps no shard roots");
