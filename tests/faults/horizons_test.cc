@@ -250,12 +250,16 @@ TEST(Horizons, TheyRiseWhileAMergeTakesLong) {
   });
 }
 
-TEST(Horizons, AMergedFileThatIsLostBeforeItsInputsGoGivesWayToThem) {
+// Cuts the power before a merge of records has deleted its inputs, and passes on the merged file
+// and one of those.
+void AfterCrashInMerge(
+    const std::function<void(CrashRig&, const std::string&, const std::string&)>& go_on) {
   CrashRig::Run(
-      {.history = kSmallHistory, .damages_files = true, .cuts_logs = true}, [](CrashRig& rig) {
+      {.history = kSmallHistory, .damages_files = true, .cuts_logs = true}, [&](CrashRig& rig) {
         const auto records = [&] { return PathsWith(rig, ".sealed", PathOf("transactions")); };
         ASSERT_OK(rig.Boot());
         while (records().size() < 15) ASSERT_OK(Commits(1)(rig));
+        const std::string input = records().front();
         std::string merged;
         rig.observe = [&](Operations operation, const std::string& path) {
           if (operation == Operations::kRename && path.starts_with(PathOf("transactions")))
@@ -267,12 +271,44 @@ TEST(Horizons, AMergedFileThatIsLostBeforeItsInputsGoGivesWayToThem) {
                            .times = Fault::kForever});
         ASSERT_OK(Commits(1)(rig));
         rig.CutPower();
+        rig.observe = nullptr;
         ASSERT_EQ(records().size(), 17);
-        RemoveEach(rig, {merged});
-        ASSERT_OK(rig.Recover());
-        rig.Settle();
-        rig.RecoverAndCheck();
+        go_on(rig, merged, input);
       });
+}
+
+TEST(Horizons, AMergedFileThatIsLostBeforeItsInputsGoGivesWayToThem) {
+  AfterCrashInMerge([](CrashRig& rig, const std::string& merged, const std::string& /*input*/) {
+    RemoveEach(rig, {merged});
+    ASSERT_OK(rig.Recover());
+    rig.Settle();
+    rig.RecoverAndCheck();
+  });
+}
+
+TEST(Horizons, TheInputsThatAreLeftOfALostMergedFileStay) {
+  for (const bool is_missing : {true, false}) {
+    AfterCrashInMerge([&](CrashRig& rig, const std::string& merged, const std::string& input) {
+      const auto records = [&] { return PathsWith(rig, ".sealed", PathOf("transactions")); };
+      RemoveEach(rig, {input});
+      ASSERT_OK(is_missing ? RemoveFile(rig.files(), merged)
+                           : WriteRawFile(rig.files(), merged, std::string(kPageBytes, 'x')));
+      const std::vector<std::string> left = records();
+      ASSERT_OK(rig.Open());
+      rig.Settle();
+      ASSERT_EQ(records(), left);
+      const LostHistory lost = rig.engine().statistics().lost_history.at(0);
+      EXPECT_EQ(lost.first == lost.last, is_missing);
+
+      CrashRig other(rig.runtime(), rig.options());
+      ASSERT_OK(Follow(other, rig.model(), rig.model().tip()));
+      HealthyPeer peer(other);
+      ASSERT_OK(rig.engine().FetchLostHistory(peer));
+      ASSERT_OK(rig.engine().Compact());
+      EXPECT_EQ(records().size(), 1);
+      rig.RecoverAndCheck();
+    });
+  }
 }
 
 TEST(Horizons, ALostCatalogIsMadeAgainFromTheFilesOfThisHistory) {

@@ -15,6 +15,12 @@ std::set<sealed::Identity> IdentitiesOf(std::span<const sealed::ListedFile> file
   return identities;
 }
 
+const sealed::ListedFile* CoverOf(const sealed::Catalog& catalog,
+                                  const sealed::ListedFile& retired) {
+  const sealed::Description& range = retired.description;
+  return catalog.Find(range.kind, range.shard, range.last);
+}
+
 }  // namespace
 
 Publisher::Publisher(StoreSet& stores, Committer& committer, const sealed::Workshop& workshop)
@@ -66,8 +72,7 @@ Status Publisher::Resume() {
                          Error(Code::kCorrupt, "{} is missing", workshop_.AddressOf(file).path()));
   }
   for (const sealed::ListedFile& file : catalog.retired()) {
-    const sealed::Description& range = file.description;
-    const sealed::ListedFile* const cover = catalog.Find(range.kind, range.shard, range.last);
+    const sealed::ListedFile* const cover = CoverOf(catalog, file);
     if (cover != nullptr && present.contains(file.identity) && present.erase(cover->identity) > 0) {
       TF_TRY(CheckSealedFile(site_, workshop_, *cover).status());
     }
@@ -81,17 +86,25 @@ Status Publisher::Resume() {
 Status Publisher::TakeBackInputsOf(const sealed::ListedFile& lost) {
   const sealed::Catalog catalog = *files_.catalog().Pin();
   sealed::CatalogChange change{.retired = {lost.identity}};
+  std::vector<std::pair<sealed::ListedFile, Status>> damaged;
   for (const sealed::ListedFile& input : catalog.retired()) {
-    const sealed::Description& range = input.description;
-    const sealed::ListedFile* const cover = catalog.Find(range.kind, range.shard, range.last);
+    const sealed::ListedFile* const cover = CoverOf(catalog, input);
     if (cover == nullptr || cover->identity != lost.identity) continue;
     const Status whole = ReadBack(input);
-    if (IsSealedDamage(whole) || whole.code() == Code::kUnavailable) continue;
-    TF_TRY(whole);
+    if (whole.code() == Code::kUnavailable) continue;
+    if (!IsSealedDamage(whole)) TF_TRY(whole);
+    if (!whole.ok()) damaged.emplace_back(input, whole);
     change.added.push_back(input);
     change.deleted.push_back(input.identity);
   }
-  return catalog.With(change).ok() ? Publish(change) : Status();
+  // What is left of the lost file may hold just what the inputs lack.
+  const Status found = workshop_.DiskOf(lost).Stat(workshop_.AddressOf(lost).path()).status();
+  const bool gains =
+      damaged.empty() || (found.code() == Code::kNotFound && damaged.size() < change.added.size());
+  if (!gains || !catalog.With(change).ok()) return {};
+  TF_TRY(Publish(change));
+  for (const auto& [input, cause] : damaged) site_.lost_files.Add(input, cause);
+  return {};
 }
 
 Status Publisher::Publish(sealed::CatalogChange change) {
@@ -160,7 +173,9 @@ Status Publisher::Tidy() {
   TF_TRY(sync_changed());
 
   std::vector<sealed::ListedFile> unpinned = files_.catalog().Deletable();
-  const std::size_t awaiting_mover = std::erase_if(unpinned, [&](const sealed::ListedFile& file) {
+  const std::size_t kept = std::erase_if(unpinned, [&](const sealed::ListedFile& file) {
+    const sealed::ListedFile* const cover = CoverOf(*catalog, file);
+    if (cover != nullptr && site_.lost_files.Has(cover->identity)) return true;
     return (file.is_cold() || sealed::ColdCopyOf(*catalog, file) != nullptr) &&
            !IsReleased(file.identity);
   });
@@ -191,7 +206,7 @@ Status Publisher::Tidy() {
                                   strays.size(), strays.front()));
   }
   TF_TRY(RemoveOtherCatalogs(disk, site_.options.directory, published_));
-  is_tidy_ = deletable.size() + awaiting_mover == retired.size();
+  is_tidy_ = deletable.size() + kept == retired.size();
   return {};
 }
 

@@ -59,7 +59,8 @@ class Publisher {
   };
   Result<std::vector<Found>> ListFolders() const;
   Status Resume();
-  // Lists the retired files again that a lost one replaced, if they are all still whole.
+  // Lists the retired files again that a lost one replaced, if they are all still whole or
+  // nothing is left of it. Otherwise they stay on the disk until it has been made again.
   Status TakeBackInputsOf(const sealed::ListedFile& lost);
   // But for Expire, the only place where a live engine deletes sealed files.
   Status Tidy();
