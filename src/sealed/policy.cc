@@ -96,13 +96,14 @@ Gap FirstGapIn(Files series, Version floor) {
 }
 
 Gap FirstGap(const Catalog& catalog, Version floor) {
-  const auto order = [](const Gap& gap) {
-    return std::pair(gap.first, gap.last.value_or(Version{UINT64_MAX}));
-  };
-  Gap first = FirstGapIn(catalog.Series(Kind::kRecords), floor);
+  std::vector<Gap> gaps = {FirstGapIn(catalog.Series(Kind::kRecords), floor)};
   for (std::size_t shard = 0; shard < kShardCount; ++shard) {
-    first =
-        std::ranges::min(first, FirstGapIn(catalog.Series(Kind::kTable, shard), floor), {}, order);
+    gaps.push_back(FirstGapIn(catalog.Series(Kind::kTable, shard), floor));
+  }
+  Gap first{std::ranges::min(gaps, {}, &Gap::first).first};
+  for (const Gap& gap : gaps) {
+    const std::optional<Version> last = gap.first == first.first ? gap.last : Previous(gap.first);
+    if (last) first.last = std::min(*last, first.last.value_or(*last));
   }
   return first;
 }

@@ -43,7 +43,7 @@ struct Gap {
   std::optional<Version> last;  // Empty if nothing follows it.
 };
 // It starts at the oldest version above the floor that the records or some tables lack. Every
-// series that lacks that version lacks the whole of it.
+// series that lacks that version lacks the whole of it, and the others hold the whole of it.
 Gap FirstGap(const Catalog& catalog, Version floor);
 Gap FirstGapIn(std::span<const ListedFile> series, Version floor);
 

@@ -285,6 +285,36 @@ TEST(LostHistory, TablesAndSnapshotsComeBackWhileCommitsGoOn) {
   });
 }
 
+TEST(LostHistory, FilesDoNotEachWaitForARoundOfSealing) {
+  CrashRig::Run(Options(), [](CrashRig& rig) {
+    ASSERT_OK(Age(rig));
+    Removes(Kind::kTable)(rig);
+    rig.engine_options().tuning.seal_interval_ms = 1;
+    ASSERT_OK(rig.Open());
+    rig.disk().Inject(
+        {.kind = Fault::Kind::kHold, .operations = Operations::kSync, .path = "transactions"});
+    rig.Settle();
+    ASSERT_EQ(rig.disk().tally().held, 1);
+    EXPECT_TRUE(rig.engine().statistics().is_whole());
+    rig.disk().Release();
+  });
+}
+
+TEST(LostHistory, ASeriesThatIsSealedAgainFallsIntoStepWithTheOthers) {
+  CrashRig::Run(Options(), [](CrashRig& rig) {
+    ASSERT_OK(Age(rig, 1, false));
+    rig.engine_options().tuning.logged_versions = 100;
+    ASSERT_OK(rig.Open());
+    ASSERT_OK(rig.engine().Compact());
+    rig.Stop();
+    Remove(rig, {SealedPaths(rig, Kind::kRecords).back()});
+    ASSERT_OK(rig.Open());
+    ASSERT_OK(rig.CommitBlocks(3));
+    ASSERT_OK(rig.engine().Compact());
+    EXPECT_EQ(CatalogOf(rig).sealed_point(), rig.model().tip());
+  });
+}
+
 TEST(LostHistory, ALostFolderPausesCommitsOnlyToFetchTheShard) {
   CrashRig::Run(Options(), [](CrashRig& rig) {
     ASSERT_OK(Age(rig, 6));

@@ -16,6 +16,7 @@ using sealed::ListedFile;
 
 constexpr Duration kLookInterval = std::chrono::seconds(1);
 constexpr Duration kLongestRetryPause = std::chrono::minutes(10);
+constexpr Duration kTurnOfMending = std::chrono::seconds(10);
 constexpr Duration kPauseBetweenScrubs = std::chrono::minutes(1);
 // The smallest files of a range, marks included, take this much. A range must free more.
 constexpr std::uint64_t kLeastRoomBytes = 400 << 10;
@@ -117,10 +118,16 @@ Status Sealer::SealAll() {
   return horizons_.RaiseNow(committed);
 }
 
+// Under load the other steps take long, and a lost folder may have held thousands of files.
 Status Sealer::Mend() {
-  TF_ASSIGN(const bool has_checked, stores_.sealed().CheckSuspect(workshop_));
-  TF_ASSIGN(const bool has_mended, mender_.Mend());
-  has_more_ = has_more_ || has_checked || has_mended;
+  for (const Time until = site_.runtime.Now() + kTurnOfMending; site_.runtime.Now() < until;) {
+    TF_TRY(publisher_.Settle());
+    TF_ASSIGN(const bool has_checked, stores_.sealed().CheckSuspect(workshop_));
+    TF_ASSIGN(const bool has_mended, mender_.Mend());
+    if (!has_checked && !has_mended) break;
+    has_more_ = true;
+    TF_TRY(pace_.Yield());
+  }
   return {};
 }
 
