@@ -57,6 +57,6 @@ The sealer raises the horizons, so that no file can be given up between its chec
 ## A lost catalog
 
 The design said to prove every file again, which would take hours for terabytes, while execution waits for the tables. A file gets its final name only after its proof, and names the headers at both its ends under its checksums. So the catalog is made again by following those headers back from the logs.
-If the files do not reach from the floor to the horizon, the node does not open. A catalog without the missing file would call it a stray when the operator put it back.
+If the files do not reach from the floor to the horizon, the engine does not open until it is asked to repair. A catalog without the missing file would call it a stray when the operator put it back.
 
 Stamps do not record the horizon. A disk image from before a deletion, at the same commit point, finds an outside log too short, and mends it like any other damage. Refusing it would only have led the operator to the same repair.

@@ -97,6 +97,13 @@ Harm SpoilsFrame(std::string_view store, std::uint64_t above_horizon) {
   };
 }
 
+void LoseCatalog(CrashRig& rig) {
+  const std::vector<std::string> names = *rig.files().List(CrashRig::kDirectory);
+  for (const std::string& name : names) {
+    if (IsCatalogFileName(name)) Remove(rig, {PathOf(name)});
+  }
+}
+
 Harm Both(const Harm& one, const Harm& other) {
   return [=](CrashRig& rig) {
     one(rig);
@@ -237,6 +244,9 @@ std::vector<Case> Cases() {
       {"WriteSets", Removes("write_sets"), 3},
       {"TransactionsFolder", Removes("transactions"), 15 + 5},
       {"TransactionsAndShardFolders", Both(Removes("transactions"), Removes(kFolder)), SIZE_MAX},
+      {"CatalogAndShardFolder", Both(Removes(kFolder), LoseCatalog)},
+      {"CatalogAndBothFolders", Both(Both(Removes("transactions"), Removes(kFolder)), LoseCatalog),
+       SIZE_MAX},
   };
 }
 
@@ -424,6 +434,52 @@ TEST(LostHistory, WhatNobodyHasIsReportedAndTheRestStaysReadable) {
     }
     EXPECT_THAT(rig.engine().statistics().damage, IsEmpty());
     EXPECT_FALSE(ReadsBackWhole(rig));
+  });
+}
+
+TEST(LostHistory, PeersVouchForTheFilesBeforeAGapInALostCatalog) {
+  CrashRig::Run(Options(), [](CrashRig& rig) {
+    ASSERT_OK(Age(rig));
+    const Paths records = SealedPaths(rig, Kind::kRecords);
+    Remove(rig, {records.at(1)});
+    LoseCatalog(rig);
+    ASSERT_OK(rig.Open());
+    EXPECT_THAT(rig.engine().Repair(nullptr).message(), testing::HasSubstr("lack version"));
+    ASSERT_OK(MendWithPeer(rig));
+    EXPECT_EQ(SealedPaths(rig, Kind::kRecords).front(), records.front());
+    ExpectMended(rig);
+  });
+}
+
+TEST(LostHistory, WritesBelowTheFloorAreMissedThoughTheCatalogWasLostWithThem) {
+  RigOptions options = Options();
+  options.history.genesis_keys = options.history.key_count = 1600;
+  options.history.max_transactions = 4;
+  CrashRig::Run(options, [](CrashRig& rig) {
+    Tuning& tuning = rig.engine_options().tuning;
+    tuning.segment_bytes = Tuning().segment_bytes;
+    tuning.seal_interval_ms = UINT32_MAX;
+    tuning.logged_versions = 0;
+    ASSERT_OK(rig.Boot(2));
+    ASSERT_OK(rig.engine().Compact());
+    rig.Stop();
+    rig.engine_options().retained_versions = 3;
+    ASSERT_OK(rig.Open());
+    for (int round = 0; round < 4; ++round) {
+      ASSERT_OK(rig.CommitBlocks(1));
+      ASSERT_OK(rig.engine().Compact());
+      rig.runtime().Sleep(20s);
+    }
+    rig.Stop();
+    const sealed::Catalog catalog = CatalogOf(rig);
+    ASSERT_LE(catalog.Series(Kind::kTable, kShard).front().description.last, MarkerOf(rig).floor);
+    Remove(rig, {SealedPaths(rig, Kind::kTable).front()});
+    LoseCatalog(rig);
+    ASSERT_OK(rig.Open());
+    rig.Settle();
+    EXPECT_FALSE(ReadsBackWhole(rig));
+    ASSERT_OK(MendWithPeer(rig));
+    ExpectMended(rig);
   });
 }
 

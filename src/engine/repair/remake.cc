@@ -114,6 +114,14 @@ bool NeedsPrunedRecords(const sealed::Catalog& catalog, const sealed::Descriptio
          (records.empty() || records.front().description.first > std::max(Next(base), lost.first));
 }
 
+bool LacksPrunedWrites(const sealed::Catalog& catalog, std::size_t shard, Version base,
+                       Version floor, Version horizon) {
+  const Version last = std::min(floor, horizon);
+  const ListedFile* const snapshot = catalog.SnapshotAt(shard, last);
+  const Version start = snapshot == nullptr ? base : std::max(base, snapshot->description.last);
+  return sealed::FirstGapIn(catalog.Series(sealed::Kind::kTable, shard), start).first <= last;
+}
+
 Result<ListedFile> RemakeTable(const sealed::Workshop& workshop, const ListedFile& lost,
                                Version base, OldVersions& versions, std::uint64_t memory_bytes) {
   const sealed::Description& whole = lost.description;

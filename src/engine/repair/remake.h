@@ -20,6 +20,10 @@ namespace tallyfold {
 // from peers, can then take their place.
 bool NeedsPrunedRecords(const sealed::Catalog& catalog, const sealed::Description& lost,
                         Version base);
+// The same for writes up to the floor that no table is listed for, and that the shard's log no
+// longer has. Such a table was lost together with the catalog.
+bool LacksPrunedWrites(const sealed::Catalog& catalog, std::size_t shard, Version base,
+                       Version floor, Version horizon);
 // It leaves out the versions up to the shard's base.
 Result<sealed::ListedFile> RemakeTable(const sealed::Workshop& workshop,
                                        const sealed::ListedFile& lost, Version base,

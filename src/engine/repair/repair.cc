@@ -8,6 +8,8 @@
 #include "disk/files.h"
 #include "engine/repair/frame_source.h"
 #include "engine/repair/stack_repair.h"
+#include "engine/sealing/catalog_files.h"
+#include "engine/sealing/lost_catalog.h"
 
 namespace tallyfold {
 namespace {
@@ -329,6 +331,21 @@ class LedgerStoreRepair {
   std::set<std::uint64_t> emptied_;
 };
 
+// No shard can be mended without the catalog, once its log has a horizon.
+Status RepairCatalog(StoreSet& stores, const RepairJob& job) {
+  if (stores.opened_at().horizon() == Version{0}) return {};
+  Status loaded = stores.LoadCatalog();
+  // The files that are gone become strays if they come back, so a mere restart does not go on.
+  if (loaded.code() != Code::kCorrupt || !job.request.repair) return loaded;
+  Result<sealed::Catalog> catalog = RebuildCatalogOverGaps(stores, job.request.peers);
+  TF_TRY(catalog.status().During(loaded.message()));
+  const Site& site = stores.site();
+  TF_ASSIGN(const Hash hash, WriteCatalog(site.disk, site.options.directory, *catalog));
+  TF_TRY(job.write_catalog(hash));
+  stores.sealed().catalog().Publish(*std::move(catalog));
+  return {};
+}
+
 Result<StateRepaired> RepairState(StoreSet& stores, const RepairJob& job, Pace& pace) {
   const OverallMarker& marker = stores.opened_at();
   Ledger& ledger = stores.ledger();
@@ -398,6 +415,7 @@ Result<Repaired> RepairStores(const Site& site, StoreSet& stores, const RepairJo
     TF_ASSIGN(result.progress[index], repair.Run(result));
   }
 
+  TF_TRY(RepairCatalog(stores, job));
   std::string what = known.state.empty() ? "" : known.state.front().message();
   if (!what.empty() && report.stores[kFirstStateStore].damage.empty()) {
     report.stores[kFirstStateStore].damage = "the state was checked and mended, after: " + what;

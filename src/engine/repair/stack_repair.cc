@@ -82,12 +82,14 @@ Status StackRepair::Mend(const StackNeed& need) {
     TF_ASSIGN(const bool is_whole, IsWhole(file, need.check));
     if (!is_whole) lost.push_back(file);
   }
-  for (const LostFiles::Lost& one : site_.lost_files.List()) {
+  const auto is_pruned = [&](const LostFiles::Lost& one) {
     const sealed::Description& range = one.file.description;
-    if (peers_ != nullptr && range.shard == need.shard && base.version < floor_ &&
-        NeedsPrunedRecords(catalog, range, base.version)) {
-      return Error(Code::kCorrupt, "it has lost writes whose records have been pruned");
-    }
+    return range.shard == need.shard && NeedsPrunedRecords(catalog, range, base.version);
+  };
+  if (peers_ != nullptr && base.version < floor_ &&
+      (std::ranges::any_of(site_.lost_files.List(), is_pruned) ||
+       LacksPrunedWrites(catalog, need.shard, base.version, floor_, need.version))) {
+    return Error(Code::kCorrupt, "it has lost writes whose records have been pruned");
   }
   const std::uint64_t shard_bytes =
       stack.snapshot == nullptr ? base.base_bytes : stack.snapshot->file_bytes;

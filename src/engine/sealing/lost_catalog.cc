@@ -6,6 +6,8 @@
 
 #include "base/check.h"
 #include "engine/cold/cold_folder.h"
+#include "engine/repair/frame_source.h"
+#include "sealed/policy.h"
 
 namespace tallyfold {
 namespace {
@@ -13,27 +15,77 @@ namespace {
 using sealed::Kind;
 using sealed::ListedFile;
 
+// A file is fetched whole or not at all, so a long gap becomes several.
+constexpr std::uint64_t kMostVersionsInMissingFile = 1 << 14;
+
 class CatalogRebuilder {
  public:
-  explicit CatalogRebuilder(StoreSet& stores) : stores_(stores) {
+  CatalogRebuilder(StoreSet& stores, RepairSource* peers) : stores_(stores), peers_(peers) {
     headers_[marker_.version()] = HeaderHash(marker_.committed.header);
   }
 
-  Result<sealed::Catalog> Run() {
+  Status TakeFiles() {
     TF_TRY(Search(workshop_.records_folder));
     for (const std::string& folder : workshop_.table_folders) TF_TRY(Search(folder));
-    TF_ASSIGN(const sealed::ColdFolder cold,
-              FindColdFolder(*workshop_.cold_disk, stores_.site().options.cold_directory));
-    if (!cold.path.empty()) TF_TRY(Search(cold.path, /*is_cold=*/true));
+    TF_ASSIGN(cold_, FindColdFolder(*workshop_.cold_disk, options_.cold_directory));
+    if (!cold_.path.empty()) TF_TRY(Search(cold_.path, /*is_cold=*/true));
     // The records come first, and vouch for the rest.
     for (auto& [series, files] : found_) {
       TF_ASSIGN(std::vector<ListedFile> own, KeepOwn(std::move(files)));
       std::ranges::copy(Choose(std::move(own)), std::back_inserter(taken_));
     }
-    return sealed::Catalog().With({.added = taken_, .cold = cold});
+    return {};
+  }
+
+  Status ListGaps() {
+    TF_ASSIGN(const sealed::Catalog found, Finish());
+    TF_TRY(ListGapsIn(found, Kind::kRecords, 0));
+    for (std::size_t shard = 0; shard < kShardCount; ++shard) {
+      TF_TRY(ListGapsIn(found, Kind::kTable, shard));
+    }
+    return {};
+  }
+
+  Result<sealed::Catalog> Finish() const {
+    return sealed::Catalog().With({.added = taken_, .cold = cold_});
   }
 
  private:
+  struct Headers {
+    Header parent;
+    Header own;
+  };
+
+  Status ListGapsIn(const sealed::Catalog& found, Kind kind, std::uint8_t shard) {
+    for (Version done = marker_.floor;;) {
+      const sealed::Gap gap = sealed::FirstGapIn(found.Series(kind, shard), done);
+      if (gap.first > marker_.horizon()) return {};
+      if (!options_.cold_directory.empty() && cold_.path.empty() &&
+          Number(marker_.version()) - Number(gap.first) >= options_.hot_versions) {
+        return Error(Code::kCorrupt, "{} is empty, so its volume may be away",
+                     options_.cold_directory);
+      }
+      done = std::min({gap.last.value_or(marker_.horizon()), marker_.horizon(),
+                       Version{Number(gap.first) + kMostVersionsInMissingFile - 1}});
+      TF_ASSIGN(const Headers first, HeadersOf(gap.first));
+      TF_ASSIGN(const Headers last, HeadersOf(done));
+      sealed::Description range = sealed::DescribeMarks(shard, first.parent, last.own);
+      range.kind = kind;
+      range.first_leaf = first.parent.accumulator_size;
+      range.end_leaf = last.own.accumulator_size;
+      // Records and tables of one range have the same largest sizes.
+      for (const ListedFile& file : found.listed()) {
+        const sealed::Description& other = file.description;
+        if (other.last < range.first || other.first > range.last) continue;
+        for (const auto size : {&sealed::Description::largest_transaction_bytes,
+                                &sealed::Description::largest_version_bytes}) {
+          range.*size = std::max(range.*size, other.*size);
+        }
+      }
+      taken_.push_back({sealed::Identity::Random(workshop_.runtime), range});
+    }
+  }
+
   Status Search(const std::string& folder, bool is_cold = false) {
     Disk& disk = is_cold ? *workshop_.cold_disk : workshop_.disk;
     const Result<std::vector<std::string>> names = disk.List(folder);
@@ -55,17 +107,30 @@ class CatalogRebuilder {
     return {};
   }
 
+  // From the records that have been taken, or else from peers.
+  Result<Headers> HeadersOf(Version version) {
+    const auto from_files = [&]() -> Result<Headers> {
+      for (const ListedFile& file : taken_) {
+        if (file.description.kind != Kind::kRecords || !file.description.Holds(version)) continue;
+        TF_ASSIGN(const auto records, workshop_.Open<sealed::Records>(file));
+        TF_ASSIGN(const auto summary, sealed::RecordsCursor(*records).Summarise(version));
+        return Headers{summary.parent, summary.end.header};
+      }
+      return NoPeers(version);
+    };
+    if (const auto known = fetched_.find(version); known != fetched_.end()) return known->second;
+    Result<Headers> own = from_files();
+    if (!IsSealedDamage(own.status()) || peers_ == nullptr || version > marker_.horizon())
+      return own;
+    TF_ASSIGN(const VersionRecords theirs, peers_->FetchRecords(version));
+    return fetched_[version] = {theirs.parent, theirs.header};
+  }
+
   Result<Hash> HeaderHashAt(Version version) {
     if (const auto known = headers_.find(version); known != headers_.end()) return known->second;
-    for (const ListedFile& file : taken_) {
-      if (file.description.kind != Kind::kRecords || !file.description.Holds(version)) continue;
-      TF_ASSIGN(const auto records, workshop_.Open<sealed::Records>(file));
-      TF_ASSIGN(const auto summary, sealed::RecordsCursor(*records).Summarise(version));
-      return headers_[version] = HeaderHash(summary.end.header);
-    }
-    if (version < marker_.log_floor() || version > marker_.version()) {
-      return Error(Code::kNotFound, "nothing holds version {}", Number(version));
-    }
+    const Result<Headers> headers = HeadersOf(version);
+    if (headers.ok()) return headers_[version] = HeaderHash(headers->own);
+    if (version < marker_.log_floor() || version > marker_.version()) return headers.status();
     TF_ASSIGN(const VersionSummary summary, stores_.ledger().Summary(version));
     return HeaderHash(summary.header);
   }
@@ -77,7 +142,9 @@ class CatalogRebuilder {
     std::vector<ListedFile> own;
     for (const ListedFile& file : files) {
       const Result<Hash> header = HeaderHashAt(file.description.last);
-      if (!IsSealedDamage(header.status())) TF_TRY(header.status());
+      if (!IsSealedDamage(header.status()) && header.status().code() != Code::kPruned) {
+        TF_TRY(header.status());
+      }
       if (!header.ok() || *header != file.description.last_header) continue;
       headers_.emplace(Previous(file.description.first), file.description.parent_header);
       own.push_back(file);
@@ -113,15 +180,30 @@ class CatalogRebuilder {
   }
 
   StoreSet& stores_;
+  RepairSource* const peers_;
+  const EngineOptions& options_ = stores_.site().options;
   const OverallMarker& marker_ = stores_.opened_at();
   const sealed::Workshop workshop_ = stores_.sealed().WorkshopOn(stores_.site().disk);
   std::map<std::pair<Kind, std::size_t>, std::vector<ListedFile>> found_;
   std::map<Version, Hash> headers_;
+  std::map<Version, Headers> fetched_;
+  sealed::ColdFolder cold_;
   std::vector<ListedFile> taken_;
 };
 
 }  // namespace
 
-Result<sealed::Catalog> RebuildCatalog(StoreSet& stores) { return CatalogRebuilder(stores).Run(); }
+Result<sealed::Catalog> RebuildCatalog(StoreSet& stores) {
+  CatalogRebuilder rebuilder(stores, nullptr);
+  TF_TRY(rebuilder.TakeFiles());
+  return rebuilder.Finish();
+}
+
+Result<sealed::Catalog> RebuildCatalogOverGaps(StoreSet& stores, RepairSource* peers) {
+  CatalogRebuilder rebuilder(stores, peers);
+  TF_TRY(rebuilder.TakeFiles());
+  TF_TRY(rebuilder.ListGaps());
+  return rebuilder.Finish();
+}
 
 }  // namespace tallyfold

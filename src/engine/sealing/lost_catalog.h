@@ -10,5 +10,9 @@ namespace tallyfold {
 
 // Writes nothing. The stores have been examined. Files that are not needed are left as strays.
 Result<sealed::Catalog> RebuildCatalog(StoreSet& stores);
+// The same when files are gone too. Each gap from the floor to the horizon is listed as a file that
+// is missing, and so is made again like any other. Where the records that are left cannot give a
+// header, it comes from `peers`, which may be null.
+Result<sealed::Catalog> RebuildCatalogOverGaps(StoreSet& stores, RepairSource* peers);
 
 }  // namespace tallyfold

@@ -36,7 +36,31 @@ Result<bool> Mender::Publish(const sealed::CatalogChange& change) {
   return true;
 }
 
+// A repair fetches a base at the floor, which leaves no need for the pruned versions.
+Status Mender::AskForBase(std::size_t shard) {
+  const std::string& store = StoreNames()[kStoreCount - kShardCount + shard];
+  Status damage = Error(Code::kCorrupt, "{} has lost writes whose records have been pruned", store)
+                      .At({.store = store});
+  stores_.NoteDamage(damage);
+  return damage;
+}
+
+Status Mender::CheckForGaps() {
+  const sealed::Catalog catalog = Current();
+  const OverallMarker& marker = stores_.opened_at();
+  Status found;
+  for (std::size_t shard = 0; shard < kShardCount; ++shard) {
+    if (LacksPrunedWrites(catalog, shard, stores_.state().HistoryOf(shard)->base_version(),
+                          marker.floor,
+                          marker.horizons[kStoreCount - kShardCount + shard].version)) {
+      found = AskForBase(shard);
+    }
+  }
+  return found;
+}
+
 Result<bool> Mender::Mend() {
+  if (!std::exchange(has_checked_for_gaps_, true)) TF_TRY(CheckForGaps());
   site_.lost_files.KeepListed(*stores_.sealed().catalog().Pin());
   const std::vector<LostFiles::Lost> all = site_.lost_files.List();
   if (all.empty()) return false;
@@ -86,11 +110,7 @@ Result<ListedFile> Mender::Remake(const sealed::Catalog& catalog, const ListedFi
         !NeedsPrunedRecords(catalog, range, base.version)) {
       return RemakeTable(workshop_, file, base.version, versions, SealerBytes(site_.options));
     }
-    // A repair fetches a base at the floor, which leaves no need for the pruned versions.
-    const std::string& store = StoreNames()[kStoreCount - kShardCount + range.shard];
-    return stores_.Watch<ListedFile>(
-        Error(Code::kCorrupt, "{} has lost writes whose records have been pruned", store)
-            .At({.store = store}));
+    return AskForBase(range.shard);
   }
   TF_ASSIGN(const auto below, StackBelow(catalog, range.shard, range.last, base.version));
   Result<ListedFile> remade =

@@ -28,6 +28,8 @@ class Mender {
  private:
   sealed::Catalog Current() const { return *stores_.sealed().catalog().Pin(); }
   Result<sealed::ListedFile> Remake(const sealed::Catalog& catalog, const sealed::ListedFile& file);
+  Status AskForBase(std::size_t shard);
+  Status CheckForGaps();
   Result<bool> Publish(const sealed::CatalogChange& change);
 
   const Site& site_;
@@ -38,6 +40,7 @@ class Mender {
   BackgroundPace& pace_;
   const RoomCheck has_room_;
   const Runner run_;
+  bool has_checked_for_gaps_ = false;
   std::map<sealed::Identity, Time> retry_at_;  // Of the files that could not be made again.
 };
 
