@@ -444,6 +444,38 @@ TEST(WithoutLogs, RecentChangesNeedNoOlderTable) {
   });
 }
 
+TEST(WithoutLogs, ChangesNeverSkipATableThatTheCatalogLacks) {
+  CrashRig::Run({.damages_files = true}, [](CrashRig& rig) {
+    const std::vector<std::string> keys = LongKeys(2);
+    Twins twins(rig, StateOf(keys));
+    twins.Write(keys, Noise(600'000));
+    rig.Settle();
+    twins.Write(keys, Noise(60'000));
+    rig.Settle();
+    twins.Write(keys, "recent");
+    twins.Write({}, "");
+    ASSERT_OK(rig.engine().Compact());
+    rig.Stop();
+    const sealed::Catalog whole = twins.Catalog();
+    ASSERT_EQ(whole.Series(Kind::kTable, kShard).size(), 3);
+    MarkerFiles files = *MarkerFiles::Read(rig.files(), CrashRig::kDirectory);
+    OverallMarker marker = *files.found();
+    marker.catalog =
+        *WriteCatalog(rig.files(), CrashRig::kDirectory,
+                      *whole.With({.given_up = {whole.Series(Kind::kTable, kShard)[1].identity}}));
+    ASSERT_OK(files.Write(marker));
+
+    ASSERT_OK(rig.Open());
+    const auto old = *rig.engine().ReadAt(Version{3});
+    EXPECT_OK(old->Changes(keys[0], 1));
+    EXPECT_TRUE(HasCode(old->Changes(keys[0], 9), Code::kCorrupt));
+    EXPECT_TRUE(HasCode(old->Writes(keys[0], {}), Code::kCorrupt));
+    rig.Stop();
+    EXPECT_TRUE(
+        HasCode(VerifyDirectory(rig.engine_options(), rig.files(), rig.runtime()), Code::kCorrupt));
+  });
+}
+
 TEST(WithoutLogs, SeveralExportsRunAtOnceAndExecutionWaitsForNone) {
   CrashRig::Run({}, [](CrashRig& rig) {
     const std::vector<std::string> keys = LongKeys(2);

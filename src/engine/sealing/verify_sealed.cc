@@ -22,6 +22,9 @@ class SealedVerifier {
 
   // The records are read once, and give each table's sum on the way.
   Result<VerifiedFiles> Run() {
+    if (const Version lacking = sealed::FirstGap(*catalog_, floor_).first; lacking <= log_floor_) {
+      return Error(Code::kCorrupt, "the sealed files lack version {}", Number(lacking));
+    }
     const std::span<const ListedFile> all = catalog_->listed();
     const std::span<const ListedFile> records = catalog_->Series(Kind::kRecords);
     WorkerPool& workers = stores_.ledger().workers();
