@@ -21,9 +21,21 @@ std::vector<Hash> HashesOf(std::span<const std::string_view> keys) {
   return hashes;
 }
 
-// A read below the horizon decodes whole pieces, for which its caller has found no memory.
-std::unique_lock<BlockingMutex> TakeTurn(const View& view, Version version) {
-  if (view.IsLogged(version)) return {};
+bool IsReadFromFiles(const View& view, std::uint64_t leaf_index) {
+  if (view.stores->ledger().HasRecentLeaf(leaf_index)) return false;
+  const std::shared_ptr<const sealed::Catalog> catalog = view.stores->sealed().catalog().Pin();
+  const auto records = catalog->Series(sealed::Kind::kRecords);
+  return records.empty() ? view.HasArchive() : leaf_index < records.back().description.end_leaf;
+}
+
+// A read below the horizon decodes whole pieces, for which its caller has found no memory. So does
+// a proof of sealed leaves, at any version.
+std::unique_lock<BlockingMutex> TakeTurn(const View& view, Version version,
+                                         std::span<const std::uint64_t> leaf_indexes = {}) {
+  if (view.IsLogged(version) &&
+      (leaf_indexes.empty() || !IsReadFromFiles(view, std::ranges::min(leaf_indexes)))) {
+    return {};
+  }
   return std::unique_lock(view.stores->sealed().read_turns());
 }
 
@@ -159,22 +171,23 @@ class GatedSnapshot final : public Snapshot {
 
   Result<std::vector<std::vector<Hash>>> ProveInclusions(
       std::span<const std::uint64_t> leaf_indexes) const override {
-    return Read([&](const View& view) -> Result<std::vector<std::vector<Hash>>> {
-      AccumulatorNodes nodes(view, header());
-      const NodeSource source = std::bind_front(&AccumulatorNodes::Node, &nodes);
-      std::vector<std::vector<Hash>> proofs;
-      for (const std::uint64_t index : leaf_indexes) {
-        if (index < head().size) TF_TRY(nodes.StartAt(index));
-        TF_ASSIGN(proofs.emplace_back(), tallyfold::ProveInclusion(index, head().size, source));
-        TF_ASSIGN(const Hash leaf, nodes.Node({.level = 0, .index = index}));
-        if (!VerifyInclusion(head(), index, leaf, proofs.back()).ok()) return WrongNodes(view);
-      }
-      return proofs;
-    });
+    return ReadLeaves(
+        leaf_indexes, [&](const View& view) -> Result<std::vector<std::vector<Hash>>> {
+          AccumulatorNodes nodes(view, header());
+          const NodeSource source = std::bind_front(&AccumulatorNodes::Node, &nodes);
+          std::vector<std::vector<Hash>> proofs;
+          for (const std::uint64_t index : leaf_indexes) {
+            if (index < head().size) TF_TRY(nodes.StartAt(index));
+            TF_ASSIGN(proofs.emplace_back(), tallyfold::ProveInclusion(index, head().size, source));
+            TF_ASSIGN(const Hash leaf, nodes.Node({.level = 0, .index = index}));
+            if (!VerifyInclusion(head(), index, leaf, proofs.back()).ok()) return WrongNodes(view);
+          }
+          return proofs;
+        });
   }
 
   Result<std::vector<Hash>> ProveConsistency(std::uint64_t older_size) const override {
-    return Read([&](const View& view) -> Result<std::vector<Hash>> {
+    return ReadLeaves({&older_size, 1}, [&](const View& view) -> Result<std::vector<Hash>> {
       AccumulatorNodes nodes(view, header());
       const NodeSource source = std::bind_front(&AccumulatorNodes::Node, &nodes);
       if (older_size > 0 && older_size < head().size) TF_TRY(nodes.StartAt(older_size));
@@ -217,8 +230,14 @@ class GatedSnapshot final : public Snapshot {
 
   template <typename Query>
   std::invoke_result_t<Query, const View&> Read(const Query& query) const {
+    return ReadLeaves({}, query);
+  }
+
+  template <typename Query>
+  std::invoke_result_t<Query, const View&> ReadLeaves(std::span<const std::uint64_t> leaf_indexes,
+                                                      const Query& query) const {
     TF_ASSIGN(const Gate::Pass pass, Enter());
-    const auto turn = TakeTurn(*pass, version());
+    const auto turn = TakeTurn(*pass, version(), leaf_indexes);
     return query(*pass);
   }
 

@@ -505,6 +505,36 @@ TEST(WithoutLogs, SeveralExportsRunAtOnceAndExecutionWaitsForNone) {
   });
 }
 
+TEST(WithoutLogs, ProofsOfOldLeavesTakeTurnsEvenAtTheNewestVersion) {
+  CrashRig::Run({}, [](CrashRig& rig) {
+    Twins twins(rig);
+    for (int count = 0; count < 3; ++count) twins.Commit(rig.NextBlock());
+    ASSERT_OK(rig.engine().Compact());
+    twins.Restart();
+    rig.Settle();
+    twins.Commit(rig.NextBlock());
+    const auto newest = *rig.engine().ReadAt(Version{4});
+    std::size_t stalled = 0;
+    bool is_stalling = true;
+    rig.observe = [&](Operations operation, const std::string& path) {
+      if (operation != Operations::kRead || !path.ends_with(".sealed")) return;
+      for (++stalled; is_stalling;) rig.runtime().Sleep(std::chrono::seconds(1));
+    };
+    std::vector<std::unique_ptr<Thread>> readers;
+    for (int count = 0; count < 5; ++count) {
+      readers.push_back(rig.runtime().Spawn("leaf", [&] { EXPECT_OK(newest->ProveInclusion(1)); }));
+      readers.push_back(
+          rig.runtime().Spawn("size", [&] { EXPECT_OK(newest->ProveConsistency(1)); }));
+    }
+    rig.runtime().Sleep(std::chrono::milliseconds(10));
+    EXPECT_EQ(stalled, 4);
+    EXPECT_OK(newest->ProveInclusion(newest->header().accumulator_size - 1));
+    is_stalling = false;
+    readers.clear();
+    rig.observe = nullptr;
+  });
+}
+
 TEST(WithoutLogs, AProofComesFromTheFilesIfLogsThatRemainFail) {
   CrashRig::Run({.damages_files = true}, [](CrashRig& rig) {
     const std::vector<std::string> keys = LongKeys(5);

@@ -71,7 +71,7 @@ class SealedFiles {
 
   // These turns bound the memory of reads below the horizon. A proof or a chunk holds one for
   // trees, and while it hashes a whole shard that turn too. Any other but a statement holds one for
-  // reads.
+  // reads, as does a proof of sealed leaves at any version.
   BlockingMutex& read_turns() { return read_turns_; }
   BlockingMutex& tree_turns() { return tree_turns_; }
   BlockingMutex& whole_shard_turn() { return whole_shard_turn_; }
