@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "sealed/policy.h"
 
 namespace tallyfold {
 namespace {
@@ -132,11 +133,7 @@ Gate::Summary Gate::Summarize() const {
   Summary summary{.committed = view_.marker->commit_point()};
   if (summary.committed) summary.floor = view_.floor();
   summary.archive_unopened = view_.LacksArchive();
-  if (view_.HasArchive()) {
-    for (const std::shared_ptr<StoreSet>& archive : view_.archives->open) {
-      for (const Store* store : archive->stores()) summary.archive_bytes += store->disk_bytes();
-    }
-  }
+  if (view_.HasArchive()) summary.archive_bytes = archive_bytes_;
   return summary;
 }
 
@@ -153,10 +150,16 @@ void Gate::Publish(OverallMarker marker) {
 }
 
 void Gate::SetArchives(Archives archives) {
+  std::uint64_t bytes = 0;
+  for (const std::shared_ptr<StoreSet>& archive : archives.open) {
+    for (const Store* store : archive->stores()) bytes += store->disk_bytes();
+    bytes += sealed::BytesOf(archive->sealed().catalog().Pin()->listed());
+  }
   std::shared_ptr<const Archives> shared;
   if (!archives.open.empty()) shared = std::make_shared<const Archives>(std::move(archives));
   const std::lock_guard lock(mutex_);
   view_.archives.swap(shared);
+  archive_bytes_ = bytes;
 }
 
 bool Gate::is_closed() const {

@@ -141,6 +141,7 @@ class Gate : public std::enable_shared_from_this<Gate> {
   std::size_t era_ = 0;
   std::map<std::uint64_t, Leased> leases_;
   std::uint64_t next_lease_id_ = 0;
+  std::uint64_t archive_bytes_ = 0;
   Version claimed_floor_{};
 };
 

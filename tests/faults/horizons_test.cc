@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "disk/files.h"
+#include "engine/history/at_stake.h"
 #include "engine/marker.h"
 #include "faults/scenarios.h"
 
@@ -99,6 +100,7 @@ TEST(Horizons, AQuietVersionLastsAsUnderAThousandBytesWithTheDefaultSizes) {
       const std::uint64_t before = bytes_after_more();
       EXPECT_LT(bytes_after_more(), before + 1000 * kVersions);
       EXPECT_EQ(HorizonOf(rig), Version{2 * kVersions - Tuning().logged_versions});
+      EXPECT_LE(*ArchiveBytes(rig.files(), CrashRig::kDirectory), BytesTaken(rig));
     });
   }
 }

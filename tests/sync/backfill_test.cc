@@ -59,6 +59,11 @@ TEST(Backfill, ASourceWithoutLogsFillsAnArchiveThatThenDropsItsOwn) {
     const std::string archive = ArchiveOptions(node.options()).directory;
     EXPECT_EQ(MarkerFiles::Read(node.disk(), archive)->found()->horizon(),
               Version{448 - node.options().tuning.logged_versions});
+    const EngineStatistics all = node.engine().statistics();
+    std::uint64_t own_bytes = all.sealed.disk_bytes;
+    for (const StoreStatistics& store : all.stores) own_bytes += store.disk_bytes;
+    const auto alone = *Engine::OpenReadOnly(ArchiveOptions(node.options()), node.disk(), runtime);
+    EXPECT_EQ(all.disk_bytes, own_bytes + alone->statistics().disk_bytes);
     ExpectWritesMatch(**node.engine().ReadAt(ledger.model().tip()), ledger.model(), {}, Version{0});
   });
 }

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "disk/files.h"
+#include "disk/quota_meter.h"
 #include "engine/directory/folders.h"
 #include "engine/history/archive.h"
 
@@ -59,7 +60,7 @@ Result<std::uint64_t> ArchiveBytes(Disk& disk, const std::string& archive_direct
   for (const std::string& path : paths) {
     if (disk.List(path).ok()) continue;
     TF_ASSIGN(const std::unique_ptr<File> file, disk.Open(path, OpenMode::kRead));
-    TF_ASSIGN(const std::uint64_t size_bytes, file->Size());
+    TF_ASSIGN(const std::uint64_t size_bytes, ChargedBytes(*file));
     total_bytes += size_bytes;
   }
   return total_bytes;
