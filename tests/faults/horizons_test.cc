@@ -388,6 +388,25 @@ TEST(Horizons, AnImageFromBeforeTheLogsWentDeletesNoSealedFileOnItsVolumeAndHeal
   });
 }
 
+TEST(Horizons, AMarkerFromBeforeTheLogsWentNeedsNoPeer) {
+  CrashRig::Run({.damages_files = true, .cuts_logs = true}, [](CrashRig& rig) {
+    rig.engine_options().await_repair = true;
+    ASSERT_OK(Booted(3)(rig));
+    ASSERT_OK(rig.CommitBlocks(17));
+    const std::string stale = *ReadRawFile(rig.files(), PathOf("marker.0"));
+    ASSERT_OK(rig.engine().Compact());
+    rig.Stop();
+    ASSERT_OK(WriteRawFile(rig.files(), PathOf("marker.0"), stale));
+    RemoveEach(rig, {PathOf("marker.1")});
+    ASSERT_OK(rig.Open());
+    rig.Settle();
+    ASSERT_OK(rig.engine().Repair(nullptr));
+    rig.Settle();
+    ExpectEngineMatches(rig.engine(), rig.model());
+    EXPECT_OK(Verify(rig));
+  });
+}
+
 struct HorizonSweep : SweepTest {
   // The horizons have risen once. Two more versions are then sealed, and their logs deleted.
   static Status AfterACut(CrashRig& rig) {
