@@ -52,5 +52,4 @@ About 3,000 seeded runs of three changes each found no fork, lost commit or stal
 ## Where the node differs from the rules
 
 - M2.2 is stricter. After the ledger's first era, every term acknowledges a block of its own before a change.
-- A pin that cannot be written holds up a closing and an entering, but not an era's first report (M3.2), since A13 promises that a ledger goes on without it. Such a pin counts as lost, which the model allows for one.
 - The holder of M7.3's permit closes without committing the change, which its own history contradicts. Another's closing shows that it is valid, and the model finds no violation without `commit-before-closing`.

@@ -110,6 +110,27 @@ TEST_P(WithPermits, NoHandoverGivesUpWhatALaterEraAcknowledged) {
   RunWithNewcomers(1, body, GetParam());
 }
 
+// M3.2. Emptied, B and C would close on the earlier era's change, since their pins know no better.
+TEST_P(WithPermits, AnEraAcknowledgesNothingThatAQuorumsPinsLack) {
+  const auto body = [](Scenario& s) {
+    LeaveOutTheOnlyCloser(s);
+    for (const NodeId validator : {kB, kC}) {
+      s.disk(validator).Inject({.path = "/keys", .times = Fault::kForever});
+    }
+    s.Start(kStub);
+    s.AwaitServing({kB, kC, kD}, kChange);
+    const std::uint64_t failures = s.disk(kB).tally().struck;
+    s.Sleep(3s);
+    EXPECT_LT(s.StubStatusOf(kStub).acknowledged, kChange);
+    EXPECT_LE(s.disk(kB).tally().struck, failures + 4) << "it tries once a second";
+    s.Await([&] { return s.StatusOf(kB).stall.has_value(); });
+    EXPECT_THAT(s.Log(), testing::HasSubstr("stalled: it cannot write its pin"));
+    for (const NodeId validator : {kB, kC}) s.disk(validator).ClearFaults();
+    Write(s, kB);
+  };
+  RunWithNewcomers(1, body, GetParam());
+}
+
 // M7.3, M4.2.
 TEST_P(WithPermits, OneThatNamesTheChangeEndsAnEpochThatCannotGoOn) {
   const auto body = [](Scenario& s) {

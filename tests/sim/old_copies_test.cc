@@ -290,7 +290,8 @@ TEST(Pins, APermitLowersThemEvenIfTheyCannotBeWrittenAtFirst) {
           {.operations = Operations::kWrite, .path = ".pin", .times = Fault::kForever});
     }
     s.Bring({kA, kB, kC, kStub});
-    Write(s, kA);
+    s.replica(kA)->Submit(NextWrite(s, kA), kPatience, [](const auto&) {});
+    s.AwaitServing(kCopied, Next(kOld));
     s.Await([&] { return s.StatusOf(kA).pin_failing; });
     s.StopAll(Ending::kClean);
     EXPECT_THAT(s.Log(), HasSubstr("cannot write its pin"));

@@ -69,6 +69,10 @@ Stall StallWatch::Diagnose(Time now, bool hears_stub, bool awaits_placement) con
   };
   if (answering < genesis.quorum()) return too_few(answering, "can be reached from this node");
   if (!voter_.takes_part()) return {Stall::Cause::kNoCommits, voter_.DescribeAbsence()};
+  if (voter_.pin_failing() && voter_.ReportAwaitsPin()) {
+    return {Stall::Cause::kNoCommits,
+            "it cannot write its pin, which must hold the first commit after permits"};
+  }
   if (serving < genesis.quorum()) return too_few(serving, "are serving");
   if (!hears_stub) {
     const auto unlisted = context_.messenger.unlisted_stub();

@@ -97,7 +97,7 @@ void PinKeeper::SetHandover(const Handover& handover) {
 bool PinKeeper::IsToNoteCommit(Version version, Term certified_in) const {
   const EpochView& view = *context_.view;
   return version > view.floor() &&
-         saved_.EraOfCommit(view.epoch(), view.floor()) < EraOf(certified_in) && !failing_;
+         saved_.EraOfCommit(view.epoch(), view.floor()) < EraOf(certified_in);
 }
 
 void PinKeeper::Drive(Time now) {
@@ -107,8 +107,8 @@ void PinKeeper::Drive(Time now) {
   };
   const bool is_awaited = IsToNoteEra(pin_.term) ||
                           IsToNoteCommit(pin_.version, pin_.certified_in) ||
-                          (epochs_of(pin_) != epochs_of(saved_) && !failing_);
-  if ((now >= write_at_ || is_awaited) && pin_ != saved_) Save();
+                          epochs_of(pin_) != epochs_of(saved_);
+  if ((now >= write_at_ || (is_awaited && !failing_)) && pin_ != saved_) Save();
 }
 
 bool PinKeeper::Probe() {

@@ -32,12 +32,12 @@ class PinKeeper {
 
   const Pin& pin() const { return pin_; }
   const Pin& saved() const { return saved_; }
-  // Whether votes in this term must wait for it. One that cannot be written holds up nothing.
+  // Whether votes in this term must wait for it. One that cannot be written holds up none.
   bool IsToNoteEra(Term term) const {
     return std::pair(saved_.epoch, EraOf(saved_.term)) < std::pair(context_.epoch(), EraOf(term)) &&
            !failing_;
   }
-  // The same for the report of a commit, if it is the first of its era (M3.2).
+  // Whether the report of a commit must wait, as the first of its era does even then (M3.2).
   bool IsToNoteCommit(Version version, Term certified_in) const;
   bool failing() const { return failing_; }
   // Writes the pin as it is, and says whether the write before that succeeded.

@@ -528,13 +528,16 @@ CommitPoint Voter::Report() const {
   if (!healed() || heard_term_ != record_.term) return std::nullopt;
   // What is acknowledged in a new era must not be open to the return of an old one.
   if (!fences_.durable()) return std::nullopt;
+  return ReportAwaitsPin() ? std::nullopt : VersionOf(committer_.committed());
+}
+
+bool Voter::ReportAwaitsPin() const {
   const std::optional<Committed>& committed = committer_.committed();
-  if (!committed) return std::nullopt;
+  if (!healed() || !committed) return false;
   // Two eras may have certified it, and the pin takes the vote log's certificate.
   const bool is_logged = record_.committed && record_.committed->header == committed->header;
   const Term certified_in = TermOf(is_logged ? *record_.committed : *committed);
-  if (pin_.IsToNoteCommit(committed->header.version, certified_in)) return std::nullopt;
-  return committed->header.version;
+  return pin_.IsToNoteCommit(committed->header.version, certified_in);
 }
 
 std::vector<wire::Ballot::Signed> Voter::SignVotes() {

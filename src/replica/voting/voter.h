@@ -68,6 +68,7 @@ class Voter {
   const Status& permit_failure() const { return permit_.failure(); }
   const Pin& pin() const { return pin_.pin(); }
   bool pin_failing() const { return pin_.failing(); }
+  bool ReportAwaitsPin() const;
   // A follower has had no need to, so it tries, and knows when it is next asked.
   bool CanWritePin();
   // What was given up earlier, while a permit goes back. Its own fence may lie beyond that.
