@@ -4,6 +4,7 @@
 
 **Cause.** The stub asked only the new list, and a follower had never tried to write a pin.
 
-**Fix.** The stub also needs a quorum of the present validators with working pins. A follower writes its pin when it is asked, and is ready once that has succeeded.
+**Fix.** The stub also needs a quorum of the present validators with working pins. A follower writes its pin when it is asked, and is ready if that has not failed by the next question.
+Our first fix waited for success, which refused a newcomer whose disk was only slow.
 
 **Tests.** `Members.AChangeIsRefusedIfTooFewCouldCloseTheEpoch` and `Members.AChangeIsRefusedIfItNeedsANewcomerThatCannotWriteItsPin`.

@@ -84,13 +84,15 @@ TEST(Members, AChangeIsRefusedIfTooFewCouldCloseTheEpoch) {
 }
 
 TEST(Members, AChangeIsRefusedIfItNeedsANewcomerThatCannotWriteItsPin) {
-  RunWithNewcomers(1, [](Scenario& s) {
+  RunWithNewcomers(2, [](Scenario& s) {
     s.BringAll();
     s.disk(kE).Inject({.path = "/keys", .times = Fault::kForever});
     EXPECT_THAT(s.replica(kA)->Submit(s.ChangeTo({kA, kE}), 5s).status().message(),
                 HasSubstr("cannot write its pin"));
     s.disk(kE).ClearFaults();
     Change(s, kA, {kA, kE});
+    s.disk(kF).Inject({.kind = Fault::Kind::kSlow, .path = "/keys", .delay = 3s});
+    Change(s, kA, {kA, kE, kF});
   });
 }
 

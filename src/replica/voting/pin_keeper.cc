@@ -112,8 +112,9 @@ void PinKeeper::Drive(Time now) {
 }
 
 bool PinKeeper::Probe() {
+  const bool has_tried = started_;
   if (write_at_ != Time::max()) Save();
-  return has_written_ && !failing_;
+  return has_tried && !failing_;
 }
 
 void PinKeeper::Save() {
@@ -130,7 +131,6 @@ void PinKeeper::Save() {
     }
     context_.loop.Post([this, pin, next_at, written = status.ok()] {
       write_at_ = next_at;
-      has_written_ = true;
       if (written) saved_ = pin;
     });
   });

@@ -40,7 +40,7 @@ class PinKeeper {
   // Whether the report of a commit must wait, as the first of its era does even then (M3.2).
   bool IsToNoteCommit(Version version, Term certified_in) const;
   bool failing() const { return failing_; }
-  // Writes the pin as it is, and says whether the write before that succeeded.
+  // Writes the pin as it is, and says whether it had tried before and has not failed.
   bool Probe();
 
  private:
@@ -51,7 +51,6 @@ class PinKeeper {
   Pin loaded_;  // Only Load and Open use it.
   Pin pin_;
   Pin saved_;
-  bool has_written_ = false;
   bool started_ = false;
   std::atomic<bool> failing_ = false;  // The last write failed.
   Time write_at_ = Time::min();        // Never, while it writes.
