@@ -5,6 +5,7 @@ import json
 
 from harness import DENIED, INVALID, spawn, tallyfold, wait_for
 from revival import empty, open_one, permit, restore
+from test_monitoring import fetch
 
 CORRUPT = 10
 
@@ -71,14 +72,31 @@ def test_an_epoch_that_too_many_have_closed_takes_only_permits_to_close(make_clu
     cluster.converge()
     # A validator that cannot write its pin does not close.
     drafts = [cluster.directory / name / "signing.key.pin.new" for name in ("v2", "v3")]
-    for draft in drafts:
-        wait_for(lambda draft=draft: makes_directory(draft), "a pin to be written")
-    removal = spawn("cluster", "remove", "--dir", cluster.directory, "v3")
-    cleanup.callback(removal.kill)
-    for name in ("v0", "v1"):
-        wait_for(lambda name=name: has_closed(cluster, name), f"{name} to close")
-    removal.kill()
-    removal.communicate()
+
+    def two_have_closed():
+        return has_closed(cluster, "v0") and has_closed(cluster, "v1")
+
+    def pins_work():
+        pages = [fetch(cluster.nodes()[name], "/metrics")[1] for name in ("v2", "v3")]
+        return all("\ntallyfold_pin_failing 0\n" in page for page in pages)
+
+    def order_the_change():
+        """The stub refuses it if a write was due, and has failed already."""
+        for draft in drafts:
+            wait_for(lambda draft=draft: makes_directory(draft), "a pin to be written")
+        removal = spawn("cluster", "remove", "--dir", cluster.directory, "v3")
+        cleanup.callback(removal.kill)
+        wait_for(lambda: two_have_closed() or removal.poll() is not None, "two to close")
+        removal.kill()
+        errors = removal.communicate()[1]
+        if not two_have_closed():
+            assert "cannot write its pin" in errors
+            for draft in drafts:
+                draft.rmdir()
+            wait_for(pins_work, "the pins to be written")
+        return two_have_closed()
+
+    wait_for(order_the_change, "the change to be ordered")
 
     # One closing comes from an answer, and the other from a pin.
     cluster.stop("v1")
