@@ -59,8 +59,8 @@ struct EngineOptions {
   std::size_t threads = 4;
   // How many of the newest versions to keep. Empty keeps them all.
   std::optional<std::uint64_t> retained_versions;
-  // How much the logs and sealed files of the kept versions may take, beside the state itself. The
-  // oldest versions go when they pass this or the limit above.
+  // How much the sealed files of the kept versions may take, and on a full disk their logs too.
+  // The oldest versions go when they pass this or the limit above.
   std::optional<std::uint64_t> retained_bytes;
   // A directory, which must exist, for the sealed files of old versions. It may be slow. While it
   // is away, reads of those versions are kUnavailable, and all else goes on.

@@ -132,7 +132,9 @@ std::uint64_t BytesFrom(const Catalog& catalog, Version version) {
   double bytes = 0;
   for (const ListedFile& file : catalog.listed()) {
     const Description& range = file.description;
-    if (range.last < version) continue;
+    const bool is_state =
+        range.kind == Kind::kSnapshot && &file == &catalog.Series(range.kind, range.shard).back();
+    if (range.last < version || is_state) continue;
     const auto count_from = [&](Version first) {
       return static_cast<double>(Number(range.last) - Number(first) + 1);
     };

@@ -59,6 +59,7 @@ std::span<const ListedFile> Expired(std::span<const ListedFile> series, Version 
                                     std::optional<Version> base);
 
 // About what the versions from this one on take. A file's versions count as equal in size.
+// A shard's newest snapshot counts as state, and so is left out.
 std::uint64_t BytesFrom(const Catalog& catalog, Version version);
 
 struct SnapshotLimits {

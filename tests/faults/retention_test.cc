@@ -102,6 +102,37 @@ TEST(Retention, ASizeKeepsAboutThatMuchHistory) {
   });
 }
 
+TEST(Retention, ASizeSparesLogsThatWillFitOnceTheyAreSealed) {
+  CrashRig::Run({.history = kSmallHistory}, [](CrashRig& rig) {
+    constexpr std::uint64_t kLimitBytes = 1 << 20;
+    rig.engine_options().tuning.seal_interval_ms = UINT32_MAX;
+    ASSERT_OK(SealInRounds(rig, 0));
+    while (rig.engine().statistics().disk_bytes < 2 * kLimitBytes) ASSERT_OK(rig.CommitBlocks(8));
+    rig.Stop();
+    rig.engine_options().retained_bytes = kLimitBytes;
+    ASSERT_OK(rig.Recover());
+    rig.Settle();
+    ASSERT_OK(SealInRounds(rig, 1));
+    EXPECT_EQ(rig.engine().floor(), Version{0});
+  });
+}
+
+TEST(Retention, ASizeLeavesOutTheSnapshotsOfTheCurrentState) {
+  CrashRig::Run({.history = kSmallHistory}, [](CrashRig& rig) {
+    ASSERT_OK(SealInRounds(rig, 0));
+    for (int version = 1; version <= 2; ++version) ASSERT_OK(rig.Commit(NoisyBlock(rig)));
+    ASSERT_OK(rig.engine().Compact());
+    const std::uint64_t history_bytes = rig.engine().statistics().sealed.disk_bytes;
+    rig.Stop();
+    rig.engine_options().retained_bytes = history_bytes;
+    rig.engine_options().tuning.stack_bytes = 1;
+    ASSERT_OK(rig.Recover());
+    rig.Settle();
+    EXPECT_GT(rig.engine().statistics().sealed.disk_bytes, history_bytes);
+    EXPECT_EQ(rig.engine().floor(), Version{0});
+  });
+}
+
 TEST(Retention, ASizeThatIsSetLaterFreesAFullDiskOfSealedFilesOrOfOneLargeSegment) {
   for (const bool is_sealed : {true, false}) {
     CrashRig::Run({.history = kSmallHistory}, [&](CrashRig& rig) {

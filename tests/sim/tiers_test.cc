@@ -15,7 +15,7 @@ constexpr NodeId kJoiner{2};
 
 TEST(Tiers, ANodeWithASizeNeverFetchesWhatItHasPruned) {
   const auto adjust = [](ReplicaOptions& options) {
-    if (options.self == kJoiner) options.engine.retained_bytes = 1 << 20;
+    if (options.self == kJoiner) options.engine.retained_bytes = 512 << 10;
   };
   Scenario::Run({.validators = 1, .followers = 1, .adjust_replica = adjust}, [](Scenario& s) {
     s.BringAll();

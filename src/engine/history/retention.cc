@@ -1,13 +1,14 @@
 #include "engine/history/retention.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "sealed/policy.h"
 
 namespace tallyfold {
 namespace {
 
-// Measuring reads the logs, so it waits until the files have changed by this share of the limit.
+// Measuring may read the logs, so it waits until the files have changed by this share of the limit.
 constexpr std::uint64_t kMeasuresPerLimit = 64;
 
 }  // namespace
@@ -20,6 +21,11 @@ Version Retention::WantedFloor(const OverallMarker& marker, bool in_a_hurry) {
   const bool is_due = held > retained && held - retained >= stride;
   const Version floor{Number(marker.floor) + (is_due ? held - retained : 0)};
   if (!options.retained_bytes) return floor;
+  // Sealing shrinks logs up to a hundredfold, so their size says little of what will fit. They
+  // count only where nothing seals them, and once on a full disk, which may have no room for
+  // sealing.
+  const bool is_first_look = !std::exchange(has_looked_, true);
+  counts_logs_ = stores_.state().HistoryOf(0) == nullptr || (in_a_hurry && is_first_look);
   return std::max(floor, FloorForSize(marker, *options.retained_bytes));
 }
 
@@ -28,7 +34,7 @@ Version Retention::WantedFloor(const OverallMarker& marker, bool in_a_hurry) {
 Version Retention::FloorForSize(const OverallMarker& marker, std::uint64_t limit_bytes) {
   const std::shared_ptr<const sealed::Catalog> catalog = stores_.sealed().catalog().Pin();
   std::uint64_t total_bytes = sealed::BytesOf(catalog->listed());
-  for (const Store* store : stores_.stores()) total_bytes += store->disk_bytes();
+  for (const Store* store : stores_.stores()) total_bytes += counts_logs_ ? store->disk_bytes() : 0;
   const auto [less, more] = std::minmax(total_bytes, measured_at_bytes_);
   if (total_bytes <= limit_bytes || more - less <= limit_bytes / kMeasuresPerLimit) {
     return floor_for_size_;
@@ -45,14 +51,14 @@ Version Retention::FloorForSize(const OverallMarker& marker, std::uint64_t limit
       }
     }
   }
-  return floor_for_size_ = Version{low};
+  return floor_for_size_ = std::max(floor_for_size_, Version{low});
 }
 
 // What cannot be measured counts as nothing, which errs towards keeping history.
 std::uint64_t Retention::HistoryBytesFrom(const sealed::Catalog& catalog, Version version) const {
   std::uint64_t bytes = sealed::BytesFrom(catalog, version);
   for (Store* store : stores_.stores()) {
-    if (store->commit_log() == nullptr) continue;
+    if (!counts_logs_ || store->commit_log() == nullptr) continue;
     if (const Result<std::uint64_t> logged = store->commit_log()->BytesFrom(version); logged.ok()) {
       bytes += *logged;
     }

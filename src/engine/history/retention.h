@@ -25,6 +25,8 @@ class Retention {
   StoreSet& stores_;
   std::uint64_t measured_at_bytes_ = 0;  // What all the files took when history was last measured.
   Version floor_for_size_{};
+  bool has_looked_ = false;
+  bool counts_logs_ = false;
 };
 
 }  // namespace tallyfold
