@@ -65,6 +65,7 @@ struct EngineOptions {
   // A directory, which must exist, for the sealed files of old versions. It may be slow. While it
   // is away, reads of those versions are kUnavailable, and all else goes on.
   std::string cold_directory;
+  std::string cold_owner;  // A word that tells apart the engines that may share that directory.
   std::uint64_t hot_versions = 10'000'000;  // This many of the newest are not old.
   // How fast the background scrub reads. Zero turns it off.
   std::uint64_t scrub_bytes_per_second = std::uint64_t{4} << 20;

@@ -9,7 +9,7 @@ network mount, which can hang for ever or be missing at boot. None of the option
 | Who copies | A thread for each round, with the sealer only publishing | On the sealer's thread, one finished stack of 125 GB would stop sealing for twenty minutes at 100 MB/s |
 | Open files | Each read opens the file again | Kept descriptors fail for ever after a remount, which looks like damage, and keep the volume from being unmounted |
 | Absent or lost | A failure counts only if the folder answers and a second try fails too. Making the folder again declares it lost, as for a store | A command, or a timeout, after which files are fetched again |
-| Whose folder | A random name, recorded in the catalog | The data directory's path, as in a store's stamp. All hosts of a network tend to have the same path, and a network mount is shared |
+| Whose folder | A random name that also holds the node's name and path, recorded in the catalog and the marker | A random name alone, which [a copy inherits](../bugs/copy-deletes-cold-files.md). The data directory's path alone, as in a store's stamp. All hosts of a network tend to have the same path, and a network mount is shared |
 | The stamp | The count of moves, and a random number | The catalog's sequence number, as first designed. An older image keeps sealing, so its number soon passes the stamp's |
 | The copy's identity | A new one, with the content's sectors sealed again | The same one would have to be both listed and retired |
 

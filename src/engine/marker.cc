@@ -130,7 +130,7 @@ Result<std::uint64_t> ReadFeatures(std::uint32_t format, Reader& contents) {
 }
 
 bool AreAlike(const OverallMarker& one, const OverallMarker& other) {
-  return one.catalog == other.catalog && one.horizons == other.horizons &&
+  return one.catalog == other.catalog && one.horizons == other.horizons && one.cold == other.cold &&
          EncodeBody(one) == EncodeBody(other);
 }
 
@@ -167,6 +167,9 @@ std::string EncodeMarkerCopy(const OverallMarker& marker, std::uint64_t sequence
     PutVarint(contents, horizon.position);
     PutFixed64(contents, horizon.checksum);
   }
+  PutBytes(contents, marker.cold.path);
+  PutVarint(contents, marker.cold.moves);
+  PutVarint(contents, marker.cold.last_move);
   const std::size_t length = RoundUp(kLeadBytes + contents.size() + kChecksumBytes, kPageBytes);
 
   std::string out(kMagic);
@@ -198,6 +201,10 @@ Result<MarkerCopy> DecodeMarkerCopy(std::string_view bytes) {
     for (Horizon& horizon : copy.marker.horizons) {
       horizon = {Version{contents.ReadVarint()}, contents.ReadVarint(), contents.ReadFixed64()};
     }
+  }
+  if ((features & kColdFeature) != 0) {
+    copy.marker.cold = {std::string(contents.ReadBytes()), contents.ReadVarint(),
+                        contents.ReadVarint()};
   }
   if (!contents.ok() || copy.marker.horizon() > copy.marker.commit_point().value_or(Version{0})) {
     return Error(Code::kCorrupt, "the overall marker's horizons are malformed");

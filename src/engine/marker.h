@@ -25,6 +25,7 @@
 #include <vector>
 
 #include "log/progress.h"
+#include "sealed/catalog.h"
 #include "tallyfold/directory.h"
 
 namespace tallyfold {
@@ -43,8 +44,10 @@ inline constexpr std::uint64_t kSeatsFeature = 16;
 inline constexpr std::uint64_t kMarksFeature = 32;
 // The logs' horizons follow the catalog's hash.
 inline constexpr std::uint64_t kHorizonFeature = 2;
-inline constexpr std::uint64_t kKnownFeatures = kCatalogFeature | kHorizonFeature | kMarksFeature |
-                                                kRulesFeature | kSeatsFeature | kMembersFeature;
+inline constexpr std::uint64_t kColdFeature = 64;  // The cold folder follows the horizons.
+inline constexpr std::uint64_t kKnownFeatures = kColdFeature | kCatalogFeature | kHorizonFeature |
+                                                kMarksFeature | kRulesFeature | kSeatsFeature |
+                                                kMembersFeature;
 
 enum class ArchiveState : std::uint8_t {
   kNone,  // Whatever is in the archive's directory belongs to whoever is building it.
@@ -82,6 +85,7 @@ struct OverallMarker {
   Identity identity;
   std::map<std::string, std::string> store_directories;
   Hash catalog;  // Of the sealed files (sealing/catalog_files.h). All zeros if there is none.
+  sealed::ColdFolder cold;  // That catalog's, which no search could tell from another node's.
 
   // The commit point when live, and the target when restoring.
   Committed committed;

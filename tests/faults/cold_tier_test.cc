@@ -85,6 +85,10 @@ void MoveAll(CrashRig& rig, const std::string& from, const std::string& to) {
   ASSERT_OK(RemoveAll(rig.files(), from));
 }
 
+void LoseCatalog(CrashRig& rig) {
+  for (const std::string& copy : PathsWith(rig, "catalog-")) ASSERT_OK(rig.files().Remove(copy));
+}
+
 TEST(ColdTier, EveryVersionReadsTheSameWhereverTheSettingPoints) {
   RunWithColdFiles([](CrashRig& rig) {
     ExpectWholeAndTidy(rig);
@@ -168,7 +172,30 @@ TEST(ColdTier, AnOlderImageChangesNothingThere) {
     ASSERT_OK(SealInRounds(rig, 4));
     rig.CheckContents();
     EXPECT_TRUE(rig.Image(kCold) == newer);
+
+    rig.Stop();
+    LoseCatalog(rig);
+    rig.engine_options().retained_versions = 1;
+    ASSERT_OK(rig.Recover());
+    ASSERT_OK(SealInRounds(rig, 1));
+    EXPECT_TRUE(rig.Image(kCold) == newer);
   });
+}
+
+TEST(ColdTier, AnotherNodeWithACopyOfTheDataDeletesNothingThere) {
+  for (const char* const directory : {kCold, ""}) {
+    RunWithColdFiles([&](CrashRig& rig) {
+      rig.Stop();
+      const DiskImage before = rig.Image(kCold);
+      rig.engine_options().cold_directory = directory;
+      rig.engine_options().cold_owner = "other";
+      rig.engine_options().retained_versions = 6;
+      ASSERT_OK(rig.Recover());
+      ASSERT_OK(SealInRounds(rig, 1));
+      rig.CheckContents();
+      EXPECT_TRUE(rig.Image(kCold) == before);
+    });
+  }
 }
 
 TEST(ColdTier, RetentionFreesIt) {
@@ -193,7 +220,7 @@ TEST(ColdTier, ParityMendsItAndALostCatalogFindsIt) {
     auto [path, bytes] = *whole.begin();
     bytes[0] ^= 1;
     ASSERT_OK(WriteRawFile(rig.files(), path, bytes));
-    for (const std::string& copy : PathsWith(rig, "catalog-")) ASSERT_OK(rig.files().Remove(copy));
+    LoseCatalog(rig);
     rig.engine_options().scrub_bytes_per_second = 8 << 20;
     ASSERT_OK(rig.Recover());
     rig.runtime().Sleep(1min);
@@ -204,6 +231,20 @@ TEST(ColdTier, ParityMendsItAndALostCatalogFindsIt) {
     ASSERT_OK(WriteRawFile(rig.files(), JoinPath(ParentOf(path), "stamp"), bytes));
     ASSERT_OK(rig.Recover());
     rig.CheckContents();
+  });
+}
+
+TEST(ColdTier, ALostCatalogWaitsForTheVolume) {
+  RunWithColdFiles([](CrashRig& rig) {
+    MoveAll(rig, kCold, "/away");
+    ASSERT_OK(SetColdDirectory(rig));
+    LoseCatalog(rig);
+    EXPECT_TRUE(HasCode(rig.Recover(), Code::kUnavailable));
+    MoveAll(rig, "/away", "/other");
+    rig.engine_options().cold_directory = "/other";
+    ASSERT_OK(rig.Recover());
+    rig.Settle();
+    ExpectWholeAndTidy(rig);
   });
 }
 

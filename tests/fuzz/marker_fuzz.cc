@@ -14,7 +14,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   PutFixed64(contents, 1);
   PutFixed64(contents, kKnownFeatures);
   PutBytes(contents, input);
-  PutHash(contents, {});
+  contents.append(512, '\0');  // No catalog, horizons or cold folder.
   std::string sealed = "TFMARKER";
   PutFixed32(sealed, kDataFormat);
   PutFixed32(sealed, static_cast<std::uint32_t>(sealed.size() + 4 + contents.size() + 8));

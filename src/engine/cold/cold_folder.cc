@@ -9,6 +9,17 @@
 namespace tallyfold {
 namespace {
 
+// A folder with no stamp has had no moves.
+Result<sealed::ColdFolder> ReadColdStamp(Disk& disk, const std::string& path) {
+  const Result<std::string> bytes = ReadCheckedFile(disk, JoinPath(path, kColdStampName));
+  if (bytes.status().code() == Code::kNotFound) return sealed::ColdFolder{path};
+  TF_TRY(bytes.status());
+  Reader reader(*bytes);
+  sealed::ColdFolder folder{path, reader.ReadFixed64(), reader.ReadFixed64()};
+  TF_TRY(reader.Finish("the cold folder's stamp"));
+  return folder;
+}
+
 Status RaiseStamp(Disk& disk, const sealed::ColdFolder& own) {
   TF_ASSIGN(const sealed::ColdFolder found, ReadColdStamp(disk, own.path));
   if (found == own) return disk.SyncDirectory(own.path);
@@ -27,33 +38,20 @@ Status RaiseStamp(Disk& disk, const sealed::ColdFolder& own) {
 
 }  // namespace
 
-Result<sealed::ColdFolder> ReadColdStamp(Disk& disk, const std::string& path) {
-  const Result<std::string> bytes = ReadCheckedFile(disk, JoinPath(path, kColdStampName));
-  if (bytes.status().code() == Code::kNotFound) return sealed::ColdFolder{path};
-  TF_TRY(bytes.status());
-  Reader reader(*bytes);
-  sealed::ColdFolder folder{path, reader.ReadFixed64(), reader.ReadFixed64()};
-  TF_TRY(reader.Finish("the cold folder's stamp"));
-  return folder;
+std::string OwnColdPath(const EngineOptions& options, std::string_view path) {
+  if (options.cold_directory.empty()) return {};
+  return JoinPath(options.cold_directory,
+                  fmt::format("history-{}-{:08x}-{}", options.cold_owner,
+                              Checksum(options.directory) >> 32, path.substr(path.rfind('-') + 1)));
 }
 
-Result<sealed::ColdFolder> FindColdFolder(Disk& disk, const std::string& directory) {
-  sealed::ColdFolder own;
-  if (directory.empty()) return own;
-  TF_ASSIGN(const std::vector<std::string> names, disk.List(directory));
-  for (const std::string& name : names) {
-    if (!name.starts_with(kColdFolderStem)) continue;
-    TF_ASSIGN(const sealed::ColdFolder folder, ReadColdStamp(disk, JoinPath(directory, name)));
-    if (folder.moves == 0) continue;
-    if (own.moves > 0) {
-      return Error(
-          Code::kMismatch,
-          "the catalog is lost, and either {} or {} may be this node's: move the other away",
-          own.path, folder.path);
-    }
-    own = folder;
-  }
-  return own;
+Result<sealed::ColdFolder> FindColdFolder(Disk& disk, const EngineOptions& options,
+                                          sealed::ColdFolder noted) {
+  if (noted.moves == 0) return noted;
+  const std::string own = OwnColdPath(options, noted.path);
+  if (!own.empty() && disk.List(own).ok()) noted.path = own;
+  TF_TRY(disk.List(noted.path).status().During("making the lost catalog again"));
+  return noted;
 }
 
 Status TidyColdFolder(Disk& disk, const sealed::Catalog& catalog,

@@ -1,7 +1,8 @@
 #pragma once
 
 // A node's folder on the cold volume. It is made once, under a random name, so a bare mount point
-// or another node's folder is never taken for it.
+// is never taken for it. The name also says which node and data directory own it, so a copy of that
+// directory that runs as another node, or at another path, only reads it.
 //
 // Its stamp says which move was the last: their count, and a random number that tells apart two
 // copies of a data directory that have made equally many. A catalog that does not know that move
@@ -10,18 +11,17 @@
 #include <set>
 
 #include "sealed/catalog.h"
-#include "tallyfold/disk.h"
+#include "tallyfold/engine.h"
 
 namespace tallyfold {
 
-inline constexpr std::string_view kColdFolderStem = "history-";
+// Where these options put the folder that was at `path`, of which only the last 16 digits count.
+// Empty if they name no cold directory.
+std::string OwnColdPath(const EngineOptions& options, std::string_view path);
 
-// A folder with no stamp has had no moves.
-Result<sealed::ColdFolder> ReadColdStamp(Disk& disk, const std::string& path);
-
-// For a node that has lost its catalog: the one folder with any moves in a cold directory, if that
-// is set and has one. Several are kMismatch.
-Result<sealed::ColdFolder> FindColdFolder(Disk& disk, const std::string& directory);
+// For a node that has lost its catalog: the marker's folder, if any, wherever it now is.
+Result<sealed::ColdFolder> FindColdFolder(Disk& disk, const EngineOptions& options,
+                                          sealed::ColdFolder noted);
 
 // Makes the catalog's folder agree with it, durably: raises the stamp, gives listed files their
 // final names, and deletes other drafts and the retired files that are given. No draft is being

@@ -38,9 +38,7 @@ Status ColdMover::Step() {
     thread_.reset();
     TF_TRY(Conclude(std::exchange(round_, {})));
   }
-  const bool has_folder = !files_.catalog().Pin()->cold().path.empty();
-  if (site_.runtime.Now() < retry_at_ || (!has_folder && site_.options.cold_directory.empty()))
-    return {};
+  if (site_.runtime.Now() < retry_at_ || site_.options.cold_directory.empty()) return {};
   Round round = Plan();
   if (is_tidy_ && round.to_delete.empty() && round.to_confirm.empty() && round.to_copy.empty())
     return {};
@@ -53,10 +51,7 @@ Status ColdMover::Step() {
 }
 
 bool ColdMover::NeedsFolder(const sealed::Catalog& catalog) const {
-  const std::string& directory = site_.options.cold_directory;
-  const std::string& path = catalog.cold().path;
-  return !directory.empty() &&
-         (path.empty() || path != JoinPath(directory, path.substr(path.rfind('/') + 1)));
+  return catalog.cold().path != OwnColdPath(site_.options, catalog.cold().path);
 }
 
 ColdMover::Round ColdMover::Plan() const {
@@ -69,7 +64,6 @@ ColdMover::Round ColdMover::Plan() const {
       round.to_confirm.push_back({file, *cold});
     }
   }
-  if (site_.options.cold_directory.empty()) return round;
   const std::shared_ptr<const OverallMarker> marker = gate_.marker();
   const std::uint64_t newest = Number(marker->version());
   // Execution follows the logs' own horizons, which trail the marker's.
@@ -126,17 +120,19 @@ Status ColdMover::Work(Round& round) {
 // A folder that the catalog names is never made again, since only the operator can say that its
 // files are lost.
 Result<sealed::ColdFolder> ColdMover::FindFolder(sealed::ColdFolder folder) {
-  const std::string& directory = site_.options.cold_directory;
   if (folder.path.empty()) {
-    folder.path =
-        JoinPath(directory, fmt::format("{}{:016x}", kColdFolderStem, site_.runtime.Random()));
+    folder.path = OwnColdPath(site_.options, fmt::format("{:016x}", site_.runtime.Random()));
     TF_TRY(disk_->CreateDirectory(folder.path));
   } else {
-    const std::string old_path = folder.path;
-    folder.path = JoinPath(directory, old_path.substr(old_path.rfind('/') + 1));
-    TF_TRY(disk_->List(folder.path).status().During("looking for the folder that was " + old_path));
+    const std::string old_path =
+        std::exchange(folder.path, OwnColdPath(site_.options, folder.path));
+    TF_TRY(disk_->List(folder.path)
+               .status()
+               .During(fmt::format(
+                   "waiting for {} to be moved to {}, or copied if another node uses it", old_path,
+                   folder.path)));
   }
-  TF_TRY(disk_->SyncDirectory(directory));
+  TF_TRY(disk_->SyncDirectory(site_.options.cold_directory));
   return folder;
 }
 

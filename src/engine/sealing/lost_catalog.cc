@@ -27,8 +27,8 @@ class CatalogRebuilder {
   Status TakeFiles() {
     TF_TRY(Search(workshop_.records_folder));
     for (const std::string& folder : workshop_.table_folders) TF_TRY(Search(folder));
-    TF_ASSIGN(cold_, FindColdFolder(*workshop_.cold_disk, options_.cold_directory));
-    if (!cold_.path.empty()) TF_TRY(Search(cold_.path, /*is_cold=*/true));
+    TF_ASSIGN(cold_, FindColdFolder(*workshop_.cold_disk, options_, marker_.cold));
+    if (cold_.moves > 0) TF_TRY(Search(cold_.path, /*is_cold=*/true));
     // The records come first, and vouch for the rest.
     for (auto& [series, files] : found_) {
       TF_ASSIGN(std::vector<ListedFile> own, KeepOwn(std::move(files)));
@@ -60,11 +60,6 @@ class CatalogRebuilder {
     for (Version done = marker_.floor;;) {
       const sealed::Gap gap = sealed::FirstGapIn(found.Series(kind, shard), done);
       if (gap.first > marker_.horizon()) return {};
-      if (!options_.cold_directory.empty() && cold_.path.empty() &&
-          Number(marker_.version()) - Number(gap.first) >= options_.hot_versions) {
-        return Error(Code::kCorrupt, "{} is empty, so its volume may be away",
-                     options_.cold_directory);
-      }
       done = std::min({gap.last.value_or(marker_.horizon()), marker_.horizon(),
                        Version{Number(gap.first) + kMostVersionsInMissingFile - 1}});
       TF_ASSIGN(const Headers first, HeadersOf(gap.first));

@@ -112,7 +112,10 @@ Status Publisher::Publish(sealed::CatalogChange change) {
   change.deleted.insert(change.deleted.end(), deleted_.begin(), deleted_.end());
   TF_ASSIGN(sealed::Catalog next, files_.catalog().Pin()->With(change));
   TF_ASSIGN(const Hash hash, WriteCatalog(site_.disk, site_.options.directory, next));
-  TF_TRY(committer_.Amend([&](OverallMarker& marker) { marker.catalog = hash; }));
+  TF_TRY(committer_.Amend([&](OverallMarker& marker) {
+    marker.catalog = hash;
+    marker.cold = next.cold();
+  }));
   published_ = hash;
   for (const sealed::Identity& identity : std::exchange(deleted_, {})) {
     read_back_.erase(identity);

@@ -77,6 +77,7 @@ EngineOptions StorePlacesOf(const NodeConfig& config) {
   EngineOptions options{.directory = config.data_dir.string(), .create_directory = false};
   for (const auto& [store, path] : config.store_paths) options.store_directories[store] = path;
   options.cold_directory = config.cold_path;
+  options.cold_owner = config.name;
   return options;
 }
 
