@@ -26,6 +26,7 @@
 
 namespace tallyfold {
 
+class ColdVolume;
 class State;
 struct StateOptions;
 class WorkerPool;
@@ -66,6 +67,8 @@ struct EngineOptions {
   // is away, reads of those versions are kUnavailable, and all else goes on.
   std::string cold_directory;
   std::string cold_owner;  // A word that tells apart the engines that may share that directory.
+  // Closing waits for any call that hangs there, unless a host keeps the threads that make them.
+  std::shared_ptr<ColdVolume> cold_volume;
   std::uint64_t hot_versions = 10'000'000;  // This many of the newest are not old.
   // How fast the background scrub reads. Zero turns it off.
   std::uint64_t scrub_bytes_per_second = std::uint64_t{4} << 20;

@@ -4,6 +4,7 @@ Anything else that goes wrong in a set-up, such as a tool that is missing, fails
 """
 
 import contextlib
+import ctypes
 import errno
 import os
 import subprocess
@@ -51,3 +52,18 @@ def mount_until(stack, *arguments):
             pytest.skip("an overlay cannot be written through another")
         pytest.fail(mounted.stderr)
     stack.callback(_run, "umount", "--lazy", arguments[-1])
+
+
+@contextlib.contextmanager
+def hanging(directory):
+    """Covers it with a file system that never answers, like a network mount with no server."""
+    with contextlib.ExitStack() as stack:
+        with skipping_if_refused("FUSE"):
+            device = stack.enter_context(open("/dev/fuse", "r+b", buffering=0))
+            options = f"fd={device.fileno()},rootmode=40000,user_id=0,group_id=0".encode()
+            mount = ctypes.CDLL(None, use_errno=True).mount
+            if mount(b"hung", bytes(directory), b"fuse", ctypes.c_ulong(0), options) != 0:
+                raise OSError(ctypes.get_errno(), "it cannot be mounted")
+        stack.callback(_run, "umount", "--lazy", directory)
+        stack.callback(device.close)
+        yield

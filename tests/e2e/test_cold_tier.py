@@ -1,54 +1,91 @@
 """Old history moves to `storage.cold_path`, and the node goes on without that volume."""
 
+import pytest
 from harness import tallyfold, transfer, wait_for
+from machine import hanging
+from test_history import edit
 from test_readers import Connection
 from test_sealing import PAYEE, PAYER
 from test_sync import floor_of
 from test_volumes import add_below
 
 
-def test_old_versions_are_unavailable_only_while_their_volume_is_away(make_cluster, tmp_path):
+class ColdNode:
+    """A lone validator whose records of version 2 are cold."""
+
+    def __init__(self, cluster, cold):
+        self.cluster, self.cold = cluster, cold
+        self.config = cluster.directory / "v0/node.toml"
+        cold.mkdir()
+        self.restart(f'seal_interval = "200ms"\ncold_path = "{cold}"\nhot_versions = 1')
+        for version in (1, 2):
+            self.pay()
+            wait_for(lambda v=version: self.storage().sealed_version == v, "sealing")
+        self.answer = self.read()
+        self.records = cluster.directory / "v0/data/transactions"
+        wait_for(lambda: len(list(self.records.glob("*.sealed"))) == 2, "the files' final names")
+        second = max(self.records.glob("*.sealed"), key=lambda path: path.stat().st_mtime_ns)
+        # Sixteen files would merge into the one that holds the floor, which never moves.
+        edit(self.config, "^seal_interval = .*", 'seal_interval = "1h"')
+        self.restart()
+        for _ in range(80):
+            self.pay()
+        edit(self.config, "^seal_interval = .*", 'seal_interval = "200ms"')
+        self.restart()
+        wait_for(lambda: not second.exists(), "version 2 to move")
+
+    def restart(self, settings=""):
+        self.cluster.stop("v0")
+        add_below(self.config, "data_dir =", settings)
+        self.cluster.start("v0")
+        self.cluster.converge()
+        self.connection = Connection(self.cluster)
+
+    def storage(self):
+        return self.connection.call("GetStatus").storage
+
+    def pay(self):
+        self.connection.call("Submit", transactions=[transfer(PAYER, PAYEE, 1)])
+
+    def read(self):
+        return self.cluster.run("get", "--version", 2, "--prove", "--json", "account", PAYER).stdout
+
+    def check_that_only_old_reads_fail(self):
+        self.pay()
+        assert self.cluster.balance(PAYER) > 0
+        version = self.cluster.converge()["version"]
+        wait_for(lambda: self.storage().sealed_version == version, "sealing")
+        old = ("--version", 2, "--timeout", "2s")
+        assert "unavailable" in self.cluster.run("get", *old, "account", PAYER, code=None).stderr
+        assert floor_of(self.cluster, "v0") == 0
+
+
+@pytest.fixture
+def node(make_cluster, tmp_path):
     cluster = make_cluster("--accounts", 100, "--memory", "256MiB", validators=1)
-    cold, away = tmp_path / "cold", tmp_path / "away"
-    cold.mkdir()
+    return ColdNode(cluster, tmp_path / "cold")
 
-    def restart(settings=""):
-        cluster.stop("v0")
-        add_below(cluster.directory / "v0/node.toml", "data_dir =", settings)
-        cluster.start("v0")
-        cluster.converge()
-        return Connection(cluster)
 
-    def pay():
-        node.call("Submit", transactions=[transfer(PAYER, PAYEE, 1)])
+def test_old_versions_are_unavailable_only_while_their_volume_is_away(node, tmp_path):
+    assert node.read() == node.answer
+    away = node.cold.rename(tmp_path / "away")
+    node.restart()
+    node.check_that_only_old_reads_fail()
+    away.rename(node.cold)
+    assert node.read() == node.answer
+    node.cluster.stop("v0")
+    tallyfold("verify", "--data", node.records.parent)
 
-    def read():
-        return cluster.run("get", "--version", 2, "--prove", "--json", "account", PAYER).stdout
+    node.restart('retain_size = "1MiB"')
+    wait_for(lambda: node.pay() or node.storage().floor > 2, "the size to raise the floor")
+    node.pay()
 
-    node = restart(f'seal_interval = "200ms"\ncold_path = "{cold}"\nhot_versions = 1')
-    for version in (1, 2):
-        pay()
-        wait_for(lambda v=version: node.call("GetStatus").storage.sealed_version == v, "sealing")
-    answer = read()
-    records = cluster.directory / "v0/data/transactions"
-    wait_for(lambda: len(list(records.glob("*.sealed"))) == 2, "the files' final names")
-    second = max(records.glob("*.sealed"), key=lambda path: path.stat().st_mtime_ns)
-    for _ in range(80):
-        pay()
-    wait_for(lambda: not any(records.glob(second.name[:32] + "*")), "version 2 to move")
-    assert read() == answer
 
-    cold.rename(away)
-    node = restart()
-    pay()
-    refused = cluster.run("get", "--version", 2, "--timeout", "2s", "account", PAYER, code=None)
-    assert "unavailable" in refused.stderr
-    assert floor_of(cluster, "v0") == 0
-    away.rename(cold)
-    assert read() == answer
-    cluster.stop("v0")
-    tallyfold("verify", "--data", records.parent)
-
-    node = restart('retain_size = "1MiB"')
-    wait_for(lambda: floor_of(cluster, "v0") > 2, "the size to raise the floor")
-    pay()
+def test_a_node_starts_commits_and_stops_while_the_volume_hangs(node):
+    with hanging(node.cold):
+        node.restart()
+        node.check_that_only_old_reads_fail()
+        node.restart()
+        assert "a call that hangs" in node.cluster.log("v0")
+    wait_for(lambda: not node.storage().cold_error, "the volume to answer")
+    assert node.read() == node.answer

@@ -25,7 +25,7 @@ ColdMover::ColdMover(StoreSet& stores, Gate& gate, Publisher& publisher)
       files_(stores.sealed()),
       gate_(gate),
       publisher_(publisher),
-      disk_(site_.cold.DiskUntil([this](Duration) { return stopping_.load(); })) {}
+      disk_(site_.cold->DiskUntil([this](Duration) { return stopping_.load(); })) {}
 
 ColdMover::~ColdMover() {
   stopping_ = true;

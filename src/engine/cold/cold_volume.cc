@@ -207,6 +207,12 @@ std::unique_ptr<Disk> ColdVolume::DiskUntil(Patience gives_up) {
   return std::make_unique<DetachedDisk>(*this, std::move(gives_up));
 }
 
+bool ColdVolume::Drain() {
+  std::unique_lock lock(mutex_);
+  return changed_->WaitUntil(lock, runtime_.Now() + kLongestWait,
+                             [this] { return unfinished_calls_ == 0; });
+}
+
 bool ColdVolume::Run(std::function<void()> run, const Patience& gives_up) {
   const Time began = runtime_.Now();
   const auto call = std::make_shared<Call>(Call{std::move(run)});

@@ -33,6 +33,8 @@ class ColdVolume {
   // Its calls wait until `gives_up`, which is asked often, is true of the time since they began.
   using Patience = std::function<bool(Duration)>;
   std::unique_ptr<Disk> DiskUntil(Patience gives_up);
+  // Waits a few seconds for the calls that are under way, and says whether all have ended.
+  bool Drain();
 
  private:
   class DetachedDisk;

@@ -69,7 +69,7 @@ class Sealer {
   const Duration interval_;
   BackgroundPace pace_;
   StoppableDisk paced_disk_;
-  StoppableDisk cold_disk_{site_.cold.disk(), [this] { return pace_.stopping(); }};
+  StoppableDisk cold_disk_{site_.cold->disk(), [this] { return pace_.stopping(); }};
 
   BlockingMutex step_mutex_{site_.runtime};  // Guards the rest, but for the thread.
   sealed::Workshop workshop_;

@@ -99,7 +99,7 @@ void ReadStorage(TomlTable table, NodeConfig& config) {
       table.Check("retain_size", Error(Code::kInvalid, "it must be at least 1MiB"));
     }
   }
-  table.Read("cold_path", config.cold_path);
+  table.ReadUnresolved("cold_path", config.cold_path);
   table.Read("hot_versions", config.hot_versions);
   table.ReadSize("segment_size", config.segment_bytes);
   table.Check("segment_size", CheckSegmentSize(config.segment_bytes));

@@ -99,12 +99,17 @@ Result<Duration> ToDuration(const toml::node& node) {
   return ParseDuration(node.as_string()->get());
 }
 
-Result<Path> ToPath(const toml::node& node, const Path& file) {
+Result<Path> ToUnresolvedPath(const toml::node& node, const Path& file) {
   TF_ASSIGN(const std::string text, ToText(node));
   if (text.empty() || text.find('\0') != std::string::npos) {
     return Error(Code::kInvalid, "expected a path");
   }
-  return AbsolutePath(file.parent_path() / text);
+  return (AbsolutePath(file.parent_path() / ".") / text / "").parent_path();
+}
+
+Result<Path> ToPath(const toml::node& node, const Path& file) {
+  TF_ASSIGN(const Path path, ToUnresolvedPath(node, file));
+  return AbsolutePath(path);
 }
 
 // The parser recurses once for each part of a dotted key, and does not bound them. No name or path
@@ -162,6 +167,12 @@ void TomlTable::Read(std::string_view key, Duration& value) {
 void TomlTable::Read(std::string_view key, Path& value) {
   place_->ReadWith(key, value,
                    [this](const toml::node& node) { return ToPath(node, place_->file->path); });
+}
+
+void TomlTable::ReadUnresolved(std::string_view key, Path& value) {
+  place_->ReadWith(key, value, [this](const toml::node& node) {
+    return ToUnresolvedPath(node, place_->file->path);
+  });
 }
 
 void TomlTable::Read(std::string_view key, std::vector<Path>& values) {

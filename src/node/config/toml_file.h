@@ -33,6 +33,8 @@ class TomlTable {
   void Read(std::string_view key, std::vector<Path>& values);
   void Read(std::string_view key, std::vector<std::string>& values);
   void ReadSize(std::string_view key, std::uint64_t& bytes);
+  // Follows no links, so it does not touch a volume that may hang.
+  void ReadUnresolved(std::string_view key, Path& value);
 
   template <typename T>
   void Require(std::string_view key, T& value) {

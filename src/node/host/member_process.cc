@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <cstdlib>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -11,6 +12,7 @@
 #include "base/seconds.h"
 #include "base/text.h"
 #include "disk/batch_reader.h"
+#include "engine/cold/cold_volume.h"
 #include "node/config/member_setup.h"
 #include "node/config/storage_checks.h"
 #include "node/host/card_gossip.h"
@@ -165,6 +167,15 @@ class MemberProcess {
     server_.Stop();
   }
 
+  // Stops, and closes its files. False if a call to the cold volume hangs, which destroying the
+  // member would wait for.
+  bool Close() {
+    Stop();
+    monitor_.reset();
+    replica_.reset();
+    return cold_ == nullptr || cold_->Drain();
+  }
+
  private:
   Disk& disk() { return faults_ ? faults_->disk() : *real_disk_; }
   Transport& transport() {
@@ -196,6 +207,7 @@ class MemberProcess {
     TF_ASSIGN(options.engine.memory_bytes, EngineMemoryOf(setup_));
     options.engine.open_state =
         faults_ ? faults_->WrapState(options_.open_state) : options_.open_state;
+    options.engine.cold_volume = cold_ = std::make_shared<ColdVolume>(disk(), runtime_);
     options.check_storage = [this] { return CheckStorage(setup_.config, setup_.network); };
     options.engine.lend = std::bind_front(&Headroom::Lend, &headroom_);
     options.second_halt_directory = SecondHaltDirectoryOf(config);
@@ -288,11 +300,28 @@ class MemberProcess {
   Server server_;
   LiveMembers members_;
   std::optional<FaultSeams> faults_;
+  std::shared_ptr<ColdVolume> cold_;
   // One of these two is set.
   std::unique_ptr<Replica> replica_;
   std::unique_ptr<Orderer> orderer_;
   std::unique_ptr<Monitor> monitor_;
 };
+
+Status RunUntilSignalled(MemberProcess& process, const sigset_t& signals, Runtime& runtime) {
+  TF_TRY(process.Start());
+  Status opened;
+  std::unique_ptr<Thread> opener = runtime.Spawn("opener", [&] {
+    opened = process.WaitUntilOpen();
+    if (!opened.ok()) kill(getpid(), SIGTERM);
+  });
+  for (int signal = 0; sigwait(&signals, &signal) == 0 && signal == SIGHUP;) {
+    // A refusal is in the log and the status.
+    static_cast<void>(process.Reload());
+  }
+  process.Stop();
+  opener.reset();
+  return opened.code() == Code::kCancelled ? Status() : opened;
+}
 
 }  // namespace
 
@@ -309,23 +338,16 @@ Status RunMemberProcess(const MemberProcessOptions& options) {
   ConfigureGrpc();
   const std::unique_ptr<Runtime> runtime = NewRealRuntime(log);
 
-  Status opened;
-  {
-    MemberProcess process(std::move(setup), options, *runtime);
-    TF_TRY(process.Start());
-    const std::unique_ptr<Thread> opener = runtime->Spawn("opener", [&] {
-      opened = process.WaitUntilOpen();
-      if (!opened.ok()) kill(getpid(), SIGTERM);
-    });
-    for (int signal = 0; sigwait(&signals, &signal) == 0 && signal == SIGHUP;) {
-      // A refusal is in the log and the status.
-      static_cast<void>(process.Reload());
-    }
-    process.Stop();
-  }
-  if (!opened.ok() && opened.code() != Code::kCancelled) return opened;
-  runtime->Log(Severity::kInfo, "stopped cleanly");
-  return {};
+  MemberProcess process(std::move(setup), options, *runtime);
+  Status ended = RunUntilSignalled(process, signals, *runtime);
+  const bool has_closed = process.Close();
+  if (!has_closed) runtime->Log(Severity::kWarning, "leaving a call that hangs on the cold volume");
+  if (ended.ok()) runtime->Log(Severity::kInfo, "stopped cleanly");
+  if (has_closed) return ended;
+  // Only the end of the process ends such a call.
+  if (!ended.ok()) runtime->Log(Severity::kError, ended.ToString());
+  runtime->Sleep(std::chrono::seconds(1));  // For the log's thread.
+  std::quick_exit(static_cast<int>(ended.code()));
 }
 
 }  // namespace tallyfold

@@ -1,0 +1,11 @@
+# A hung cold volume blocks a start and a stop
+
+**Found by** a model-labelled review, before any release had it.
+
+**How it shows.** Under a FUSE mount that never answers, a node never started, and nor did any command that read its configuration. A running node did not end on SIGTERM.
+
+**Cause.** Reading a path from the configuration resolved its links, which the simulated disk's hang never reached. Closing the engine joined the threads that call the volume.
+
+**Fix.** `cold_path` is not resolved. The process owns those threads, and after closing the engine it waits five seconds for them, and then exits without them. The engine cannot detach them itself, since they use a disk that its caller owns.
+
+**Test.** `test_cold_tier.py::test_a_node_starts_commits_and_stops_while_the_volume_hangs`.
