@@ -72,6 +72,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has not replaced its logs with sealed files for hours"
 
+      - alert: TallyfoldColdVolumeFailing
+        expr: tallyfold_cold_volume_failing == 1
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} cannot use its cold volume"
+
       - alert: TallyfoldHistoryAtRisk
         expr: tallyfold_history_fewest_holders < 2 and tallyfold_history_members > 1
         for: 5m

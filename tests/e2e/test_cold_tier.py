@@ -55,6 +55,7 @@ class ColdNode:
         assert self.cluster.balance(PAYER) > 0
         version = self.cluster.converge()["version"]
         wait_for(lambda: self.storage().sealed_version == version, "sealing")
+        wait_for(lambda: self.storage().cold_error, "the status to say why")
         old = ("--version", 2, "--timeout", "2s")
         assert "unavailable" in self.cluster.run("get", *old, "account", PAYER, code=None).stderr
         assert floor_of(self.cluster, "v0") == 0

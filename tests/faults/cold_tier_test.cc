@@ -123,6 +123,20 @@ TEST(ColdTier, AVolumeThatHangsOrFailsStopsNoStartCommitSealingOrRollback) {
   }
 }
 
+TEST(ColdTier, TroubleIsReportedThoughNobodyNeedsTheVolume) {
+  RunWithColdFiles([](CrashRig& rig) {
+    for (const std::string fault : {"hold", "fail times=forever"}) {
+      Inject(rig, fault + " op=all path=/cold");
+      rig.runtime().Sleep(70s);
+      EXPECT_TRUE(HasCode(SealedOf(rig).cold_error, Code::kUnavailable));
+      rig.disk().ClearFaults();
+      rig.disk().Release();
+      rig.Settle();
+      EXPECT_OK(SealedOf(rig).cold_error);
+    }
+  });
+}
+
 TEST(ColdTier, NothingIsWrittenUnderABareMountPointOrFetchedAgain) {
   RunWithColdFiles([](CrashRig& rig) {
     const std::vector<std::string> before = PathsWith(rig, ".sealed", kCold);

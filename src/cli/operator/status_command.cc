@@ -170,6 +170,7 @@ Lines Detail(const v1::NodeStatus& status, const Activity& activity) {
     add("sealed", fmt::format("through version {}, in place of the logs below {}",
                               storage.sealed_version(), storage.log_horizon()));
   }
+  if (!storage.cold_error().empty()) add("cold volume", Escape(storage.cold_error()));
   for (const std::string& damage : storage.damage()) add("damage", Escape(damage));
   const v1::HistoryStatus& history = status.history();
   for (const auto& [holder, version] : std::map(history.leases().begin(), history.leases().end())) {

@@ -11,6 +11,7 @@ namespace {
 
 using sealed::ListedFile;
 
+constexpr Duration kLookInterval = std::chrono::minutes(1);
 constexpr Duration kRetryPause = std::chrono::seconds(5);
 // A round's files share a write of the marker, and none frees its space before that.
 constexpr std::uint64_t kRoundBytes = 256 << 20;
@@ -38,10 +39,14 @@ Status ColdMover::Step() {
     thread_.reset();
     TF_TRY(Conclude(std::exchange(round_, {})));
   }
-  if (site_.runtime.Now() < retry_at_ || site_.options.cold_directory.empty()) return {};
+  const Time now = site_.runtime.Now();
+  const bool is_set = !site_.options.cold_directory.empty();
+  if (now < retry_at_ || (!is_set && files_.catalog().Pin()->cold().moves == 0)) return {};
   Round round = Plan();
-  if (is_tidy_ && round.to_delete.empty() && round.to_confirm.empty() && round.to_copy.empty())
-    return {};
+  round.only_looks = !is_set || (is_tidy_ && round.to_delete.empty() && round.to_confirm.empty() &&
+                                 round.to_copy.empty());
+  if (round.only_looks && now < look_at_) return {};
+  look_at_ = now + kLookInterval;
   round_ = std::move(round);
   thread_ = site_.runtime.Spawn("mover", [this] {
     round_.status = Work(round_);
@@ -79,6 +84,12 @@ ColdMover::Round ColdMover::Plan() const {
 }
 
 Status ColdMover::Work(Round& round) {
+  if (round.only_looks) {
+    if (std::ranges::none_of(round.catalog.listed(), &ListedFile::is_cold)) return {};
+    const Status read =
+        ReadRawFile(*disk_, JoinPath(round.catalog.cold().path, kColdStampName)).status();
+    return read.code() == Code::kUnavailable ? read : Status();
+  }
   if (NeedsFolder(round.catalog)) {
     TF_ASSIGN(round.new_folder, FindFolder(round.catalog.cold()));
     return {};
@@ -121,6 +132,7 @@ Status ColdMover::Work(Round& round) {
 // files are lost.
 Result<sealed::ColdFolder> ColdMover::FindFolder(sealed::ColdFolder folder) {
   if (folder.path.empty()) {
+    TF_TRY(disk_->List(site_.options.cold_directory).status());
     folder.path = OwnColdPath(site_.options, fmt::format("{:016x}", site_.runtime.Random()));
     TF_TRY(disk_->CreateDirectory(folder.path));
   } else {
@@ -153,8 +165,7 @@ Status ColdMover::Conclude(const Round& round) {
   for (const sealed::Identity& identity : round.released) publisher_.Release(identity);
   is_tidy_ = round.status.ok() && round.copied.empty() && !round.new_folder;
   if (!round.status.ok()) retry_at_ = site_.runtime.Now() + kRetryPause;
-  if (std::exchange(reported_, round.status.message()) != round.status.message() &&
-      !round.status.ok()) {
+  if (site_.cold->NoteRound(round.status) && !round.status.ok()) {
     site_.runtime.Log(Severity::kWarning, round.status.During("moving old history").ToString());
   }
 

@@ -38,6 +38,7 @@ class ColdMover {
     std::set<sealed::Identity> to_delete;
     std::vector<Move> to_confirm;  // Published, with the hot file still there.
     std::vector<sealed::ListedFile> to_copy;
+    bool only_looks = false;  // So that an absent volume is reported before anyone needs it.
 
     std::optional<sealed::ColdFolder> new_folder;
     std::vector<sealed::Identity> released;  // For Publisher::Release.
@@ -62,7 +63,7 @@ class ColdMover {
   const std::unique_ptr<Disk> disk_;
   bool is_tidy_ = false;
   Time retry_at_{};
-  std::string reported_;
+  Time look_at_{};
   std::set<sealed::Identity> compared_;  // The cold files that the last round copied.
 
   Round round_;  // The thread's, until it has ended.

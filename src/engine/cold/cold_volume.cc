@@ -213,12 +213,24 @@ bool ColdVolume::Drain() {
                              [this] { return unfinished_calls_ == 0; });
 }
 
+Status ColdVolume::trouble() {
+  const std::lock_guard lock(mutex_);
+  const bool hangs = unfinished_calls_ > 0 && runtime_.Now() - silent_since_ >= kLongestWait;
+  return hangs ? Unavailable("it does not answer") : last_round_;
+}
+
+bool ColdVolume::NoteRound(const Status& outcome) {
+  const std::lock_guard lock(mutex_);
+  return std::exchange(last_round_, outcome).message() != outcome.message();
+}
+
 bool ColdVolume::Run(std::function<void()> run, const Patience& gives_up) {
   const Time began = runtime_.Now();
   const auto call = std::make_shared<Call>(Call{std::move(run)});
   std::unique_lock lock(mutex_);
   if (gives_up && (abandoned_calls_ > 0 || gives_up({}))) return false;
   queue_.push_back(call);
+  if (unfinished_calls_ == 0) silent_since_ = began;
   if (std::min(++unfinished_calls_, kMostThreads) > thread_count_) {
     ++thread_count_;
     lock.unlock();
@@ -250,6 +262,7 @@ void ColdVolume::Work() {
     lock.lock();
     call->has_ended = true;
     --unfinished_calls_;
+    silent_since_ = runtime_.Now();
     if (call->is_abandoned) --abandoned_calls_;
     changed_->NotifyAll();
   }

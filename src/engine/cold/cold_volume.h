@@ -36,6 +36,11 @@ class ColdVolume {
   // Waits a few seconds for the calls that are under way, and says whether all have ended.
   bool Drain();
 
+  // Why the volume is of no use now: it does not answer, or the mover's last round failed.
+  Status trouble();
+  // Says whether this outcome differs from the last.
+  bool NoteRound(const Status& outcome);
+
  private:
   class DetachedDisk;
   class DetachedFile;
@@ -58,6 +63,8 @@ class ColdVolume {
   std::deque<std::shared_ptr<Call>> queue_;
   std::size_t unfinished_calls_ = 0;
   std::size_t abandoned_calls_ = 0;
+  Time silent_since_{};  // While any call is unfinished.
+  Status last_round_;
   std::size_t thread_count_ = 0;
   bool stopping_ = false;
   std::vector<std::unique_ptr<Thread>> threads_;

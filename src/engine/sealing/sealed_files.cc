@@ -131,8 +131,10 @@ Result<bool> SealedFiles::CheckSuspect(const sealed::Workshop& workshop) {
 
 SealedStatistics SealedFiles::Statistics(Version floor) const {
   const std::shared_ptr<const sealed::Catalog> catalog = catalog_.Pin();
-  SealedStatistics statistics{
-      .files = catalog->listed().size(), .stray_files = strays_, .reads = reads_};
+  SealedStatistics statistics{.files = catalog->listed().size(),
+                              .stray_files = strays_,
+                              .reads = reads_,
+                              .cold_error = site_.cold->trouble()};
   const Version point = Previous(sealed::FirstGap(*catalog, floor).first);
   if (point > floor) statistics.point = point;
   for (const sealed::ListedFile& file : catalog->listed()) {

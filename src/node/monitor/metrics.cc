@@ -135,6 +135,10 @@ void AddStorage(const v1::Storage& storage, Metrics& metrics) {
   metrics.Gauge("log_horizon", "Sealed files have replaced the logs below this version.",
                 storage.log_horizon());
   metrics.Gauge("sealed_bytes", "The size of the sealed files.", storage.sealed_bytes());
+  metrics.Gauge("cold_bytes", "The size of the sealed files on the cold volume.",
+                storage.cold_bytes());
+  metrics.Gauge("cold_volume_failing", "Whether the cold volume is away, hung or takes no files.",
+                storage.cold_error().empty() ? 0 : 1);
   metrics.Gauge("disk_free_bytes", "Free space under the data directory.", storage.free_bytes());
   metrics.Gauge("state_keys", "An estimate of the keys in the state.", storage.key_count());
   metrics.Gauge("damaged_stores", "Damage that is found and not yet repaired.",

@@ -99,6 +99,8 @@ void DescribeEngine(const Engine& engine, v1::NodeStatus& out) {
   if (statistics.sealed.point) storage.set_sealed_version(Number(*statistics.sealed.point));
   storage.set_log_horizon(Number(statistics.sealed.horizon));
   storage.set_sealed_bytes(statistics.sealed.disk_bytes);
+  storage.set_cold_bytes(statistics.sealed.cold_bytes);
+  storage.mutable_cold_error()->assign(statistics.sealed.cold_error.message());
   storage.set_stray_files(statistics.sealed.stray_files);
   storage.set_key_count(statistics.key_count);
   if (!statistics.error.ok()) storage.set_error(statistics.error.ToString());
