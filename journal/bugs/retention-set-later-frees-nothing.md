@@ -8,4 +8,6 @@
 
 **Fix.** Where a log's segments are larger than the configured size, pruning raises its horizon, which punches a hole in the first.
 
+**Still open.** A hole frees no inode, and the proof of version 0 takes the one that the reserve gave up. Commits could resume without that proof, but a restart would then lose it, and neither sealing nor the next segment would find an inode.
+
 **Test.** `test_freeing_space.py::test_a_window_and_a_segment_size_that_are_set_later_free_a_full_disk`.

@@ -1,12 +1,30 @@
 """A retention window is the way out of a full disk."""
 
 import shutil
+import time
 
 from harness import wait_for
+from known_issues import known_issue, promised
 from test_filling_in import puts
 from test_history import edit
-from test_sync import data_of
+from test_sync import data_of, floor_of, status_of
 from test_volumes import add_below, mount  # noqa: F401
+
+
+def serves_soon(cluster, name, version):
+    """Failed commits may keep even the floor from rising, which is the same broken promise."""
+    wait_for(lambda: floor_of(cluster, name) is not None, f"{name} to open its stores")
+    wait_for(
+        lambda: status_of(cluster, name).get("history", {}).get("custody") == "PRUNES",
+        f"{name} to show its window",
+    )
+    deadline = time.monotonic() + 30
+    while time.monotonic() < deadline:
+        node = cluster.nodes()[name]
+        if node["state"] == "serving" and node["version"] >= version:
+            return True
+        time.sleep(0.2)
+    return False
 
 
 def wait_until_serving(cluster, name, version):
@@ -19,21 +37,33 @@ def rewrite_records(cluster, times, keys, value_bytes):
     return cluster.submit(blocks, "--node", "v0", "--as-blocks")[-1]["version"]
 
 
-def test_a_window_and_a_segment_size_that_are_set_later_free_a_full_disk(make_cluster):
+def set_window_on_full_disk(make_cluster, lacks_inodes):
     cluster = make_cluster("--allow-faults", "--memory", "256MiB", validators=1, followers=1)
     cluster.forbid_sealing("f0")
     rewrite_records(cluster, 100, 64, 4000)
     cluster.converge()
-    # Only of bytes: each log is one file, so no pruning could free an inode.
     used = sum(path.stat().st_size for path in data_of(cluster, "f0").rglob("*") if path.is_file())
-    cluster.fault("f0", f"quota bytes={used}")
+    cluster.fault("f0", "full" if lacks_inodes else f"quota bytes={used}")
     last = rewrite_records(cluster, 5, 64, 4000)
     cluster.wait_for_state("f0", "disk_full")
     cluster.stop("f0")
     config = cluster.directory / "f0/node.toml"
     add_below(config, "data_dir =", 'retain_versions = 10\nsegment_size = "1MiB"')
     cluster.start("f0")
+    return cluster, last
+
+
+def test_a_window_and_a_segment_size_that_are_set_later_free_a_full_disk(make_cluster):
+    cluster, last = set_window_on_full_disk(make_cluster, lacks_inodes=False)
     wait_until_serving(cluster, "f0", last)
+
+
+@known_issue("A window may free no inodes")
+def test_they_free_a_disk_that_is_out_of_inodes_too(make_cluster):
+    cluster, last = set_window_on_full_disk(make_cluster, lacks_inodes=True)
+    came_back = serves_soon(cluster, "f0", last)
+    with promised():
+        assert came_back
 
 
 def test_a_window_frees_a_full_volume_of_one_shard(mount, make_cluster, tmp_path):  # noqa: F811
