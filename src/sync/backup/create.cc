@@ -115,8 +115,10 @@ class Writer {
     Manifest manifest{.newest = origin_.newest()};
     if (!context_.succession_to) return manifest;
     TF_ASSIGN(Succession succession, context_.succession_to(manifest.newest.header));
-    if (succession != Succession{manifest.newest.header.validators})
-      manifest.succession = std::move(succession);
+    if (succession == Succession{manifest.newest.header.validators}) return manifest;
+    manifest.founders = succession.founders;
+    for (std::string& handover : succession.handovers)
+      manifest.handovers.push_back(std::make_shared<const std::string>(std::move(handover)));
     return manifest;
   }
 

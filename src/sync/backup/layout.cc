@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <map>
 #include <utility>
 
 #include "base/check.h"
@@ -26,7 +27,7 @@ constexpr std::size_t kVersionDigits = 20;
 
 // A manifest is written in the lowest format that can hold it.
 std::uint32_t FormatOf(const Manifest& manifest) {
-  if (manifest.succession) return kNewestFormat;
+  if (manifest.founders) return kNewestFormat;
   if (manifest.source_had_eras) return kFormatWithEras;
   if (manifest.cut_at) return kFormatWithCut;
   return manifest.genesis || manifest.with_records ? kFormatWithGenesis : kFirstFormat;
@@ -104,11 +105,11 @@ std::string EncodeManifest(const Manifest& manifest) {
   PutByte(out, manifest.with_records);
   if (FormatOf(manifest) >= kFormatWithEras) PutByte(out, manifest.cut_at.has_value());
   if (manifest.cut_at) PutVarint(out, Number(*manifest.cut_at));
-  if (!manifest.succession) return out;
+  if (!manifest.founders) return out;
   PutByte(out, manifest.source_had_eras);
-  PutHash(out, manifest.succession->founders);
-  PutVarint(out, manifest.succession->handovers.size());
-  for (const std::string& handover : manifest.succession->handovers) PutBytes(out, handover);
+  PutHash(out, *manifest.founders);
+  PutVarint(out, manifest.handovers.size());
+  for (const auto& handover : manifest.handovers) PutBytes(out, *handover);
   return out;
 }
 
@@ -138,9 +139,9 @@ Result<Manifest> DecodeManifest(std::string_view bytes) {
   }
   if (format == kNewestFormat) {
     manifest.source_had_eras = reader.ReadBool();
-    Succession& succession = manifest.succession.emplace(reader.ReadHash());
+    manifest.founders = reader.ReadHash();
     for (std::size_t left = reader.ReadCount(); left > 0 && reader.ok(); --left) {
-      succession.handovers.emplace_back(reader.ReadBytes());
+      manifest.handovers.push_back(std::make_shared<const std::string>(reader.ReadBytes()));
     }
   }
   if (format < kFirstFormat || manifest.after > manifest.version()) reader.Fail();
@@ -242,6 +243,7 @@ Result<std::vector<Folder>> ReadFolders(Disk& disk, const std::string& directory
   TF_ASSIGN(const std::vector<std::string> names, disk.List(directory));
   std::vector<Folder> folders;
   std::optional<Identity> first;
+  std::map<std::string_view, std::shared_ptr<const std::string>> handovers;
   for (const std::string& name : names) {
     const std::uint64_t number = NumberIn(name, kFolderStart.size() + kVersionDigits + 1);
     Folder folder{.version = VersionIn(name, kFolderStart.size()),
@@ -251,6 +253,8 @@ Result<std::vector<Folder>> ReadFolders(Disk& disk, const std::string& directory
     if (folder.manifest) {
       if (!first) first = folder.manifest->identity();
       TF_TRY(CheckSameLedger(folder.manifest->identity(), *first, folder.path));
+      for (auto& handover : folder.manifest->handovers)
+        handover = handovers.try_emplace(*handover, handover).first->second;
     }
     folders.push_back(std::move(folder));
   }

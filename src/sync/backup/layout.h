@@ -9,12 +9,12 @@
 //
 // Further backups of the same version are named backup-<version>-2, and so on.
 
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
-#include "sync/backup/succession.h"
 #include "sync/source.h"
 #include "tallyfold/directory.h"
 #include "tallyfold/disk.h"
@@ -39,10 +39,12 @@ struct Manifest {
   // Set if its source pruned the rest before it was whole. Its blocks end at this version.
   std::optional<Version> cut_at;
   bool source_had_eras = false;  // So the ledger cannot have gone back on it within its era.
-  std::optional<Succession> succession;  // Set once the validators have changed.
+  std::optional<Hash> founders;  // Set once the validators have changed.
+  // Every manifest repeats them, so those that ReadFolders gives share one copy of each.
+  std::vector<std::shared_ptr<const std::string>> handovers;
 
   Identity identity() const {
-    return {newest.header.ledger, succession ? succession->founders : newest.header.validators};
+    return {newest.header.ledger, founders.value_or(newest.header.validators)};
   }
   Version version() const { return newest.header.version; }
   // The header of version 0, if the manifest has it anywhere.

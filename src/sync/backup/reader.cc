@@ -136,8 +136,10 @@ Status CheckManifest(const BackupContext& context, Folder& folder) {
   if (!folder.manifest) return {};
   const Manifest& manifest = *folder.manifest;
   const auto check = [&, &anchor = manifest.newest.header]() -> Status {
-    if (manifest.succession && context.learn_succession) {
-      TF_TRY(context.learn_succession(*manifest.succession));
+    if (manifest.founders && context.learn_succession) {
+      Succession succession{*manifest.founders};
+      for (const auto& handover : manifest.handovers) succession.handovers.push_back(*handover);
+      TF_TRY(context.learn_succession(succession));
     }
     TF_TRY(context.check_certificate(manifest.newest));
     if (const auto& head = manifest.snapshot) {
