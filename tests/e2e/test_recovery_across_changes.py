@@ -4,7 +4,9 @@ import contextlib
 import json
 
 from harness import DENIED, INVALID, spawn, tallyfold, wait_for
-from revival import empty, open_one, permit, restore
+from revival import STUBS, empty, open_one, permit, restore, start
+from saved_data import checksum
+from test_cards import outsider
 from test_monitoring import fetch
 
 CORRUPT = 10
@@ -39,6 +41,18 @@ def test_a_network_that_lost_every_disk_goes_on_with_its_later_validators(make_c
     cluster.down()
     tallyfold("backup", "verify", backups, "--genesis", cluster.directory / "genesis.toml")
 
+    # The last byte is of the newest handover's last closing.
+    genesis = outsider(cluster, tmp_path).directory / "genesis.toml"
+    manifest = max(backups.glob("*/manifest"))
+    whole = manifest.read_bytes()
+    for forged in (whole[8:-1], whole[8:-1] + bytes([whole[-1] ^ 1])):
+        manifest.write_bytes(checksum(forged) + forged)
+        tallyfold("backup", "verify", backups, "--genesis", genesis, code=CORRUPT)
+        into = "--data", tmp_path / "refused", "--genesis", genesis
+        refusal = tallyfold("restore", "--from", backups, *into, code=CORRUPT)
+    assert "forged or repeated closing" in refusal.stderr
+    manifest.write_bytes(whole)
+
     # These commands have no genesis, and so know of the changes only from what they read.
     bare = tmp_path / "bare"
     going_back = "--go-back", "--yes", "--version", before
@@ -66,10 +80,34 @@ def test_a_network_that_lost_every_disk_goes_on_with_its_later_validators(make_c
     assert cluster.balance("given up", "--prove") == 2
 
 
+def test_a_backup_that_ends_at_a_change_holds_its_handover(make_cluster, tmp_path):
+    cluster = make_cluster(validators=2)
+    keeper = outsider(cluster, tmp_path)
+    open_one(cluster, "before")
+    cluster.manage("remove", "v0")
+    # That version's header still names the founders.
+    keeper.run("backup", "create", "--node", "v1", "--to", tmp_path / "backups")
+    cluster.down()
+
+    (cluster.directory / "v0/signing.key").unlink()
+    for trace in [*cluster.directory.rglob("*.cards"), *cluster.directory.rglob("*.pin")]:
+        trace.unlink()
+    empty(cluster, "v0", "v1")
+    restore(cluster, tmp_path / "backups", "v1", "--go-back")
+    assert (cluster.directory / "v1/data/handovers.a").exists()
+    cluster.manage("permit")
+    start(cluster, "v1", *STUBS)
+    cluster.wait_for_state("v1", "serving")
+    assert open_one(cluster, "after")
+    assert cluster.balance("before") == 1
+
+
 def test_an_epoch_that_too_many_have_closed_takes_only_permits_to_close(make_cluster, cleanup):
     cluster = make_cluster()
     before = open_one(cluster, "before")
     cluster.converge()
+    backups = cluster.directory.parent / "backups"
+    back_up(cluster, backups)
     # A validator that cannot write its pin does not close.
     drafts = [cluster.directory / name / "signing.key.pin.new" for name in ("v2", "v3")]
 
@@ -100,6 +138,8 @@ def test_an_epoch_that_too_many_have_closed_takes_only_permits_to_close(make_clu
 
     # One closing comes from an answer, and the other from a pin.
     cluster.stop("v1")
+    going_back = "restore", "--from", backups, "--node", "v1", "--go-back", "--yes"
+    assert "has closed the epoch" in cluster.run(*going_back, code=DENIED).stderr
     assert "can only end" in permit(cluster, "v2", before, code=DENIED).stderr
     permit(cluster, "v2", before + 1, "--close", "--without", "v0", code=INVALID)
     refusal = permit(cluster, "v2", before, "--close", code=DENIED)

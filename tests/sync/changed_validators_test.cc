@@ -97,6 +97,33 @@ TEST(ChangedValidators, BackupsOfBlocksCarryTheHandoversAndRestoreEveryVersion) 
   });
 }
 
+TEST(ChangedValidators, AHandoverThatFollowsTheBackupOfItsVersionIsSavedOnce) {
+  Simulate(1, [](Runtime& runtime) {
+    ChangingLedger ledger(runtime);
+    TestNode node(runtime, 2, ChangingLedger::Options());
+    Succession succession{node.options().validators};
+    Succession learnt;
+    BackupContext context = ContextOf(node);
+    context.succession_to = [&](const Header&) { return succession; };
+    context.learn_succession = [&](const Succession& found) {
+      learnt = found;
+      return Status();
+    };
+    ASSERT_OK(CreateBackup(context, ledger->Peers(1), {}));
+    succession.handovers.emplace_back("a handover");
+    for (int i = 0; i < 2; ++i) ASSERT_OK(CreateBackup(context, ledger->Peers(1), {}));
+    const auto verified = VerifyBackups(context);
+    ASSERT_OK(verified);
+    EXPECT_EQ(verified->size(), 2U);
+    EXPECT_EQ(learnt, succession);
+    EXPECT_TRUE(Restores(node, ledger->model(), Version{1}));
+    ledger.Change();
+    ASSERT_OK(CreateBackup(context, ledger->Peers(1), {}));
+    ASSERT_OK(VerifyBackups(context));
+    EXPECT_TRUE(Restores(node, ledger->model(), Version{4}));
+  });
+}
+
 TEST(ChangedValidators, BackupsOfRecordsRestoreWithoutExecuting) {
   Simulate(1, [](Runtime& runtime) {
     ChangingLedger ledger(runtime);

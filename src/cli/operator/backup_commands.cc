@@ -90,11 +90,16 @@ Status CheckGenesisHeader(std::optional<Verifier>& verifier, const Header& heade
 }
 
 // Rule A7: no commit that was acknowledged before now is later than this.
-Result<Committed> ReadFresh(const ClientOptions& nodes) {
+Result<Committed> ReadFresh(const ClientOptions& nodes, const BackupMembers& members) {
+  Client client(nodes);
   const Result<v1::GetHeaderReply> reply =
-      Client(nodes).Call(&v1::Ledger::Stub::GetHeader, v1::GetHeaderRequest());
+      client.Call(&v1::Ledger::Stub::GetHeader, v1::GetHeaderRequest());
   TF_TRY(
       reply.status().During("nothing was backed up, since no node could show that it is current"));
+  // A change's own header names the old validators, so only the node can tell of its handover.
+  TF_ASSIGN(const v1::NodeStatus status,
+            client.Call(&v1::Ledger::Stub::GetStatus, v1::GetStatusRequest()));
+  TF_TRY(members.SeekEpoch(Epoch{status.epoch()}));
   const v1::Confirmation& confirmation = reply->confirmation();
   if (!confirmation.has_certificate()) {
     TF_ASSIGN(const Header first, FromMessage(confirmation.header()));
@@ -157,7 +162,7 @@ class BackupCommand {
     CreateOptions options{
         .full = arguments_.full, .since = ChosenVersion(), .quick = arguments_.quick};
     if (target_) {
-      context_.read_current = [this] { return ReadFresh(target_->client); };
+      context_.read_current = [this] { return ReadFresh(target_->client, members_); };
       context_.check_certificate = [this](const Committed& committed) {
         members_.SeekEpochOf(committed.header);
         return CheckCertified(committed);

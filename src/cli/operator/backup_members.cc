@@ -7,6 +7,15 @@
 
 namespace tallyfold {
 
+Status BackupMembers::SeekEpoch(Epoch epoch) const {
+  const auto is_known = [&] { return book_->epoch() >= epoch; };
+  if (!is_known()) SeekNews(*book_, is_known);
+  if (is_known()) return {};
+  return Error(Code::kUnavailable,
+               "nothing was backed up, since no member gave the handover to epoch {}",
+               Number(epoch));
+}
+
 void BackupMembers::SeekEpochOf(const Header& header) const {
   const auto is_known = [&] { return book_->chain().NamedBy(header) != nullptr; };
   if (header.ledger == book_->ledger() && !is_known()) SeekNews(*book_, is_known);

@@ -15,8 +15,9 @@ class BackupMembers {
   // With no genesis there is no book, and then only checksums protect certificates and handovers.
   explicit BackupMembers(std::shared_ptr<CardBook> book = nullptr) : book_(std::move(book)) {}
 
-  // These two need the book, and any thread may call them. The first asks the members, unless it
-  // knows the header's epoch.
+  // These three need the book, and any thread may call them. The first two ask the members, unless
+  // the epoch is known.
+  Status SeekEpoch(Epoch epoch) const;
   void SeekEpochOf(const Header& header) const;
   Status Check(const Committed& committed, std::string_view ledger_id) const;
 

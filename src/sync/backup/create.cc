@@ -217,8 +217,9 @@ class Writer {
       const std::optional<Route> best = BestRoute();
       TF_ASSIGN(const std::optional<Base> base, BaseOf(best));
       if (best && Suffices(*best)) {
-        if (base->header == origin_.newest().header) return *best;
-        return origin_.OtherHistory(version());
+        if (base->header != origin_.newest().header) return origin_.OtherHistory(version());
+        TF_ASSIGN(const bool has_handovers, HasEveryHandover());
+        if (has_handovers) return *best;
       }
       TF_TRY(Attempt(base, attempts, failure));
     }
@@ -287,6 +288,15 @@ class Writer {
 
   bool Suffices(const Route& route) const {
     return route.version() == version() && (!options_.full || route.legs.empty());
+  }
+
+  // A change's version may have been backed up before its handover was made.
+  Result<bool> HasEveryHandover() const {
+    TF_ASSIGN(const Manifest source, BareManifest());
+    return std::ranges::any_of(folders_, [&](const Folder& folder) {
+      return folder.finished && folder.manifest &&
+             folder.manifest->handovers.size() >= source.handovers.size();
+    });
   }
 
   // The route to the newest version that can be restored. It is read through if the run's result is
