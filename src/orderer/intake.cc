@@ -57,6 +57,9 @@ void Intake::OnOffer(NodeId from, wire::Offer offer) {
   }
   // Whatever its sender says, what can expire never runs by an old time.
   offer.keeps_time = offer.keeps_time || !CheckWithoutRules(offer.transactions).ok();
+  // The sender may have admitted it before a change switched the rules on.
+  if (context_.view->epoch() > Epoch{0} && context_.genesis.rules.number > 0)
+    offer.keeps_time = true;
   transactions_ += offer.transactions.size();
   queue_.push_back(
       std::make_shared<Original>(Original{std::move(offer), {waiter}, cost.memory_bytes}));

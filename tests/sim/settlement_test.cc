@@ -228,7 +228,6 @@ TEST(RulesInTheState, AChangeSwitchesThemOnAndTheNextHasNoTick) {
       const auto done = s.replica(kA)->Submit(submission, kPatience);
       ASSERT_OK(done);
       EXPECT_EQ(done->receipts[0].outcome, Outcome::kOk);
-      s.Pay(kA);
       EXPECT_TRUE(IsTick(TransactionsAt(s, s.Pay(kA))[0]));
     }
   });
