@@ -221,6 +221,20 @@ def test_nobody_signs_a_proposal_that_misleads(adopt, base_port, tmp_path, old, 
     assert proposal.read_text() == misleading
 
 
+def test_rules_that_were_edited_into_the_genesis_reach_no_change(make_cluster, tmp_path):
+    cluster = make_cluster(validators=2)
+    cluster.down()
+    genesis, proposal = cluster.directory / "genesis.toml", tmp_path / "change.toml"
+    genesis.write_text("rules = 1\n" + genesis.read_text())
+    members(cluster, "v0", "propose", "--remove", "v1", proposal)
+    for name in ("v0", "v1"):
+        members(cluster, name, "sign", "--yes", proposal)
+    cluster.up()
+    refusal = members(cluster, "v0", "submit", *PATIENT, proposal, code=harness.MISMATCH)
+    assert "other rules" in refusal.stderr
+    wait_for(lambda: "other rules" in members(cluster, "v0", "show", code=None).stderr, "a refusal")
+
+
 def test_a_ledger_of_an_earlier_release_switches_on_the_rules(make_cluster, tmp_path):
     saved = unpack("format-3-by-0.3.2", tmp_path / "saved")
     ledger = json.loads((saved / "ledger.json").read_text())

@@ -233,6 +233,25 @@ TEST(RulesInTheState, AChangeSwitchesThemOnAndTheNextHasNoTick) {
   });
 }
 
+TEST(RulesInTheState, AFirstChangeCannotDropThemWhateverTheGenesisFileSays) {
+  ClusterOptions edited = WithBanks();
+  edited.adjust_replica = [](ReplicaOptions& options) { options.genesis.rules = {}; };
+  edited.adjust_stub = [](OrdererOptions& options) { options.genesis.rules = {}; };
+  Scenario::Run(edited, [](Scenario& s) {
+    s.BringAll();
+    for (const std::uint64_t rules : {0, 1}) {
+      SignedChange change{{Epoch{1}, s.genesis().validators, {rules}}};
+      for (const NodeId signer : {kA, kB, kC}) {
+        SignChange(s.genesis().Founders(), Cluster::KeyOf(signer), change);
+      }
+      Submission submission;
+      submission.transactions.Add(EncodeChange(change));
+      ASSERT_TRUE(HasCode(s.replica(kA)->Submit(submission, kPatience), Code::kInvalid));
+    }
+    EXPECT_EQ(s.Pay(kA), Version{1});
+  });
+}
+
 TEST(RulesInTheState, LaterOnesHaltANodeBeforeItCommits) {
   Scenario::Run({.more_state = {{"m/rules", "\x02 in a later form"}}}, [](Scenario& s) {
     s.BringAll();

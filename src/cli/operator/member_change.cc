@@ -48,11 +48,38 @@ Status Send(Client& client, const SignedChange& change) {
   return {};
 }
 
+// The first change repeats the rules of the genesis file. If that was edited, the change would
+// switch on rules, or appoint a registrar, that no signer was shown.
+Status CheckFoundingRules(Client& client, const MemberChain& chain) {
+  if (chain.epoch() > Epoch{0}) return {};
+  v1::GetBatchRequest request;
+  request.add_keys()->set_rules(true);
+  TF_ASSIGN(const v1::GetBatchReply reply, client.Call(&v1::Ledger::Stub::GetBatch, request));
+  if (reply.entries_size() != 1) return Error(Code::kCorrupt, "the node gave no rules");
+  const auto& found = reply.entries(0).rules();
+  Rules rules{.number = found.number()};
+  if (found.has_registrar()) rules.registrar = {.threshold = found.registrar().threshold()};
+  for (const std::string& key : found.registrar().keys())
+    TF_TRY(AddRaw("keys", key, rules.registrar->keys));
+  if (rules == chain.founders().rules) return {};
+  return Error(Code::kMismatch,
+               "the genesis file names other rules or another registrar than the ledger has. Put "
+               "the original back everywhere, and change them with `members propose`");
+}
+
 }  // namespace
 
 Result<Target> ResolveNewest(const TargetArguments& arguments) {
   TF_ASSIGN(Target target, ResolveTarget(arguments));
-  SeekNews(*target.network.cards);
+  CardBook& book = *target.network.cards;
+  // An operator may sign with no node in reach.
+  ClientOptions briefly = target.FirstNodes(1);
+  briefly.patience = Duration::zero();
+  briefly.attempt_timeout = std::chrono::seconds(2);
+  Client client(briefly);
+  const Status rules = CheckFoundingRules(client, book.chain());
+  SeekNews(book);
+  if (rules.code() == Code::kMismatch && book.epoch() == Epoch{0}) return rules;
   target.network.Learn();
   return target;
 }
@@ -93,7 +120,8 @@ Result<Version> SubmitProposal(const Target& target, const Proposal& proposal, D
   bool is_acknowledged = false;
   if (before.epoch() < proposal.epoch) {
     TF_TRY(CheckChange(before.newest(), change));
-    const Status sent = Send(client, change);
+    Status sent = CheckFoundingRules(client, before);
+    if (sent.ok()) sent = Send(client, change);
     is_acknowledged = sent.ok();
     // The handover is the proof, whatever the node has said.
     SeekNews(book, [&] { return has_ended() || !is_acknowledged; });

@@ -4,9 +4,34 @@
 #include "protocol/era.h"
 
 namespace tallyfold::replica {
+namespace {
+
+Result<Rules> ReadRules(const Replica& replica, Version version) {
+  const auto snapshot = replica.ReadAt(version);
+  Result<Rules> rules = snapshot.ok() ? RulesAt(**snapshot) : snapshot.status();
+  if (rules.ok()) return rules;
+  return Error(Code::kNotReady, "this node cannot read the ledger's rules: {}",
+               rules.status().message());
+}
+
+// A stub knows the founding rules only from its genesis file. If it ordered a change that then
+// failed by the ledger's own, it would order nothing more.
+Status CheckFirstChange(const Replica& replica, const Header& header, std::string_view bytes) {
+  TF_ASSIGN(const SignedChange change, DecodeChange(bytes));
+  if (change.record.epoch != Epoch{1}) return {};
+  TF_ASSIGN(Rules rules, ReadRules(replica, header.version));
+  // In a later epoch it is a retry, or the stub refuses it.
+  if (header.validators != replica.engine()->founders()) return {};
+  return CheckProposal(FoundingSet(header.ledger, change.previous, std::move(rules)),
+                       change.record);
+}
+
+}  // namespace
 
 Result<bool> RulesGate::Pass(const Replica& replica, const ByteList& transactions) {
   const Committed committed = replica.engine()->committed().value_or(Committed());
+  if (IsLoneChange(transactions))
+    TF_TRY(CheckFirstChange(replica, committed.header, transactions[0]));
   Look look{committed.header.validators, EraOf(TermOf(committed)), committed.header.version};
   std::unique_lock lock(mutex_);
   const std::optional<Look> last = last_;
@@ -18,14 +43,10 @@ Result<bool> RulesGate::Pass(const Replica& replica, const ByteList& transaction
   const Status without_rules = CheckWithoutRules(transactions);
   if (still_holds && without_rules.ok()) return false;
 
-  const auto snapshot = replica.ReadAt(look.version);
-  const Result<Rules> rules = snapshot.ok() ? RulesAt(**snapshot) : snapshot.status();
-  if (!rules.ok()) {
-    // Nothing in them can expire, so they do without a tick.
-    if (without_rules.ok()) return false;
-    return Error(Code::kNotReady, "this node cannot read the ledger's rules: {}",
-                 rules.status().message());
-  }
+  const Result<Rules> rules = ReadRules(replica, look.version);
+  // Nothing in them can expire, so they do without a tick.
+  if (!rules.ok() && without_rules.ok()) return false;
+  TF_TRY(rules.status());
   look.has_rules = rules->number > 0;
   lock.lock();
   last_ = look;
