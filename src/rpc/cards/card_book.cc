@@ -58,7 +58,10 @@ bool CardBook::Learn(const Card& card) {
   }
   if (card.serial <= (known != nullptr ? known->serial : 0) || !card.IsGenuine(ledger_))
     return false;
-  const bool renames = card.name != (known != nullptr ? known->name : "");
+  const std::string_view name = known != nullptr ? known->name : std::string_view();
+  const bool renames = card.name != name;
+  // Operators remove a validator by its name, so a thief of its key must not change that.
+  if (renames && !name.empty() && chain_.newest().PlaceOf(card.key)) return false;
   std::erase_if(cards_, [known](const auto& entry) { return &entry.second == known; });
   cards_.emplace(LabelOf(card.key, card.kind), card);
   if (renames) CallRollLocked();

@@ -31,7 +31,7 @@ class CardBook {
   const Hash& ledger() const { return ledger_; }
   // Cards of keys that leave the list are kept, so that listing one again revives no certificate.
   void List(std::vector<Member> entries, std::optional<Member> own = {});
-  // Ignores a card that is not newer, not genuine, or not of a listed key.
+  // Ignores a card that is not newer, not genuine or not of a listed key, or renames a validator.
   bool Learn(const Card& card);
   // Also ignores a handover that does not follow the last. Gives what it has taken.
   News Learn(const News& news);

@@ -89,6 +89,15 @@ TEST_F(RollTest, ANewValidatorIsKnownByItsCardAndTakesNoOthersName) {
   EXPECT_EQ(roll.present[1].endpoint.address, "card:1");
 }
 
+TEST_F(RollTest, AValidatorKeepsTheNameThatItJoinedUnder) {
+  book_.Learn(HandOver("ab", "acd"));
+  const Card first = CardOf('c', "c");
+  book_.Learn(News{.cards = {first, CardOf('d', "d")}});
+  for (const char* name : {"d", "other", ""}) book_.Learn(CardOf('c', name, first.serial));
+  EXPECT_THAT(NamesOf(book_.Members()), ElementsAre("a", "c", "d", "f"));
+  EXPECT_TRUE(book_.Learn(CardOf('c', "c", first.serial)));
+}
+
 TEST_F(RollTest, ARetiredKeyIsNoFollowerAndSignsNoMoreCards) {
   book_.Learn(HandOver("ab", "abf"));
   const Card card = CardOf('f', "f");
