@@ -131,6 +131,12 @@ std::vector<Card> CardBook::OwnCards() const {
 std::optional<Card> CardBook::IntroductionOf(std::string_view certificate) const {
   const Hash hash = Sha256(certificate);
   const std::lock_guard lock(mutex_);
+  // A validator that has been away since this one was a follower still lists it.
+  for (const auto& [label, card] : cards_) {
+    if (card.kind == Card::Kind::kOwn && card.content == certificate &&
+        HasRetired(chain_, card.key))
+      return std::nullopt;
+  }
   for (const Member& member : roll_.present) {
     if (!MaySign(member, Card::Kind::kFollowers)) continue;
     const Card* const card = FindLocked(*member.key, Card::Kind::kFollowers);

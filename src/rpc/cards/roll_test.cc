@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "merkle/sha256.h"
 #include "rpc/client/verifier.h"
 #include "rpc/messages.h"
 #include "support/expect.h"
@@ -109,6 +110,16 @@ TEST_F(RollTest, ARetiredKeyIsNoFollowerAndSignsNoMoreCards) {
   book_.List(entries_, entries_[2]);
   EXPECT_THAT(NamesOf(book_.Members()), ElementsAre("a", "b", "f"));
   EXPECT_FALSE(book_.Members()[2].PassesOnSubmissions());
+}
+
+TEST_F(RollTest, ARetiredValidatorIsNoGuestByAnOldListOfFollowers) {
+  const Hash certificate = Sha256(identity_.certificate);
+  book_.Learn(SignFollowersCard({book_.ledger(), KeyOf('a')}, std::string(certificate.view())));
+  book_.Learn(CardOf('f', "f"));
+  EXPECT_TRUE(book_.IntroductionOf(identity_.certificate));
+  book_.Learn(HandOver("ab", "abf"));
+  book_.Learn(HandOver("abf", "ab"));
+  EXPECT_FALSE(book_.IntroductionOf(identity_.certificate));
 }
 
 TEST_F(RollTest, ASleeperLearnsEveryHandoverInBoundedAnswers) {
