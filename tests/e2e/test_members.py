@@ -154,6 +154,7 @@ def test_operators_replace_a_leaked_key_and_the_thief_is_shut_out(make_cluster, 
     wait_for(lambda: status(cluster, "v0")["role"] == "retired", "v0 to know that it has retired")
     members(cluster, "v0", "rekey", "--keys", keys, code=harness.LOCKED)
     cluster.kill("v0")
+    members(cluster, "v0", "rekey", "--keys", cluster.directory / "v1", code=harness.INVALID)
     members(cluster, "v0", "rekey", "--keys", keys)
     cluster.start("v0")
     cluster.converge()

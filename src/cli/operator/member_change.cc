@@ -161,6 +161,12 @@ Status Rekey(const TargetArguments& member, const Path& keys) {
     return Error(Code::kInvalid, "the key in {} does not validate: submit the change first",
                  keys.string());
   }
+  for (const Member& other : book.Members()) {
+    const Endpoint& known = other.endpoint;
+    if (other.key != key.public_key() || known.address.empty() || known.name == config.name)
+      continue;
+    return Error(Code::kInvalid, "{} holds the keys of {}", keys.string(), known.name);
+  }
   const Member& own = *target.network.own;
   if (!own.key || (own.key != key.public_key() && !HasRetired(book.chain(), *own.key))) {
     return Error(Code::kInvalid, "no change has removed the present key of {}", config.name);
