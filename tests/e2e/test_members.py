@@ -7,6 +7,7 @@ from dataclasses import asdict, replace
 
 import harness
 import pytest
+import tomllib
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from harness import finish_load, open_account, tallyfold, wait_for
 from saved_data import network_of, unpack
@@ -152,6 +153,14 @@ def test_operators_replace_a_leaked_key_and_the_thief_is_shut_out(make_cluster, 
 
     wait_for(lambda: cluster.run(*as_thief, code=None).returncode == harness.DENIED, "a refusal")
     wait_for(lambda: status(cluster, "v0")["role"] == "retired", "v0 to know that it has retired")
+
+    # The new key has no card yet, and so no name.
+    added = tomllib.loads(proposal.read_text())["add"][0]["public_key"]
+    removal = f'[[remove]]\nname = "v3"\npublic_key = "{added}"'
+    proposal.write_text(f'ledger = "tallyfold-dev"\nepoch = 2\n{removal}')
+    misnamed = cluster.run("members", "show", proposal, code=harness.INVALID)
+    assert "is that of key." in misnamed.stderr
+
     members(cluster, "v0", "rekey", "--keys", keys, code=harness.LOCKED)
     cluster.kill("v0")
     members(cluster, "v0", "rekey", "--keys", cluster.directory / "v1", code=harness.INVALID)

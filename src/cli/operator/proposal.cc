@@ -84,7 +84,9 @@ Status CheckNames(const Proposal& proposal, const Network& network) {
       taken.insert(name);
     } else if (member.role == Role::kStub) {
       return Error(Code::kInvalid, "the key of the stub {} cannot validate too", name);
-    } else if (party->name != name && CheckMemberName(name).ok()) {
+    } else if (party->name != name &&
+               (CheckMemberName(name).ok() ||
+                (removed != proposal.removed.end() && network.Find(party->name).ok()))) {
       return Error(Code::kInvalid, "the key that the proposal calls {} is that of {}",
                    Quote(party->name), name);
     }
