@@ -5,6 +5,11 @@
 #include "base/check.h"
 
 namespace tallyfold {
+namespace {
+
+constexpr const char* kRetired = "this validator has retired, so ask another";
+
+}  // namespace
 
 Status Caller::Require(Right right) const {
   if (right == Right::kNone || (right == Right::kRead && anyone_reads_)) return {};
@@ -12,7 +17,10 @@ Status Caller::Require(Right right) const {
     return Error(Code::kDenied, "reading needs a client certificate listed in access.read");
   }
   if (right == Right::kSubmit && !node_takes_submissions_) {
-    return Error(Code::kDenied, "the followers file does not mark this follower as may_submit");
+    return Status(Code::kDenied,
+                  node_has_retired_
+                      ? kRetired
+                      : "the followers file does not mark this follower as may_submit");
   }
   if (right == Right::kSubmit && !submits_) {
     return Error(Code::kDenied, "submitting needs a client certificate listed in access.submit");
@@ -26,7 +34,8 @@ Status Caller::Require(Right right) const {
 bool Caller::HasSameRights(const Caller& other) const {
   const auto rights = [](const Caller& one) {
     return std::tuple(one.member_ && !one.guest_, one.listed_, one.listed_ || one.anyone_reads_,
-                      one.submits_ && one.node_takes_submissions_, one.administers_);
+                      one.submits_ && one.node_takes_submissions_, one.administers_,
+                      one.node_has_retired_);
   };
   return rights(*this) == rights(other);
 }
@@ -45,6 +54,10 @@ Result<NodeId> Caller::RequirePeer() const {
   return *member_;
 }
 
+Status Caller::RequirePresentNode() const {
+  return node_has_retired_ ? Status(Code::kUnavailable, kRetired) : Status();
+}
+
 Status Caller::CheckDates() const {
   const Status dates = validity_.Check();
   return dates.ok() ? dates : Error(Code::kDenied, "{}", dates.message());
@@ -53,6 +66,7 @@ Status Caller::CheckDates() const {
 AccessList::AccessList(const Membership& membership, NodeId self) {
   stranger_.anyone_reads_ = membership.anyone_reads;
   stranger_.node_takes_submissions_ = membership.members[Number(self)].PassesOnSubmissions();
+  stranger_.node_has_retired_ = membership.members[Number(self)].has_retired;
   const auto list = [this](const std::string& certificate) -> Caller& {
     TF_CHECK(!certificate.empty());
     Caller& caller = listed_.try_emplace(certificate, stranger_).first->second;

@@ -23,6 +23,9 @@ class Caller {
   // The same, but a guest will do.
   Result<NodeId> RequirePeer() const;
 
+  // kUnavailable on a validator that has been removed, which will hear of nothing new.
+  Status RequirePresentNode() const;
+
   // Whether any list names its certificate.
   bool is_listed() const { return listed_; }
   bool HasSameRights(const Caller& other) const;
@@ -39,6 +42,7 @@ class Caller {
   bool administers_ = false;
   bool anyone_reads_ = false;
   bool node_takes_submissions_ = false;
+  bool node_has_retired_ = false;
   Validity validity_;
 };
 

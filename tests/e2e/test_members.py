@@ -152,7 +152,11 @@ def test_operators_replace_a_leaked_key_and_the_thief_is_shut_out(make_cluster, 
     assert members(cluster, "v2", "submit", "--json", *PATIENT, *copies).stdout == first
 
     wait_for(lambda: cluster.run(*as_thief, code=None).returncode == harness.DENIED, "a refusal")
-    wait_for(lambda: status(cluster, "v0")["role"] == "retired", "v0 to know that it has retired")
+    wait_for(lambda: status(cluster, "v0").get("role") == "retired", "v0 to know of it")
+    assert "removed its key" in status(cluster, "v0")["reason"]
+    read = ("get", "--config", cluster.directory / "v0/node.toml", "account", "alice")
+    for version in ((), ("--version", 1000)):
+        assert "has retired" in tallyfold(*read, *version, code=harness.UNAVAILABLE).stderr
 
     # The new key has no card yet, and so no name.
     added = tomllib.loads(proposal.read_text())["add"][0]["public_key"]

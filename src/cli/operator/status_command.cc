@@ -138,7 +138,8 @@ Lines Detail(const v1::NodeStatus& status, const Activity& activity) {
   const auto add = [&](std::string_view label, const std::string& text) {
     lines.push_back(fmt::format("{:<13}{}", label, Escape(text)));
   };
-  add(status.name(), fmt::format("{} of {}", status.role(), status.ledger()));
+  add(status.name(), fmt::format("{} {} {}", status.role(),
+                                 status.role() == "retired" ? "from" : "of", status.ledger()));
   add("state", status.state() + (status.reason().empty() ? "" : ": " + status.reason()));
   if (!status.files_problem().empty()) add("files", status.files_problem());
   if (status.has_sync()) add("sync", SyncText(status.sync()));

@@ -276,12 +276,13 @@ void LiveMembers::NoteProblem(std::string& slot, const Status& status) {
 }
 
 void LiveMembers::Describe(v1::NodeStatus& status) {
-  const MemberChain chain = book_.chain();
+  status.set_epoch(Number(book_.epoch()));
   const std::lock_guard lock(mutex_);
   const Member& self = table_.members()[Number(setup_.self)];
-  status.mutable_role()->assign(self.key && HasRetired(chain, *self.key) ? "retired"
-                                                                         : RoleName(self.role));
-  status.set_epoch(Number(chain.epoch()));
+  status.mutable_role()->assign(self.has_retired ? "retired" : RoleName(self.role));
+  if (self.has_retired && !status.has_halt()) {
+    status.set_reason("a change has removed its key: stop it, and `members rekey` any new one");
+  }
   std::vector<std::string> problems = {card_problem_, reload_problem_, save_problem_};
   std::erase(problems, "");
   status.set_files_problem(fmt::format("{}", fmt::join(problems, "; ")));

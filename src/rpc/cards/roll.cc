@@ -45,6 +45,7 @@ Roll CallRoll(std::span<const Member> entries, const std::optional<Member>& own,
         const bool has_retired = HasRetired(chain, *member.key);
         if (newest.PlaceOf(*member.key) || (has_retired && !is_own(member))) continue;
         if (has_retired) member.marked_to_submit = false;
+        member.has_retired = has_retired;
       }
       member.role = role;
       roll.present.push_back(std::move(member));

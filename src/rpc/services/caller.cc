@@ -30,6 +30,7 @@ Status CheckCaller(const ServerCall& call) {
 }
 
 Result<SnapshotPointer> ReadFreshFor(const ServerCall& call, Replica& replica, Duration timeout) {
+  TF_TRY(call.caller().RequirePresentNode());
   // The callback shares the promise, since it may run after this call has given up.
   const auto promise = std::make_shared<std::promise<Result<Version>>>();
   std::future<Result<Version>> fresh = promise->get_future();
@@ -44,6 +45,7 @@ Result<SnapshotPointer> ReadFor(const ServerCall& call, Replica& replica, Commit
   if (!version) return ReadFreshFor(call, replica, TimeLeft(call));
   Result<SnapshotPointer> snapshot = replica.ReadAt(*version);
   if (snapshot.status().code() != Code::kNotYetCommitted) return snapshot;
+  TF_TRY(call.caller().RequirePresentNode());
   if (*version > replica.status().ordered) return snapshot;
   TF_TRY(replica.WaitForVersion(*version, std::min(kLagAllowance, TimeLeft(call))).status());
   return replica.ReadAt(*version);
