@@ -176,7 +176,6 @@ void ReplaceKey(Strike& strike) {
   Victim& victim = strike.victim;
   Arena& arena = strike.arena;
   const std::string name = victim.machine().directory().filename();
-  if (Number(*arena.session.network().Find(name)) >= arena.session.validator_count()) return;
   // A change that is in doubt may yet take effect, so it is never given up.
   Status changed;
   const auto holds = [&] { return (changed = arena.keys.change(name)).ok(); };
@@ -225,6 +224,6 @@ constexpr auto kKinds = std::to_array<FaultKind>({
 
 std::span<const FaultKind> FaultKinds() { return kKinds; }
 
-FaultKind NewKeyFault() { return {"new-key", Aim::kNodesThatLoseData, 10, ReplaceKey}; }
+FaultKind NewKeyFault() { return {"new-key", Aim::kNextValidator, 10, ReplaceKey}; }
 
 }  // namespace tallyfold::chaos

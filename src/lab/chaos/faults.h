@@ -25,6 +25,7 @@ enum class Aim : std::uint8_t {
   // A validator that this strikes counts as lost until it has healed, so a third or more are
   // never struck.
   kNodesThatLoseData,
+  kNextValidator,  // The same, for each validator in turn.
   kOverAThird,
   kStub,
   kEverything,

@@ -3,6 +3,11 @@
 #include <algorithm>
 
 namespace tallyfold::chaos {
+namespace {
+
+bool LosesData(Aim aim) { return aim == Aim::kNodesThatLoseData || aim == Aim::kNextValidator; }
+
+}  // namespace
 
 std::size_t UnderAThird(std::size_t count) { return count == 0 ? 0 : (count - 1) / 3; }
 
@@ -86,8 +91,11 @@ std::vector<MemberIndex> Nemesis::ClaimNodes(Aim aim, Dice& dice) {
   const std::size_t tolerated = UnderAThird(arena_.LocalValidators().size());
   std::vector<MemberIndex> candidates = arena_.Local(session_.nodes());
   std::ranges::shuffle(candidates, dice.generator());
+  if (aim == Aim::kNextValidator) {
+    std::erase_if(candidates, [&](MemberIndex node) { return node != turns_ % validators; });
+  }
   const bool over_a_third = aim == Aim::kOverAThird;
-  const bool loses_data = aim == Aim::kNodesThatLoseData;
+  const bool loses_data = LosesData(aim);
   const std::size_t wanted =
       over_a_third ? tolerated + 1 : 1 + dice.Below(candidates.size() / 25 + 1);
   // Most faults leave a quorum alone, since a ledger that stands still shows little.
@@ -113,6 +121,7 @@ std::vector<MemberIndex> Nemesis::ClaimNodes(Aim aim, Dice& dice) {
   }
   if (over_a_third && chosen.size() < wanted) return {};
   for (const MemberIndex node : chosen) uses_[node] = {.busy = true, .lost = loses_data};
+  if (aim == Aim::kNextValidator) turns_ += chosen.size();
   return chosen;
 }
 
@@ -139,7 +148,7 @@ void Nemesis::Play(const FaultKind& kind, const std::vector<MemberIndex>& victim
   std::vector<MemberIndex> validators = victims;
   std::erase_if(validators,
                 [this](MemberIndex node) { return node >= session_.validator_count(); });
-  if (kind.aim == Aim::kNodesThatLoseData && !validators.empty() && arena_.writers != nullptr) {
+  if (LosesData(kind.aim) && !validators.empty() && arena_.writers != nullptr) {
     AwaitHealed(validators);
   } else if (kind.aim != Aim::kStub && (kind.aim == Aim::kEverything || !dice.OneIn(3))) {
     // Otherwise the next fault may meet the node while it recovers.

@@ -60,6 +60,7 @@ class Nemesis {
   const Duration gap_;
   std::mutex mutex_;
   std::vector<Use> uses_;        // By member. Guarded by mutex_.
+  std::size_t turns_ = 0;        // Of Aim::kNextValidator. Guarded by mutex_.
   std::list<Episode> episodes_;  // Only the director's thread uses it.
   std::unique_ptr<Thread> director_;
 };
