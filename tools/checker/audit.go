@@ -94,9 +94,9 @@ func runAudit(recorded *record) (*audit, error) {
 		a.testLifecycle(node.Name)
 		a.testDisks(node)
 	}
-	terms := a.orderingTerms()
+	seen := a.calendar()
 	for _, validator := range a.run.validators() {
-		a.testHealing(validator.Name, &terms)
+		a.testHealing(validator.Name, seen)
 		a.testBlankDisk(validator.Name)
 	}
 	a.testTerms()

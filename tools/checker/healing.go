@@ -16,22 +16,32 @@ func nextLook(looks []sighting, look *sighting) *sighting {
 	return &looks[next]
 }
 
-// orderingTerms answers which terms a quorum had granted before a time.
-func (a *audit) orderingTerms() (terms highWater) {
-	for _, stub := range a.run.withRole("stub") {
-		for _, look := range a.diaries[stub.Name].sightings {
+// A calendar holds what the members' statuses show of terms and epochs.
+type calendar struct {
+	terms   highWater         // Those that a quorum had granted.
+	epochs  highWater         // Those whose handover some member held.
+	epochOf map[uint64]uint64 // By term.
+}
+
+func (a *audit) calendar() *calendar {
+	seen := &calendar{epochOf: map[uint64]uint64{}}
+	for _, diary := range a.diaries {
+		for _, look := range diary.sightings {
+			seen.epochs.add(look.ended, look.Epoch)
 			if look.State == "ordering" {
-				terms.add(look.ended, look.Term)
+				seen.terms.add(look.ended, look.Term)
+				seen.epochOf[look.Term] = look.Epoch
 			}
 		}
 	}
-	terms.seal()
-	return terms
+	seen.terms.seal()
+	seen.epochs.seal()
+	return seen
 }
 
 // testHealing judges a validator that has voted or served by what healing must have left behind
 // (A8), whatever it says of itself. A status is gathered piece by piece, so the next one is judged.
-func (a *audit) testHealing(node string, terms *highWater) {
+func (a *audit) testHealing(node string, seen *calendar) {
 	looks, resyncs := a.diaries[node].sightings, a.notesOf(node, "resync")
 	for i := range looks {
 		first := &looks[i]
@@ -39,13 +49,15 @@ func (a *audit) testHealing(node string, terms *highWater) {
 		if next == nil {
 			continue
 		}
-		a.testUnhealedSilence(node, first, next)
+		a.testUnhealedSilence(node, first, next, seen)
 		if first.State != "serving" && first.Counters["votes_cast"] == 0 {
 			continue
 		}
 		who, started := a.witness(node, "status", first.began), first.startedAfter()
-		if term := terms.before(started); term > 0 && next.State == "serving" {
-			a.expect(healsFirst, next.Term > term, "%v takes part in term %d, but started after a stub held term %d", who, next.Term, term)
+		if term := seen.terms.before(started); term > 0 && next.State == "serving" {
+			// Nobody votes in a term whose epoch has ended, so a healer need not close it (M5.1).
+			closed := next.Term > term || next.Term == term && next.Epoch > seen.epochOf[term]
+			a.expect(healsFirst, closed, "%v takes part in term %d, but started after a stub held term %d", who, next.Term, term)
 		}
 		if known := a.acknowledged.before(started); next.Version != nil && !anyBetween(resyncs, started, next.ended) {
 			a.expect(healsFirst, *next.Version >= known, "%v takes part at version %d, but started after %d was acknowledged", who, *next.Version, known)
@@ -54,13 +66,21 @@ func (a *audit) testHealing(node string, terms *highWater) {
 }
 
 // testUnhealedSilence looks between two statuses in which a validator says that it has not healed.
-func (a *audit) testUnhealedSilence(node string, first, next *sighting) {
+func (a *audit) testUnhealedSilence(node string, first, next *sighting, seen *calendar) {
 	if !first.shows("healed", 0) || !next.shows("healed", 0) || next.ended-first.began > longestUnseen {
 		return
 	}
+	// A process that lives through a handover heals again, and meanwhile goes on serving (M5.1).
+	crossed := seen.epochs.before(first.startedAfter()) < next.Epoch
+	if crossed && first.Epoch != next.Epoch {
+		return
+	}
 	who := a.witness(node, "status", first.ended)
-	a.expect(healsFirst, first.State != "serving" || next.State != "serving", "%v serves before it has healed", who)
 	a.expect(healsFirst, next.Counters["votes_cast"] == first.Counters["votes_cast"], "%v votes before it has healed", who)
+	if crossed && first.State == "serving" {
+		return
+	}
+	a.expect(healsFirst, first.State != "serving" || next.State != "serving", "%v serves before it has healed", who)
 	answers := a.diaries[node].answers
 	from := sort.Search(len(answers), func(i int) bool { return answers[i].began >= first.ended })
 	for ; from < len(answers) && answers[from].began < next.began; from++ {

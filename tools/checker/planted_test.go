@@ -314,12 +314,47 @@ func unhealed(state string, votes uint64) *api.NodeStatus {
 	return &api.NodeStatus{State: state, Term: farTerm, Gauges: map[string]uint64{"healed": 0}, Counters: map[string]uint64{"votes_cast": votes}}
 }
 
+const farEpoch = 1 << 20
+
+// startAfterTermOf has v0 serve in farEpoch, still at a term that a stub held in the given one.
+func startAfterTermOf(epoch uint64) func(*specimen) {
+	return func(s *specimen) {
+		s.show("stub0", &api.NodeStatus{State: "ordering", Term: farTerm, Epoch: epoch})
+		for range [2]int{} {
+			s.show("v0", &api.NodeStatus{State: "serving", Term: farTerm, Epoch: farEpoch, Header: s.headerOf(s.audit().model.last())})
+		}
+	}
+}
+
+// serveUnhealedAfter has v0 start once that epoch has begun, and serve unhealed in farEpoch.
+func serveUnhealedAfter(epoch uint64) func(*specimen) {
+	return func(s *specimen) {
+		s.show("stub0", &api.NodeStatus{State: "standby", Epoch: epoch})
+		for range [2]int{} {
+			status := unhealed("serving", 0)
+			status.Epoch, status.Header = farEpoch, s.headerOf(s.audit().model.last())
+			s.show("v0", status)
+		}
+	}
+}
+
+func TestEnteringAnEpochIsNoFailureToHeal(t *testing.T) {
+	for _, enter := range []func(*specimen){startAfterTermOf(farEpoch - 1), serveUnhealedAfter(farEpoch - 1)} {
+		s := newSpecimen(t)
+		if enter(s); s.audit().failed[healsFirst] > 0 {
+			t.Error("it was taken for one")
+		}
+	}
+}
+
 var healingPlants = []plant{
 	{"a start that leaves the stub's term alone", healsFirst, func(s *specimen) {
 		s.show("stub0", &api.NodeStatus{State: "ordering", Term: farTerm})
 		s.serveFrom(0)
 		s.serveFrom(0)
 	}},
+	{"a start that leaves the stub's term alone in a later epoch", healsFirst, startAfterTermOf(farEpoch)},
+	{"a start after a handover that serves before healing", healsFirst, serveUnhealedAfter(farEpoch)},
 	{"a vote from below what was acknowledged", healsFirst, func(s *specimen) {
 		for range [2]int{} {
 			s.show("v0", &api.NodeStatus{State: "catching_up", Header: s.headerOf(1), Counters: map[string]uint64{"votes_cast": 1}})

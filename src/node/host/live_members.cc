@@ -276,7 +276,8 @@ void LiveMembers::NoteProblem(std::string& slot, const Status& status) {
 }
 
 void LiveMembers::Describe(v1::NodeStatus& status) {
-  status.set_epoch(Number(book_.epoch()));
+  // A stub gives the epoch of its term.
+  if (setup_.member().role != Role::kStub) status.set_epoch(Number(book_.epoch()));
   const std::lock_guard lock(mutex_);
   const Member& self = table_.members()[Number(setup_.self)];
   status.mutable_role()->assign(self.has_retired ? "retired" : RoleName(self.role));

@@ -255,6 +255,7 @@ void DescribeOrderer(const Orderer& orderer, std::span<const Endpoint> validator
   }
   out.set_state(status.ordering ? "ordering" : "standby");
   out.set_reason(status.obstacle);
+  out.set_epoch(Number(status.epoch));
   out.set_ordered(Number(status.ordered));
   out.set_certified(Number(status.certified));
   out.set_acknowledged(Number(status.acknowledged));
