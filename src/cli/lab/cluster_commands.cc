@@ -311,9 +311,17 @@ Status RefuseStub(const Member& member) {
                "the stubs are changed in genesis.toml, and `tallyfold renew` replaces a TLS key");
 }
 
-// A stub refuses a change until it has heard from a node that has only just begun to serve.
-Status SubmitOnceHeard(const ClusterChange& change, Duration timeout) {
-  const Clock::time_point deadline = Clock::now() + std::min<Duration>(timeout, 5s);
+// A stub refuses a change while a node that it needs is slow, or has only just begun to serve. That
+// is the likely cause if every validator runs, and there is one to spare.
+Status SubmitOnceHeard(const Path& directory, const ClusterChange& change, Duration timeout) {
+  TF_ASSIGN(const Cluster cluster, Cluster::Open(directory));
+  const auto is_down = [&](const Member* member) {
+    return member->role == Role::kValidator && !RunningProcess(cluster.DirectoryOf(*member));
+  };
+  const bool may_pass =
+      cluster.network.Count(Role::kValidator) > 3 && std::ranges::none_of(cluster.Local(), is_down);
+  const Clock::time_point deadline =
+      Clock::now() + std::min<Duration>(timeout, may_pass ? 30s : 5s);
   for (;; std::this_thread::sleep_for(200ms)) {
     Status status = change.Submit(timeout);
     if (status.code() != Code::kInvalid || Clock::now() > deadline) return status;
@@ -369,7 +377,8 @@ Status Add(const ClusterArguments& arguments) {
   TF_TRY(AwaitServing(cluster, {&added}, arguments.timeout));
   if (!validates) return {};
   TF_ASSIGN(const ClusterChange change, ClusterChange::OfMembers(cluster.directory, {name}, {}));
-  TF_TRY(SubmitOnceHeard(change, arguments.timeout).During("promoting the follower " + name));
+  TF_TRY(SubmitOnceHeard(cluster.directory, change, arguments.timeout)
+             .During("promoting the follower " + name));
   TF_TRY(Unlist(cluster.directory, name));
   return AwaitValidating(cluster.directory, name, arguments.timeout);
 }
@@ -381,7 +390,7 @@ Status Remove(const ClusterArguments& arguments) {
   if (member->role == Role::kValidator) {
     TF_ASSIGN(const ClusterChange change,
               ClusterChange::OfMembers(cluster.directory, {}, {arguments.name}));
-    TF_TRY(SubmitOnceHeard(change, arguments.timeout));
+    TF_TRY(SubmitOnceHeard(cluster.directory, change, arguments.timeout));
   }
   TF_TRY(cluster.Stop({member}));
   if (member->role == Role::kFollower) TF_TRY(Unlist(cluster.directory, arguments.name));
@@ -392,7 +401,7 @@ Status Remove(const ClusterArguments& arguments) {
 
 Status ReplaceKeys(const Path& directory, const std::string& name, Duration timeout) {
   TF_ASSIGN(const ClusterChange change, ClusterChange::OfKey(directory, name));
-  TF_TRY(SubmitOnceHeard(change, timeout));
+  TF_TRY(SubmitOnceHeard(directory, change, timeout));
   const Path own = directory / name;
   const bool was_running = RunningProcess(own).has_value();
   TF_TRY(StopProcesses({&own, 1}));
