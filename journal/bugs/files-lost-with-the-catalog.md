@@ -8,4 +8,4 @@
 
 **Fix.** A repair lists each gap as a missing file, with headers from the records that are left or from peers, who also vouch for the files before the gap. A gap below the floor is damage, for which the shard's base is fetched.
 
-**Test.** `LostHistory.PeersVouchForTheFilesBeforeAGapInALostCatalog`, `LostHistory.WritesBelowTheFloorAreMissedThoughTheCatalogWasLostWithThem`, and the two `Catalog` cases of `MendingWithoutLogs`.
+**Test.** `LostHistory.PeersVouchForTheFilesBeforeAGapInALostCatalog`, `LostHistory.WritesBelowTheFloorAreMissedThoughTheCatalogWasLostWithThem`, and the `Catalog` cases of `MendingWithoutLogs`.

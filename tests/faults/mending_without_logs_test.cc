@@ -244,6 +244,7 @@ std::vector<Case> Cases() {
       {"WriteSets", Removes("write_sets"), 3},
       {"TransactionsFolder", Removes("transactions"), 15 + 5},
       {"TransactionsAndShardFolders", Both(Removes("transactions"), Removes(kFolder)), SIZE_MAX},
+      {"CatalogAndAccumulator", Both(Removes("accumulator"), LoseCatalog)},
       {"CatalogAndShardFolder", Both(Removes(kFolder), LoseCatalog)},
       {"CatalogAndBothFolders", Both(Both(Removes("transactions"), Removes(kFolder)), LoseCatalog),
        SIZE_MAX},

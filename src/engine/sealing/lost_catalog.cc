@@ -126,8 +126,11 @@ class CatalogRebuilder {
     const Result<Headers> headers = HeadersOf(version);
     if (headers.ok()) return headers_[version] = HeaderHash(headers->own);
     if (version < marker_.log_floor() || version > marker_.version()) return headers.status();
-    TF_ASSIGN(const VersionSummary summary, stores_.ledger().Summary(version));
-    return HeaderHash(summary.header);
+    // Either log may be waiting for these very files to mend it.
+    const Result<VersionSummary> summary = stores_.ledger().StoredSummary(version);
+    if (summary.ok()) return HeaderHash(summary->header);
+    TF_ASSIGN(const AccumulatorFrame frame, stores_.ledger().Accumulator(version));
+    return HeaderHash(frame.lead().header);
   }
 
   // The files of a series that are of this history, those that end last first.
