@@ -131,6 +131,16 @@ Status Age(CrashRig& rig, std::size_t rounds = 3, bool takes_snapshots = true) {
   return {};
 }
 
+// Leaves the rig stopped, with versions 5 to 7 both in files of their own and in the logs.
+Status SealAboveTheHorizon(CrashRig& rig) {
+  TF_TRY(Age(rig, 1, false));
+  rig.engine_options().tuning.logged_versions = 100;
+  TF_TRY(rig.Open());
+  TF_TRY(rig.engine().Compact());
+  rig.Stop();
+  return {};
+}
+
 bool ReadsBackWhole(CrashRig& rig) {
   ReadBackProgress progress = *rig.engine().ReadBack(0);
   while (progress.stage == ReadBackProgress::Stage::kUnderWay) {
@@ -313,16 +323,27 @@ TEST(LostHistory, FilesDoNotEachWaitForARoundOfSealing) {
 
 TEST(LostHistory, ASeriesThatIsSealedAgainFallsIntoStepWithTheOthers) {
   CrashRig::Run(Options(), [](CrashRig& rig) {
-    ASSERT_OK(Age(rig, 1, false));
-    rig.engine_options().tuning.logged_versions = 100;
-    ASSERT_OK(rig.Open());
-    ASSERT_OK(rig.engine().Compact());
-    rig.Stop();
+    ASSERT_OK(SealAboveTheHorizon(rig));
     Remove(rig, {SealedPaths(rig, Kind::kRecords).back()});
     ASSERT_OK(rig.Open());
     ASSERT_OK(rig.CommitBlocks(3));
     ASSERT_OK(rig.engine().Compact());
     EXPECT_EQ(CatalogOf(rig).sealed_point(), rig.model().tip());
+  });
+}
+
+TEST(LostHistory, RecordsAreNotGivenUpToLogsThatDoNotReadBack) {
+  CrashRig::Run(Options(), [](CrashRig& rig) {
+    ASSERT_OK(SealAboveTheHorizon(rig));
+    const std::string path = SealedPaths(rig, Kind::kRecords).back();
+    Spoil(rig, path);
+    SpoilsFrame("events", 3)(rig);
+    ASSERT_OK(rig.Open());
+    EXPECT_FALSE((*rig.engine().ReadAt(Version{5}))->Records().ok());
+    rig.runtime().Sleep(1min);
+    EXPECT_OK(rig.files().Stat(path));
+    ASSERT_OK(MendWithPeer(rig));
+    ExpectMended(rig);
   });
 }
 

@@ -132,7 +132,7 @@ Status RecoverArchive(const Site& archive_site, const RecoveryRequest& request) 
                       marker.catalog = catalog;
                       return recovered.marker_files.Write(marker);
                     });
-  Status mended = files.MendAllLost(stores.state(), marker);
+  Status mended = files.MendAllLost(stores, marker);
   NoteLostArchiveFiles(stores);
   return mended;
 }

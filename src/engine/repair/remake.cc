@@ -16,11 +16,31 @@ namespace {
 using sealed::ListedFile;
 
 constexpr std::size_t kMostMergedRuns = 16;
+constexpr std::uint64_t kReadBackBytes = 1 << 20;
 
 Status CheckReplaces(const sealed::Description& remade, const sealed::Description& lost) {
   if (remade.last_header == lost.last_header) return {};
   return Error(Code::kCorrupt, "the records do not lead to this node's header of version {}",
                Number(lost.last));
+}
+
+// Whether the ledger's logs read back over the retained versions of a file that they all hold.
+bool LogsReadBack(StoreSet& stores, const sealed::Description& file, Version floor) {
+  if (file.last < floor) return true;
+  const auto read_back = [&](const Log& log) -> Status {
+    TF_ASSIGN(const FrameInfo first, log.Find(std::max(file.first, floor)));
+    TF_ASSIGN(const FrameInfo last, log.Find(file.last));
+    for (std::uint64_t next = first.position; next < last.progress.end_position;) {
+      TF_ASSIGN(const Log::Scrubbed scrubbed,
+                log.Scrub(next, std::min(kReadBackBytes, last.progress.end_position - next)));
+      if (scrubbed.damaged_position) return Error(Code::kCorrupt, "the log is damaged");
+      next = scrubbed.next_position;
+    }
+    return {};
+  };
+  return !stores.damaged() && std::ranges::all_of(kLedgerParts, [&](LedgerPart part) {
+    return read_back(stores.ledger().store(part).log()).ok();
+  });
 }
 
 // A table of the versions from `first` on, as many as fit in memory.
@@ -194,16 +214,20 @@ Result<ListedFile> RemakeRecords(const sealed::Workshop& workshop, const ListedF
 }
 
 sealed::CatalogChange GivingUp(std::span<const LostFiles::Lost> lost, const OverallMarker& marker,
-                               State& state) {
+                               StoreSet& stores) {
   sealed::CatalogChange change;
   for (const LostFiles::Lost& one : lost) {
     const sealed::Description& range = one.file.description;
     const Horizon& shard = marker.horizons[kStoreCount - kShardCount + range.shard];
     // Pruning alone has cut these logs.
-    const bool are_logs_whole = marker.horizon() <= marker.floor &&
-                                (range.kind == sealed::Kind::kRecords ||
-                                 shard.version <= state.HistoryOf(range.shard)->base_version());
-    if (range.kind == sealed::Kind::kMarks || range.first > marker.horizon() || are_logs_whole)
+    const bool are_logs_whole =
+        marker.horizon() <= marker.floor &&
+        (range.kind == sealed::Kind::kRecords ||
+         shard.version <= stores.state().HistoryOf(range.shard)->base_version());
+    if (range.kind != sealed::Kind::kMarks && range.first <= marker.horizon() && !are_logs_whole)
+      continue;
+    // What is left of records may be the only copy of a version, and the rest can be made of those.
+    if (range.kind != sealed::Kind::kRecords || LogsReadBack(stores, range, marker.floor))
       change.given_up.push_back(one.file.identity);
   }
   return change;

@@ -44,7 +44,7 @@ Result<sealed::ListedFile> RemakeRecords(const sealed::Workshop& workshop,
 
 // For the marks among them, and the files that the logs can still replace.
 sealed::CatalogChange GivingUp(std::span<const LostFiles::Lost> lost, const OverallMarker& marker,
-                               State& state);
+                               StoreSet& stores);
 sealed::CatalogChange Replacing(const sealed::ListedFile& lost, sealed::ListedFile remade);
 
 // Engine::FetchLostHistory. It uses no store, so a rollback may run beside it.

@@ -128,10 +128,10 @@ Status StackRepair::FetchSnapshot(const StackNeed& need) {
   return Publish(change);
 }
 
-Status StackRepair::MendAllLost(State& state, const OverallMarker& marker) {
+Status StackRepair::MendAllLost(StoreSet& stores, const OverallMarker& marker) {
   const std::lock_guard lock(mutex_);
   site_.lost_files.KeepListed(Current());
-  const sealed::CatalogChange spare = GivingUp(site_.lost_files.List(), marker, state);
+  const sealed::CatalogChange spare = GivingUp(site_.lost_files.List(), marker, stores);
   if (!spare.given_up.empty()) TF_TRY(Publish(spare));
   Status obstacle;
   for (const LostFiles::Lost& lost : site_.lost_files.List()) {
@@ -139,7 +139,7 @@ Status StackRepair::MendAllLost(State& state, const OverallMarker& marker) {
     if (!site_.lost_files.Has(lost.file.identity)) continue;
     const std::size_t shard = lost.file.description.shard;
     const auto base = [&] {
-      return state.HistoryOf(shard)->ScanBase(Prefix::Nth(shard, kShardBits));
+      return stores.state().HistoryOf(shard)->ScanBase(Prefix::Nth(shard, kShardBits));
     };
     const Status made = MakeWhole(lost.file, base);
     if (made.code() != Code::kCorrupt && made.code() != Code::kPruned) TF_TRY(made);

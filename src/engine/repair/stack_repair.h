@@ -10,7 +10,7 @@
 
 #include "disk/stoppable_disk.h"
 #include "engine/sealing/sealed_files.h"
-#include "stores/state.h"
+#include "engine/store_set.h"
 
 namespace tallyfold {
 
@@ -29,7 +29,7 @@ class StackRepair {
   // StateRepair::mend_stack.
   Status Mend(const StackNeed& need);
   // For stores that have no sealer to do it, and have been resumed.
-  Status MendAllLost(State& state, const OverallMarker& marker);
+  Status MendAllLost(StoreSet& stores, const OverallMarker& marker);
 
  private:
   Status Publish(const sealed::CatalogChange& change);

@@ -64,7 +64,7 @@ Result<bool> Mender::Mend() {
   site_.lost_files.KeepListed(*stores_.sealed().catalog().Pin());
   const std::vector<LostFiles::Lost> all = site_.lost_files.List();
   if (all.empty()) return false;
-  const sealed::CatalogChange change = GivingUp(all, *gate_.marker(), stores_.state());
+  const sealed::CatalogChange change = GivingUp(all, *gate_.marker(), stores_);
   if (!change.given_up.empty()) return Publish(change);
 
   const sealed::Catalog catalog = Current();
