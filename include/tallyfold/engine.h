@@ -240,8 +240,10 @@ class RepairSource {
   virtual Result<VersionRecords> FetchRecords(Version version) = 0;
   // Every entry under the prefix, which the source has proved against the header's state root.
   virtual Result<EntryList> FetchEntries(const Header& header, const Prefix& prefix) = 0;
-  // As FetchRecords, for `first` and perhaps some later versions up to `last`.
-  virtual Result<std::vector<VersionRecords>> FetchRun(Version first, Version last);
+  // As FetchRecords, for `first` and perhaps some later versions up to `last`. The source may
+  // prove them against the hash of that version's header, which this engine has committed.
+  virtual Result<std::vector<VersionRecords>> FetchRun(Version first, Version last,
+                                                       const Hash& last_header);
   // Engine::ShardRoots for these consecutive versions. Only lost sealed records need it.
   virtual Result<ByteList> FetchShardRoots(std::span<const Header> /*headers*/) {
     return Status(Code::kUnavailable, "this source has no shard roots");

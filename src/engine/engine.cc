@@ -188,7 +188,8 @@ class LocalEngine final : public Engine {
 
 }  // namespace
 
-Result<std::vector<VersionRecords>> RepairSource::FetchRun(Version first, Version /*last*/) {
+Result<std::vector<VersionRecords>> RepairSource::FetchRun(Version first, Version /*last*/,
+                                                           const Hash& /*last_header*/) {
   std::vector<VersionRecords> run;
   TF_ASSIGN(run.emplace_back(), FetchRecords(first));
   return run;

@@ -122,7 +122,10 @@ Result<HistoryBatch> EngineSource::ReadHistoryUntil(const HistoryRequest& reques
                  Number(request.after), Number(request.last), Number(request.anchor));
   }
   HistoryBatch batch;
-  TF_ASSIGN(batch.parent, engine_.HeaderAt(request.after));
+  // Records bring their parent along, so the file before them may be lost.
+  const Result<Header> parent = engine_.HeaderAt(request.after);
+  if (!request.with_records || parent.status().code() != Code::kCorrupt) TF_TRY(parent.status());
+  batch.parent = parent.ok() ? *parent : Header{.version = request.after};
   TF_ASSIGN(const auto anchor, engine_.ReadAt(request.anchor));
 
   const Version last = std::min(request.last, Version{Number(request.after) + kMaxBatchVersions});
@@ -139,6 +142,7 @@ Result<HistoryBatch> EngineSource::ReadHistoryUntil(const HistoryRequest& reques
                   any_size ? UINT64_MAX : SmallRecordsBytes(request)));
     if (run.empty()) break;
     const std::size_t before = batch.versions.size();
+    if (before == 0) batch.parent = run.front().parent;
     for (VersionRecords& read : run) {
       HistoryVersion& version = batch.versions.emplace_back(HistoryVersion{read.header});
       if (request.with_records) {

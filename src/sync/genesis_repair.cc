@@ -37,8 +37,9 @@ Result<VersionRecords> GenesisRepair::FetchRecords(Version version) {
   return peers_ == nullptr ? NoPeers(version) : peers_->FetchRecords(version);
 }
 
-Result<std::vector<VersionRecords>> GenesisRepair::FetchRun(Version first, Version last) {
-  return peers_ == nullptr ? NoPeers(first) : peers_->FetchRun(first, last);
+Result<std::vector<VersionRecords>> GenesisRepair::FetchRun(Version first, Version last,
+                                                            const Hash& last_header) {
+  return peers_ == nullptr ? NoPeers(first) : peers_->FetchRun(first, last, last_header);
 }
 
 Result<ByteList> GenesisRepair::FetchShardRoots(std::span<const Header> headers) {

@@ -17,7 +17,8 @@ class GenesisRepair final : public RepairSource {
       : peers_(peers), genesis_(genesis), mutex_(runtime) {}
 
   Result<VersionRecords> FetchRecords(Version version) override;
-  Result<std::vector<VersionRecords>> FetchRun(Version first, Version last) override;
+  Result<std::vector<VersionRecords>> FetchRun(Version first, Version last,
+                                               const Hash& last_header) override;
   Result<ByteList> FetchShardRoots(std::span<const Header> headers) override;
   Result<EntryList> FetchEntries(const Header& header, const Prefix& prefix) override;
   Version newest() const override { return peers_ != nullptr ? peers_->newest() : Version{0}; }

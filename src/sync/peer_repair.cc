@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "merkle/ledger_leaves.h"
 #include "sealed/records/boundary.h"
 #include "sync/checks.h"
 #include "sync/chunk_fetch.h"
@@ -35,10 +36,27 @@ Result<VersionRecords> PeerRepair::FetchRecords(Version version) {
   return std::move(records.version);
 }
 
-Result<std::vector<VersionRecords>> PeerRepair::FetchRun(Version first, Version last) {
+Status PeerRepair::AnchorRunsAt(Version version, const Hash& header) {
+  if (HeaderHash(run_anchor_) == header) return {};
+  session_.pool().Reconsider();
+  return session_.pool().Ask([&](Source& source, Duration timeout) -> Result<std::size_t> {
+    TF_ASSIGN(const AnchoredRecords records,
+              source.ReadRecords({.version = version, .anchor = version}, timeout));
+    if (HeaderHash(records.version.header) != header) {
+      return Error(Code::kCorrupt, "got another header for version {}", Number(version));
+    }
+    run_anchor_ = records.version.header;
+    return records.version.records.write_sets.bytes().size();
+  });
+}
+
+// A path to the commit point would need the peer's later files, which it may have lost in turn.
+Result<std::vector<VersionRecords>> PeerRepair::FetchRun(Version first, Version last,
+                                                         const Hash& last_header) {
+  TF_TRY(AnchorRunsAt(last, last_header));
   const HistoryRequest request{.after = Previous(first),
                                .last = last,
-                               .anchor = anchor_.version,
+                               .anchor = last,
                                .limit_bytes = session_.piece_bytes(),
                                .with_records = true};
   HistoryBatch batch;
@@ -46,17 +64,20 @@ Result<std::vector<VersionRecords>> PeerRepair::FetchRun(Version first, Version 
   const Status asked =
       session_.pool().Ask([&](Source& source, Duration timeout) -> Result<std::size_t> {
         TF_ASSIGN(batch, source.ReadHistory(request, timeout));
-        TF_TRY(CheckHistory(batch, request, anchor_));
+        TF_TRY(CheckHistory(batch, request, run_anchor_));
         return batch.bytes();
       });
   // A batch starts after a version that its source holds, so none has that source's floor.
-  if (asked.code() == Code::kPruned) return RepairSource::FetchRun(first, last);
-  TF_TRY(asked);
+  if (asked.code() != Code::kPruned) TF_TRY(asked);
   std::vector<VersionRecords> run;
   for (HistoryVersion& version : batch.versions) {
-    if (version.records == nullptr) return RepairSource::FetchRun(first, last);
+    if (!asked.ok() || version.records == nullptr) break;
     run.push_back(*std::exchange(version.records, nullptr));
   }
+  if (!run.empty()) return run;
+  session_.pool().Reconsider();
+  TF_ASSIGN(AnchoredRecords alone, tallyfold::FetchRecords(session_, first, run_anchor_));
+  run.push_back(std::move(alone.version));
   return run;
 }
 

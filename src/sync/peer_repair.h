@@ -14,15 +14,19 @@ class PeerRepair final : public RepairSource {
 
   Result<VersionRecords> FetchRecords(Version version) override;
   Result<EntryList> FetchEntries(const Header& header, const Prefix& prefix) override;
-  Result<std::vector<VersionRecords>> FetchRun(Version first, Version last) override;
+  Result<std::vector<VersionRecords>> FetchRun(Version first, Version last,
+                                               const Hash& last_header) override;
   Result<ByteList> FetchShardRoots(std::span<const Header> headers) override;
   bool stopped() const override { return session_.pool().cancelled(); }
   Version newest() const override { return newest_; }
 
  private:
+  Status AnchorRunsAt(Version version, const Hash& header);
+
   SyncSession& session_;
   const Header anchor_;
   const Version newest_;
+  Header run_anchor_;  // For FetchRun, which one thread at a time may call.
 };
 
 }  // namespace tallyfold

@@ -1,9 +1,13 @@
 // A history whose headers name several lists of validators is sealed and copied as any other.
 
 #include "disk/files.h"
+#include "engine/marker.h"
+#include "engine/sealing/catalog_files.h"
 #include "protocol/members.h"
+#include "sealed/file/sectors.h"
 #include "sync/backup/layout.h"
 #include "sync/backup_rig.h"
+#include "sync/peer_repair.h"
 
 namespace tallyfold {
 namespace {
@@ -15,8 +19,8 @@ SigningKey KeyOf(Epoch epoch) { return SigningKey::Insecure(std::to_string(Numbe
 // Each epoch has one validator.
 class ChangingLedger {
  public:
-  explicit ChangingLedger(Runtime& runtime)
-      : serving_(runtime, {.accounts = 20, .versions = 1, .engine = Options()}) {}
+  explicit ChangingLedger(Runtime& runtime, std::size_t accounts = 20)
+      : serving_(runtime, {.accounts = accounts, .versions = 1, .engine = Options()}) {}
 
   static EngineOptions Options() {
     EngineOptions options = SmallEngineOptions();
@@ -48,6 +52,55 @@ class ChangingLedger {
   ValidatorSet present_ = Founders();
   ServingLedger serving_;
 };
+
+// Restarts the node without every second file of records below its horizon.
+void LoseRecords(TestNode& node, std::size_t first_index) {
+  node.Close();
+  const std::string& directory = node.options().directory;
+  const Hash hash = MarkerFiles::Read(node.disk(), directory)->found()->catalog;
+  const sealed::Catalog catalog = *ReadCatalog(node.disk(), directory, hash);
+  const auto files = catalog.Series(sealed::Kind::kRecords);
+  for (std::size_t i = first_index; i + 1 < files.size(); i += 2) {
+    const sealed::Address address{JoinPath(directory, "transactions"), files[i].identity};
+    ASSERT_OK(RemoveFile(node.disk(), address.path()));
+  }
+  ASSERT_OK(node.Open());
+  ASSERT_TRUE(Eventually(node.runtime(), [&] { return !node.engine().statistics().is_whole(); }));
+}
+
+TEST(ChangedValidators, TwoNodesThatLostDifferentRecordsMendEachOther) {
+  Simulate(1, [](Runtime& runtime) {
+    ChangingLedger ledger(runtime, 200);
+    ServingLedger fork(runtime, {.seed = 2, .accounts = 20, .versions = 20});
+    EngineOptions options = ChangingLedger::Options();
+    options.tuning.seal_interval_ms = UINT32_MAX;
+    options.tuning.logged_versions = 0;
+    TestNode one(runtime, 1, options);
+    TestNode other(runtime, 2, options);
+    for (int i = 0; i < 5; ++i) ledger.Change();
+    for (TestNode* node : {&one, &other}) {
+      ASSERT_OK(node->Open());
+      ASSERT_OK(node->engine().Initialize(ledger->genesis()));
+      // Changes come first, last and in the middle of files.
+      for (const std::uint64_t last : {2, 4, 7, 9, 12, 16}) {
+        ASSERT_OK(ledger->Feed(node->engine(), Version{last}));
+        ASSERT_OK(node->engine().Compact());
+      }
+      ASSERT_NO_FATAL_FAILURE(LoseRecords(*node, node == &one ? 0 : 1));
+    }
+    for (TestNode* node : {&one, &other}) {
+      SyncServer server((node == &one ? other : one).engine(), runtime, {});
+      Sources sources = fork.Peers(1);
+      sources.push_back(NewRemoteSource(
+          "peer", [&](std::string_view request, Duration) { return server.OnCall({}, request); }));
+      SyncSession session(runtime, std::move(sources), SmallSyncOptions());
+      PeerRepair peers(session, ledger->newest());
+      ASSERT_OK(node->engine().FetchLostHistory(peers));
+      ASSERT_OK(node->engine().Compact());
+      EXPECT_TRUE(HoldsFrom(*node, ledger->model(), Version{0}));
+    }
+  });
+}
 
 TEST(ChangedValidators, ASnapshotOfOneEpochCatchesUpIntoTheNextAndIsSealed) {
   Simulate(1, [](Runtime& runtime) {

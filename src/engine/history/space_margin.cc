@@ -50,9 +50,10 @@ Result<VersionRecords> RepairWithinRoom::FetchRecords(Version version) {
   return peers_.FetchRecords(version);
 }
 
-Result<std::vector<VersionRecords>> RepairWithinRoom::FetchRun(Version first, Version last) {
+Result<std::vector<VersionRecords>> RepairWithinRoom::FetchRun(Version first, Version last,
+                                                               const Hash& last_header) {
   TF_TRY(check_room_());
-  return peers_.FetchRun(first, last);
+  return peers_.FetchRun(first, last, last_header);
 }
 
 Result<EntryList> RepairWithinRoom::FetchEntries(const Header& header, const Prefix& prefix) {

@@ -30,7 +30,8 @@ class RepairWithinRoom final : public RepairSource {
 
   Result<VersionRecords> FetchRecords(Version version) override;
   Result<EntryList> FetchEntries(const Header& header, const Prefix& prefix) override;
-  Result<std::vector<VersionRecords>> FetchRun(Version first, Version last) override;
+  Result<std::vector<VersionRecords>> FetchRun(Version first, Version last,
+                                               const Hash& last_header) override;
   bool stopped() const override { return peers_.stopped(); }
   Result<ByteList> FetchShardRoots(std::span<const Header> headers) override {
     return peers_.FetchShardRoots(headers);

@@ -54,7 +54,7 @@ Status OldVersions::Borrow(std::uint64_t records_bytes) {
   return {};
 }
 
-Result<VersionRecords> OldVersions::Records(Version version, Version last) {
+Result<VersionRecords> OldVersions::Records(Version version) {
   if (fetched_.empty() || fetched_.front().header.version != version) {
     fetched_.clear();
     Result<VersionRecords> own =
@@ -64,7 +64,11 @@ Result<VersionRecords> OldVersions::Records(Version version, Version last) {
           return cursor.Read(version);
         });
     if (own.status().code() != Code::kCorrupt || peers_ == nullptr) return own;
-    TF_ASSIGN(std::vector<VersionRecords> run, peers_->FetchRun(version, last));
+    if (file_ == nullptr || !file_->description.Holds(version))
+      return peers_->FetchRecords(version);
+    const sealed::Description& lost = file_->description;
+    TF_ASSIGN(std::vector<VersionRecords> run,
+              peers_->FetchRun(version, lost.last, lost.last_header));
     if (run.empty() || run.front().header.version != version) {
       return Error(Code::kUnavailable, "peers sent bad records for version {}", Number(version));
     }
@@ -107,7 +111,7 @@ Result<sealed::ShardRoots> OldVersions::Roots(const Header& header) {
 }
 
 Result<sealed::Boundary> OldVersions::StateAt(Version version) {
-  TF_ASSIGN(const VersionRecords records, Records(version, version));
+  TF_ASSIGN(const VersionRecords records, Records(version));
   loan_.reset();
   sealed::Boundary end{records.header};
   TF_ASSIGN(end.shard_roots, Roots(end.header));

@@ -20,8 +20,8 @@ class OldVersions {
               std::span<const sealed::ListedFile> files, RepairSource* peers,
               std::function<bool()> given_up = {});
 
-  // The caller will go on up to `last`. Any memory that was lent lasts until the next call.
-  Result<VersionRecords> Records(Version version, Version last);
+  // Any memory that was lent lasts until the next call.
+  Result<VersionRecords> Records(Version version);
   Result<sealed::ShardRoots> Roots(const Header& header);
   // The header and the roots, with no frontier.
   Result<sealed::Boundary> StateAt(Version version);

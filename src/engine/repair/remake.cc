@@ -52,7 +52,7 @@ Result<ListedFile> WriteRun(const sealed::Workshop& workshop, const sealed::Desc
   run.first = first;
   for (Version next = first; next <= whole.last && builder.memory_bytes() < memory_bytes / 2;
        next = Next(next)) {
-    TF_ASSIGN(const VersionRecords version, versions.Records(next, whole.last));
+    TF_ASSIGN(const VersionRecords version, versions.Records(next));
     TF_TRY(sealed::ForEachEntry(next, 0, version.records.write_sets, [&](const auto& entry) {
       if (ShardOf(entry.position.key_hash) != whole.shard) return;
       builder.Add(entry);
@@ -192,7 +192,7 @@ Result<ListedFile> RemakeRecords(const sealed::Workshop& workshop, const ListedF
   std::optional<sealed::RecordsWriter> writer;
   for (Version next = std::clamp(floor, lost.description.first, last); next <= last;
        next = Next(next)) {
-    TF_ASSIGN(const VersionRecords version, versions.Records(next, last));
+    TF_ASSIGN(const VersionRecords version, versions.Records(next));
     if (!writer) {
       sealed::Boundary start{version.parent};
       if (next > floor) {

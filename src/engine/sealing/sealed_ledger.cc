@@ -49,10 +49,12 @@ bool SealedLedger::LacksRecords(Version version) {
 
 Result<sealed::Boundary> SealedLedger::EndOf(Version version) {
   StoreSet& stores = view_.StoresAt(version);
-  if (const ListedFile* const file = FileOf(stores, version)) {
-    const auto summary = GoTo(stores, file) ? Take(cursor_->Summarise(version)) : std::nullopt;
-    if (summary) return summary->end;
-  } else if (GoTo(stores, FileOf(stores, Next(version)))) {
+  const ListedFile* const file = FileOf(stores, version);
+  if (GoTo(stores, file)) {
+    if (const auto summary = Take(cursor_->Summarise(version))) return summary->end;
+  }
+  if (const ListedFile* const next = FileOf(stores, Next(version));
+      next != file && GoTo(stores, next)) {
     if (const auto start = Take(cursor_->Start())) return *start;
   }
   return Trouble(version);
