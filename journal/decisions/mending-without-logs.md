@@ -59,7 +59,11 @@ It hashes every key in the shard's log to find the bucket's. After 64 such mends
 - Under retention a table may outlive its records. Once a snapshot from peers had made the shard whole, nothing fetched the base that replaces such a table.
 - An archive did not open if the records at its seam were lost, so one lost file hid all older history. Of 120 simulated runs of six random faults each, 11 failed, and none does now that the catalog's hash of that header is used.
 
+A model's review then spoiled, cut and deleted up to four kinds of file at once in loaded clusters, with kills during the repairs, with and without peers, under retention, and across changes of validators.
+It also spoiled pages beside splits, proved reads and kills, and over 300 were mended with no rollback. The bugs that it found each needed two losses at once, or a slow disk.
+
 ## What remains
 
+A file of records is fetched whole or not at all, so peers that hold only part of its versions do not help. While one that reaches the horizon stays lost, the logs grow.
 A bad sector in a log still pauses the node, for a time that grows with the shard.
 Damage inside a sealed file is forgotten at a restart, until a read or the scrub meets it again.
