@@ -6,6 +6,6 @@
 
 **Cause.** Reading a path from the configuration resolved its links, which the simulated disk's hang never reached. Closing the engine joined the threads that call the volume.
 
-**Fix.** `cold_path` is not resolved. The process owns those threads, and after closing the engine it waits five seconds for them, and then exits without them. The engine cannot detach them itself, since they use a disk that its caller owns.
+**Fix.** `cold_path` is not resolved. The process owns those threads, and after closing the engine it waits five seconds for them, and then exits without them. The engine cannot detach them itself, since they use a disk that its caller owns. The kernel may still keep the stopped process, as it did when a second node on the same mount held the lock that its thread awaited.
 
 **Test.** `test_cold_tier.py::test_a_node_starts_commits_and_stops_while_the_volume_hangs`.

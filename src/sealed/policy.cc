@@ -128,13 +128,13 @@ Files Expired(Files series, Version floor, std::optional<Version> base) {
   return {series.begin(), std::ranges::partition_point(series, has_expired)};
 }
 
-std::uint64_t BytesFrom(const Catalog& catalog, Version version) {
+std::uint64_t BytesFrom(const Catalog& catalog, Version version, Estimate estimate) {
   double bytes = 0;
   for (const ListedFile& file : catalog.listed()) {
     const Description& range = file.description;
     const bool is_state =
         range.kind == Kind::kSnapshot && &file == &catalog.Series(range.kind, range.shard).back();
-    if (range.last < version || is_state) continue;
+    if ((estimate == Estimate::kLeast ? range.first : range.last) < version || is_state) continue;
     const auto count_from = [&](Version first) {
       return static_cast<double>(Number(range.last) - Number(first) + 1);
     };

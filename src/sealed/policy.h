@@ -58,9 +58,12 @@ Version ReplacedThrough(const Catalog& catalog, Version floor,
 std::span<const ListedFile> Expired(std::span<const ListedFile> series, Version floor,
                                     std::optional<Version> base);
 
-// About what the versions from this one on take. A file's versions count as equal in size.
-// A shard's newest snapshot counts as state, and so is left out.
-std::uint64_t BytesFrom(const Catalog& catalog, Version version);
+// What the versions from this one on take. A shard's newest snapshot is state, and is left out.
+enum class Estimate : std::uint8_t {
+  kLeast,  // A file that starts earlier counts as nothing.
+  kEven,   // Its versions count as equal in size.
+};
+std::uint64_t BytesFrom(const Catalog& catalog, Version version, Estimate estimate);
 
 struct SnapshotLimits {
   Version base_version{};

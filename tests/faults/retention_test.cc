@@ -133,6 +133,21 @@ TEST(Retention, ASizeLeavesOutTheSnapshotsOfTheCurrentState) {
   });
 }
 
+TEST(Retention, ASizeKeepsSmallVersionsThatShareAFileWithLargeOnes) {
+  CrashRig::Run({.history = kSmallHistory}, [](CrashRig& rig) {
+    ASSERT_OK(SealInRounds(rig, 0));
+    for (int version = 1; version <= 12; ++version) ASSERT_OK(rig.Commit(NoisyBlock(rig)));
+    ASSERT_OK(rig.CommitBlocks(20));
+    ASSERT_OK(rig.engine().Compact());
+    rig.Stop();
+    rig.engine_options().retained_bytes = 1 << 20;
+    ASSERT_OK(rig.Recover());
+    rig.Settle();
+    EXPECT_GT(rig.engine().floor(), Version{0});
+    EXPECT_LE(rig.engine().floor(), Version{13});
+  });
+}
+
 TEST(Retention, ASizeThatIsSetLaterFreesAFullDiskOfSealedFilesOrOfOneLargeSegment) {
   for (const bool is_sealed : {true, false}) {
     CrashRig::Run({.history = kSmallHistory}, [&](CrashRig& rig) {

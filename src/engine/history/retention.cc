@@ -56,7 +56,9 @@ Version Retention::FloorForSize(const OverallMarker& marker, std::uint64_t limit
 
 // What cannot be measured counts as nothing, which errs towards keeping history.
 std::uint64_t Retention::HistoryBytesFrom(const sealed::Catalog& catalog, Version version) const {
-  std::uint64_t bytes = sealed::BytesFrom(catalog, version);
+  // Only a full disk is worth a guess.
+  std::uint64_t bytes = sealed::BytesFrom(
+      catalog, version, counts_logs_ ? sealed::Estimate::kEven : sealed::Estimate::kLeast);
   for (Store* store : stores_.stores()) {
     if (!counts_logs_ || store->commit_log() == nullptr) continue;
     if (const Result<std::uint64_t> logged = store->commit_log()->BytesFrom(version); logged.ok()) {
