@@ -24,6 +24,7 @@ each design decision, with the options that lost and their figures. Both record 
 - [Reads without io_uring](decisions/reads-without-io-uring.md)
 - [The RocksDB layout](decisions/rocksdb-layout.md)
 - [Known issues of the stores, and why they are open](decisions/open-limits-of-the-stores.md)
+- [Tuning values that left the manual](decisions/tuning-values.md)
 
 ## Directories, damage and repair
 

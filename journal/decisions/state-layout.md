@@ -163,7 +163,7 @@ not been measured aged.
 
 ## Three sizes, and 2 TB
 
-The projection is in [the layout's page](../../docs/design/state-layout.md#three-sizes-and-2-tb).
+The projection is [below](#three-sizes-and-2-tb).
 
 ## What the fault tests found
 
@@ -175,3 +175,23 @@ The projection is in [the layout's page](../../docs/design/state-layout.md#three
   now compare the shard's frame, the Merkle log and the header.
 - A statement on a restarted node that was pruning asked for headers that had just been dropped, and
   reported damage. The state now learns the new floor before any ledger file goes.
+
+## Three sizes, and 2 TB
+
+The first three columns are from `bench/state`, one run each, with numbered names, on release 0.2.0 or earlier.
+
+| | 10M accounts | 25M accounts | 100M accounts | 4 billion records of 512 B, **extrapolated** |
+|---|---|---|---|---|
+| Tree and base index in memory | 27 MB | 56 MB | 220 MB | 9 to 15 GB |
+| Written by the load | 0.30 GB | 0.75 GB, scaled | 3.0 GB | 2.3 TB, and up to 0.4 TB of dead pages later |
+| Reads for a cold update | 1 | 1 | 1 | 1 |
+| Reads for a cold proof | 1 | 1 | 1 | 2 |
+| History an update, beyond its value | 62 B | 63 B | 73 B | about 110 B |
+| Reads for an old proof, within 1,000 versions | 450 | 340 | 360 | about 1,500 |
+| Read to load the tree | 14 MB | 29 MB | 118 MB | 6 to 11 GB |
+| Time to load it | 0.02 s | 0.02 to 0.19 s | 0.14 s | 5 to 10 s |
+
+The last column scales 15 million measured records (585 bytes each on disk, 0.36 reads an update in
+177 MiB) and adds one tier. Replay is bounded, and adds about a second at any size and any length of
+history. Loading the tree is not bounded, so the goal of 2 s would be missed beyond about a billion
+keys.
