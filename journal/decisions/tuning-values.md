@@ -105,3 +105,65 @@ times as long as the step took, and for 5 s at most. The floor still moves each 
 ## Large values
 
 - Exporting or rebasing a changed value of more than 72 bytes takes one random read.
+
+## How blocks spread
+
+The stub sends each bulletin to 11 validators, and each of those relays it to at most 11 more. Where there are relays, a block of 4 KiB to 3 MiB
+instead goes in up to 30 signed **shards**, of which any third rebuild it. The validators that are on time take turns to pass one shard to all the others. A forged or damaged shard is dropped.
+Unfinished shards take a 128th of a node's memory at most, or 4 MiB if that is more. Followers subscribe to a validator or an
+earlier follower, which takes at most 16, and move on after 300 ms of silence. Votes go straight to the stub.
+
+Ed25519 signatures do not add up, so the pace of blocks is what bounds the traffic of votes. Blocks that are not full are at least 0.2 ms
+apart for each validator, which gives the stub at most 5,000 votes a second.
+
+| When | What happens |
+|---|---|
+| A block has under 1,000 transactions | Most of its cost is fixed, so it waits up to 25 ms for the last to be acknowledged, unless `ordering.block_interval` is set |
+| Acknowledgements are slow | Blocks are at least a sixth of that time apart |
+| A validator is 50 ms later than usual | The stub reminds it, and it fetches what it missed. A late relay is replaced |
+| A validator lacks a block, where there are relays | It waits as long as a commit usually takes, up to 100 ms, and then asks a validator that relays nothing. It asks the stub only if none has the block, or three have failed it. Each member's answers are held to about twice the load |
+| A validator hears no bulletin for a second | It asks a random validator every 100 ms what has committed. So it keeps up and answers reads, though it cannot vote or submit |
+| 64 versions or 8 MiB are unacknowledged, or two with the older over a second old | The stub stops cutting blocks |
+| Blocks queue on the links | The stub limits the bytes under way, and the size of blocks, so that they queue for about 250 ms |
+| 32 MiB of submissions wait at a node (a 32nd of its memory, if less), or one has waited 2 s, or a third of a second while blocks queue | The node refuses more as `overloaded`. One of over half that size may wait beside the rest |
+
+## Changes of stub
+
+A standby takes over when neither it nor a quorum has heard the stub for a second, and no other stub is taking a term. A stub can also
+*appeal* to the standbys. One then takes over if a quorum that can vote answers it within 300 ms. The journal has the reasons and the details.
+
+| A stub that | Does this |
+|---|---|
+| Has heard no quorum for a second. Answers to its questions count, and submissions for 10 s after a commit | It appeals, and gives up its term after two. Both waits grow by up to 1.7 s with the bytes under way |
+| Hears too few validators that can vote | It appeals |
+| Takes over twice a standby's time, plus 100 ms, to probe a quorum | It appeals after 1.5 s. Slow validators slow both stubs alike, and change nothing |
+| Gave way because its blocks were slow | It counts itself that slow for ten minutes. After a wait for an inherited block, it does so for four times that wait, and 20 s at least |
+| Lacks a block that it inherited | It gives up its term after 2 s in which none is arriving. Otherwise it asks another holder after 5 s, 25 s and so on. If fewer than a third hold the block, it cannot have committed, so the stub also tries for a quorum without it |
+
+## Healing
+
+After each rise of its term, a validator keeps healers waiting for 250 ms, or for eight times as long as
+the stub took to send its first bulletin, up to 4 s. While it hears a stub, it also waits up to 4 s for that bulletin.
+
+## Retries
+
+The API says what is safe to send again. These bounds apply:
+
+- A node orders submissions as it has read them. It offers numbered ones again to each new term, and reports `out_of_order` only from the last offer. An unnumbered one whose place a new stub has lost fails as `unavailable`.
+- Nothing passes a whole block. The node first searches up to 100,000 versions since its `after_version`, and refuses it as `overloaded` if that takes half a second while others wait.
+- A search for the originals of duplicates fails as `unavailable` at the deadline. A retry at the same node resumes either search, and the node keeps the latest 1,024, up to 200,000 transactions.
+- The stub gives a retry its original's place until just after the acknowledgement, or for up to a minute when blocks are slow. The retry must be the same transactions, numbered upwards by one client.
+- A node keeps origins in a 128th of its engine's memory, and 16 MiB at most, at about 130 bytes a version and 16 a request. It waits 2 s for one that it lacks.
+
+## Sync
+
+| A peer that | Is |
+|---|---|
+| Sends anything that fails its proof | Dropped |
+| No longer holds the version | Dropped for this target. The target is given up once all say so, or one does and the rest are silent for 30 s |
+| Fails, or brings under 256 KiB in a few seconds | Rested, for twice as long each time |
+| Would need over eight more such timeouts for a reply | Given up for another, twice at most |
+| Takes eight times as long for a byte as another | Used only when no other can be |
+
+A serving peer cuts each chunk to about half a second of its disk, and refuses a request that has waited 2 s.
+While its own commits are late, it halves its readers, down to one that rests half of the time.
