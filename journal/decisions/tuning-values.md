@@ -167,3 +167,42 @@ The API says what is safe to send again. These bounds apply:
 
 A serving peer cuts each chunk to about half a second of its disk, and refuses a request that has waited 2 s.
 While its own commits are late, it halves its readers, down to one that rests half of the time.
+
+## Pages of statements
+
+A page lists exactly the changes from its `first_version` up to its `version`. Every write of a value is a
+change, even of the same value, and deleting an absent record is not. Ask for `first_version - 1` next, until
+`first_version` is 0. A page with no `next_version` is the last that this node has, so take the rest to
+one that keeps more history. A page ends short of its limit after a quarter of the call's time, after two seconds once it holds 128 changes,
+or after 250 ms if other reads are waiting for the stores.
+
+## Calls and connections
+
+| At once, on one node | 512 submissions, 256 reads, 64 streams and 128 calls of `Admin`. Under a control group that allows fewer than 1,936 tasks, each kind gets its own share of them. Streams get the most: all 64 with 256 tasks |
+
+| Answers of reflection that one connection has not taken | 32 |
+
+Connections are bounded by kind, so that no kind can push out another, or members' links. A node keeps two connections of listed callers for each MiB of its memory, within a quarter of its
+limit on open files, and half as many each of strangers and of handshakes. A newcomer is never refused, but takes the place of the quietest of its kind.
+Listed callers and strangers may each have 4,096 calls that watch health or await their request, and more push out the oldest. While 8,192 frames wait unread for one kind, the connection with the most is closed.
+A flood of handshakes can still delay new connections, so put a rate limiter in front of a port that anyone can reach.
+
+## Memory for calls
+
+Each kind of call has its own part of `resources.memory`, so none can starve another. `src/rpc/calls/admission.h` has the accounting.
+
+| Kind | Part | When it is in use |
+|---|---|---|
+| Reads | A 32nd | A read waits up to 5 s, and then gets `overloaded`. Replies under about 30 KiB never wait |
+| Streams | A 16th | A new stream does the same. One that has begun waits up to 27 s for each message |
+| Submissions | A 16th | A submission gets `overloaded` at once |
+| Other requests and replies | A 32nd or a 64th for each kind | A call gets `overloaded` |
+
+A client has stalled if it leaves a message untaken for 3 s, plus half a second for each MiB. Once another call needs its room,
+its call ends with gRPC's own `CANCELLED`: read again, or resume the stream. A request that brings less than 64 KiB in 3 s likewise gets `overloaded`.
+A stalled reader never keeps out `Submit` or `Admin`, and a caller without the right certificate is refused before its request is read.
+
+A legal call that needs more than its part still succeeds. It borrows from one budget, which is five sixths of
+what a block may cost with this node's memory. Large blocks go first, and then reads for peers, backups and submissions.
+If such work and a reply on its way out together pass what a block may cost, the reply ends with `CANCELLED` after a second, which is a known issue.
+Large work may also empty the node's cache, which slows its reads and commits.
