@@ -206,3 +206,8 @@ A legal call that needs more than its part still succeeds. It borrows from one b
 what a block may cost with this node's memory. Large blocks go first, and then reads for peers, backups and submissions.
 If such work and a reply on its way out together pass what a block may cost, the reply ends with `CANCELLED` after a second, which is a known issue.
 Large work may also empty the node's cache, which slows its reads and commits.
+
+## Commands that ask a second node
+
+A request also goes to a second node once it has taken twice the usual time. That node is picked at random, and one that failed or was
+overtaken is avoided for 30 s. If two attempts in a row run out of time, the rest go one at a time with twice as long, in case the link is thin.
