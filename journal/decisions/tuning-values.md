@@ -211,3 +211,11 @@ Large work may also empty the node's cache, which slows its reads and commits.
 
 A request also goes to a second node once it has taken twice the usual time. That node is picked at random, and one that failed or was
 overtaken is avoided for 30 s. If two attempts in a row run out of time, the rest go one at a time with twice as long, in case the link is thin.
+
+## Settings that the node derives
+
+| `storage.segment_size` | `256MiB`, or less with a short window | The size of log files, which retention frees whole. With a window it is 4 KiB for each retained version, and about a 64th of the memory or more |
+
+| `resources.threads` | one a core that its control group may use, up to 16; on a node, at most one for each 32 MiB | For execution, hashing and checking signatures |
+
+| `storage.seal_interval` | `60s` | How long a version may wait to be sealed, up to an hour. One that needs borrowed memory waits up to three times as long |
