@@ -219,3 +219,9 @@ overtaken is avoided for 30 s. If two attempts in a row run out of time, the res
 | `resources.threads` | one a core that its control group may use, up to 16; on a node, at most one for each 32 MiB | For execution, hashing and checking signatures |
 
 | `storage.seal_interval` | `60s` | How long a version may wait to be sealed, up to an hour. One that needs borrowed memory waits up to three times as long |
+
+## The embedded engine
+
+and prepared versions come on top. A restored engine keeps an eighth of it, and 16 MiB at least, for an archive.
+
+With `retained_versions`, the floor follows in strides of a quarter of that window.
