@@ -225,3 +225,22 @@ overtaken is avoided for 30 s. If two attempts in a row run out of time, the res
 and prepared versions come on top. A restored engine keeps an eighth of it, and 16 MiB at least, for an archive.
 
 With `retained_versions`, the floor follows in strides of a quarter of that window.
+
+## Sync, leases and repair
+
+Members tell each other what they hold. `status` and the alerts show what a node lacks, and how many members hold each range. A member that has been silent for 30 s no longer counts.
+
+The node asks for a prefix that it lacks, and the peer answers with the leftmost subtree under it
+that fits the size limit. So chunks follow the data, whether values are 8 bytes or 4 MiB and however
+keys crowd together, and the list of what is missing stays a few hundred prefixes long.
+
+A peer reads chunks from its live stores, with no prepared copy and no pause. Each key that has changed since the target costs it about two more reads,
+so a long sync under load slows as it goes.
+
+A **lease** keeps a version from being pruned for 5 minutes after its last renewal, and for 24 hours in all. A node that is
+halted, full or making no progress stops renewing. A peer leases up to 16 versions, and two to any one member or backup directory. Once all are taken,
+commands' leases make way, the least recently used first, down to two. `status` shows the holders as `leased by`.
+
+No lease fills a disk. A peer breaks those below its window when its disk is full, or when any store's volume has less free than pruning
+may need: three times the size of a state shard or a quarter of another store, plus two segments. The holder goes on with other peers, or starts over.
+A backup that cannot exits as `pruned`. So give a node that prunes room for what it commits during your longest sync or backup.
