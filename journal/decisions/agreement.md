@@ -112,3 +112,19 @@ Nodes that are cleared within 2 s halt again, because the stub's term lasts that
 the split votes. That is left as it is. The votes are real, they are for the same block, and A4 has no
 expiry. Nor could the version be certified in that term, since a validator's first vote is its only
 one. The runbook has the stubs restarted first.
+
+## The complete searches
+
+These searches of the model are complete, at four validators and one version, and find no violation.
+
+| `build/check_agreement ...` | Covers | States |
+|---|---|---|
+| (nothing) | Two terms, and any number of disks emptied in turn | 6,914,825 |
+| `begun images` | Old images too, once term 1 is won | 15,030,343 |
+| `terms=1 restarts` | Restarts that drop an unsynced term | 3,731,302 |
+| `begun forks-only lost=2` | Two empty disks at once, for forks | 5,268,681 |
+| `begun forks-only extra` | Rounds that take more than a quorum's answers, for forks | 1,832,776 |
+| `begun forks-only fences` | No term's fence voids an earlier term's certificate | 1,900,861 |
+| `begun forks-only pins` | No pin keeps a validator waiting, within the limit on faults | 1,412,823 |
+| `settled lost=2 losses=2 images forks-only pins unpinned=1` | Two old or empty disks at once after an acknowledgement, and one validator with no pin | 13,834,784 |
+| `begun superseded losses=1` | A superseded process that runs on, and one emptied disk, for forks | 64,429,942 |
