@@ -133,3 +133,7 @@ never shown `halted`, and starts under A5: it votes and serves only after it has
 
 A halted node still grants terms, and hands out the blocks and certificates that it holds in memory.
 They prove themselves, and a new stub may need its vote log (A3).
+
+## Where the spare does not help
+
+btrfs and ZFS may not honour the space that is set aside for the record, and a disk that was full at the first start or the last `halt clear` has none.
