@@ -375,3 +375,9 @@ def test_an_export_opens_a_ledger_with_the_same_rules_only(banks, keys, make_clu
         "missing",
     ]
     assert new.cluster.balance("A/eur") == 100
+
+
+def test_a_load_says_that_it_cannot_mint_under_a_registrar(make_cluster):
+    cluster = make_cluster(*RULES, validators=1)
+    refused = cluster.run("load", "--accounts", 10, "--clients", 1, code=DENIED)
+    assert "a load signs nothing" in refused.stderr

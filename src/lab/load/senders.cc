@@ -49,6 +49,11 @@ Result<std::uint64_t> Payer::Send() {
   TF_ASSIGN(const v1::SubmitReply reply, ReplyOf(Submit(client_, request_)));
   std::uint64_t failed = 0;
   for (const v1::Receipt& receipt : reply.receipts()) {
+    if (receipt.outcome() == v1::OUTCOME_UNAUTHORIZED) {
+      return Error(Code::kDenied,
+                   "a load signs nothing, so it needs a genesis with generated accounts that have "
+                   "no owner");
+    }
     if (receipt.outcome() >= v1::OUTCOME_DUPLICATE) {
       return Error(Code::kCorrupt, "a transaction of {} ended as {} in version {}", name_,
                    v1::Outcome_Name(receipt.outcome()), receipt.version());
