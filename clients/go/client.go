@@ -1,0 +1,140 @@
+// Package tallyfold is a client of a Tallyfold ledger. It trusts only the genesis: every receipt,
+// read and streamed version is checked against a certificate, as docs/reference/proofs.md says.
+package tallyfold
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"math/rand"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// A Client reaches a ledger through all of its nodes. Any goroutine may call it. A call goes on
+// trying nodes until its context ends, so give it a deadline.
+type Client struct {
+	// AttemptTimeout is how long a call first waits for one node. Set it before the first call.
+	AttemptTimeout time.Duration
+
+	ledger, validatorsHash Hash
+	validators, endpoints  []*node
+	current                atomic.Pointer[node] // The last to answer.
+	checked                atomic.Pointer[certified]
+	life                   context.Context
+	end                    context.CancelFunc
+
+	mutex sync.Mutex
+	known knowledge // Guarded by mutex.
+}
+
+// NewClient connects to nothing until the first call.
+func NewClient(network Network) (*Client, error) {
+	if len(network.Validators) == 0 || len(network.Endpoints) == 0 {
+		return nil, fail(ErrInvalid, "the network needs validators and endpoints")
+	}
+	c := &Client{AttemptTimeout: 5 * time.Second, ledger: sha256.Sum256([]byte(network.Ledger))}
+	nodes := map[Member]*node{}
+	for _, member := range append(slices.Clone(network.Validators), network.Endpoints...) {
+		n, err := newNode(member, &network.Identity, c.seekCard)
+		if err != nil {
+			return nil, err
+		}
+		for _, card := range network.Cards {
+			n.learn(c.ledger, card)
+		}
+		nodes[member] = n
+	}
+	var keys []byte
+	for _, member := range network.Validators {
+		if len(nodes[member].key) != ed25519.PublicKeySize {
+			return nil, fail(ErrInvalid, "the public key of %s is not 32 bytes", member.Name)
+		}
+		c.validators, keys = append(c.validators, nodes[member]), append(keys, nodes[member].key...)
+	}
+	for _, member := range network.Endpoints {
+		c.endpoints = append(c.endpoints, nodes[member])
+	}
+	c.validatorsHash = sha256.Sum256(keys)
+	c.life, c.end = context.WithCancel(context.Background())
+	return c, nil
+}
+
+// Close ends every call and connection.
+func (c *Client) Close() {
+	c.end()
+	for _, n := range append(slices.Clone(c.validators), c.endpoints...) {
+		n.close()
+	}
+}
+
+// inTurn shuffles the nodes, so that a failed one's clients do not all crowd its neighbour.
+func (c *Client) inTurn() []*node {
+	nodes := slices.Clone(c.endpoints)
+	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	if at := slices.Index(nodes, c.current.Load()); at > 0 {
+		nodes[0], nodes[at] = nodes[at], nodes[0]
+	}
+	return nodes
+}
+
+// ask is tryNodes with a limit on each attempt, which doubles when a node has used it up.
+func (c *Client) ask(ctx context.Context, attempt func(context.Context, *node) error) error {
+	patience := c.AttemptTimeout
+	return c.tryNodes(ctx, func(ctx context.Context, n *node) error {
+		deadline := time.Now().Add(patience)
+		ctx, cancel := context.WithDeadline(ctx, deadline)
+		defer cancel()
+		err := attempt(ctx, n)
+		if time.Until(deadline) < patience/4 {
+			patience = min(2*patience, 32*c.AttemptTimeout)
+		}
+		return err
+	})
+}
+
+// tryNodes goes round the nodes until one succeeds, their refusals are final, or ctx ends.
+func (c *Client) tryNodes(ctx context.Context, attempt func(context.Context, *node) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer context.AfterFunc(c.life, func() { cancel(ErrClosed) })()
+	last := errors.New("no node was asked")
+	for pause := 20 * time.Millisecond; ; pause = min(2*pause, time.Second/2) {
+		var final, shared, own []error
+		for _, n := range c.inTurn() {
+			if ctx.Err() != nil {
+				return fmt.Errorf("%w: %w (%v)", ErrUnavailable, context.Cause(ctx), last)
+			}
+			err := attempt(ctx, n)
+			if err == nil {
+				c.current.Store(n)
+				return nil
+			}
+			last = fmt.Errorf("%s: %w", n.name, err)
+			switch {
+			case isAny(err, ErrInvalid, errNotFound): // Every honest node would say the same.
+				if final = append(final, last); len(final) == 2 {
+					return last
+				}
+			case isAny(err, ErrDiverged, ErrHalted, ErrVerification, ErrNotYetCommitted):
+				shared = append(shared, last)
+			case isAny(err, ErrPruned, ErrDenied): // These say nothing of any other node.
+				own = append(own, last)
+			}
+		}
+		if len(final) > 0 {
+			return final[0]
+		}
+		if 2*len(shared) > len(c.endpoints) || len(shared)+len(own) == len(c.endpoints) {
+			return errors.Join(append(shared, own...)...)
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(pause):
+		}
+	}
+}

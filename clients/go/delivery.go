@@ -1,0 +1,319 @@
+package tallyfold
+
+// Sending again is safe, because the ledger runs each of a sender's numbers once. But a request
+// cannot be called back, and no refusal shows that it will not run. A submission ends only when:
+//
+//   - each of its numbers is proved used, by it or by anything else, such as a write of nothing;
+//   - a later era, whose stubs do not order it, has lost the number before it; or
+//   - its name has an owner, and no cover that was made for it can be good any more.
+
+import (
+	"context"
+	"crypto"
+	"crypto/ed25519"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"tallyfold.example/clients/go/api"
+)
+
+const (
+	coverLifeMs      = 60_000
+	blanksPerRequest = 1000 // Within every network's limit on a block.
+)
+
+var errEarly = errors.New("its numbers leave a gap, and an earlier attempt may run once that is filled")
+
+type submission struct {
+	batch    []encoded
+	isReplay bool    // The caller chose its numbers, so an earlier process may have sent some.
+	request  request // The last that was made for it.
+	id       uint64  // Tells its retries from another sender's identical request.
+	era      uint64  // The last in which anything that was sent for it can be ordered.
+	taken    bool    // Some attempt ended with no refusal.
+	refusal  error   // Why it is being given up. It is never sent again.
+	ending   *ending
+}
+
+func (s *submission) first() uint64 { return s.batch[0].GetSequence() }
+func (s *submission) end() uint64   { return s.first() + uint64(len(s.batch)) }
+
+type ending struct {
+	receipts []*Receipt
+	err      error
+}
+
+// A request is a batch, after its cover if it has one.
+type request struct {
+	transactions []encoded
+	expires      uint64
+}
+
+func newRequestID() uint64 {
+	var id [8]byte
+	if _, err := rand.Read(id[:]); err != nil {
+		panic(err)
+	}
+	return number(id[:]) | 1
+}
+
+// newRequest takes the latest ledger time that is known, since this machine's clock may be behind.
+func (s *Sender) newRequest(batch []encoded, now uint64) (request, error) {
+	if len(s.signers) == 0 {
+		return request{transactions: batch}, nil
+	}
+	cover := &api.Cover{Count: uint64(len(batch)), Expires: max(now, ledgerTime(time.Now())) + coverLifeMs}
+	for _, signer := range s.signers {
+		key, _ := signer.Public().(ed25519.PublicKey)
+		cover.Keys = append(cover.Keys, key)
+	}
+	message := coverMessage(s.client.ledger, cover, batch)
+	for i, signer := range s.signers {
+		signature, err := signer.Sign(rand.Reader, message, crypto.Hash(0))
+		if err != nil || !verifySignature(cover.Keys[i], message, signature) {
+			return request{}, errors.Join(fail(ErrInvalid, "signer %d gave no Ed25519 signature", i), err)
+		}
+		cover.Signatures = append(cover.Signatures, signature)
+	}
+	first, err := encode(&api.Transaction{Operation: &api.Transaction_Cover{Cover: cover}})
+	return request{append([]encoded{first}, batch...), cover.Expires}, err
+}
+
+// lastSequence also gives an era in which the next number is in order.
+func (s *Sender) lastSequence(ctx context.Context) (last, era uint64, err error) {
+	err = s.client.ask(ctx, func(ctx context.Context, n *node) error {
+		era = max(s.toldEra, s.client.knowledge().era)
+		snapshot, err := s.client.readFresh(ctx, n, SenderKey(s.name))
+		if err == nil {
+			last = snapshot.Values[0].Sequence
+		}
+		return err
+	})
+	return last, era, err
+}
+
+// deliver fails if the ending is not known. It may then be called again.
+func (s *Sender) deliver(ctx context.Context, sub *submission) (*ending, error) {
+	for {
+		step := s.sendNew
+		if sub.refusal != nil {
+			step = s.giveUp
+		} else if sub.isReplay {
+			step = s.sendRest
+		}
+		result, err := step(ctx, sub)
+		if !errors.Is(err, errNotFound) {
+			return result, err
+		}
+		if err := s.askForEraAfter(ctx, sub.era); err != nil {
+			return nil, err
+		}
+		// A replay looks for a gap itself, and its caller may fill that.
+		if !sub.isReplay || sub.refusal != nil {
+			if cutOff, err := s.isCutOff(ctx, sub); err != nil {
+				return nil, err
+			} else if cutOff {
+				return &ending{err: s.wentBack(sub)}, nil
+			}
+		}
+		sub.era = s.toldEra
+	}
+}
+
+func (s *Sender) wentBack(sub *submission) error {
+	return fail(ErrDiverged, "it went back to before sequence %d of %q", sub.first()-1, s.name)
+}
+
+func (s *Sender) askForEraAfter(ctx context.Context, ended uint64) error {
+	return s.client.ask(ctx, func(ctx context.Context, n *node) error {
+		var status api.NodeStatus
+		if err := n.call(ctx, "GetStatus", &api.GetStatusRequest{}, &status); err != nil {
+			return err
+		}
+		if status.Term>>eraShift <= ended {
+			return fail(ErrUnavailable, "era %d is said to be over, and it knows no later", ended)
+		}
+		s.toldEra = status.Term >> eraShift
+		return nil
+	})
+}
+
+func (s *Sender) isCutOff(ctx context.Context, sub *submission) (bool, error) {
+	if last, _, err := s.lastSequence(ctx); err != nil || last+1 >= sub.first() {
+		return false, err
+	}
+	// A new stub first orders what it inherited, which may fill the gap and hold the request. The
+	// marker follows all of that, and changes nothing, since it is out of order.
+	marker := s.client.NewSender(fmt.Sprintf("marker-%x", newRequestID()))
+	if _, err := marker.sendBlanks(ctx, 2, 1, s.toldEra, 0); err != nil {
+		return false, err
+	}
+	if last, _, err := s.lastSequence(ctx); err != nil || last+1 >= sub.first() {
+		return false, err
+	}
+	if s.client.knowledge().era <= sub.era {
+		return false, fail(ErrUnavailable, "no certificate shows that the request's era has ended")
+	}
+	return true, nil
+}
+
+// sendNew sends the submission's request, with a new cover if an outage has outlasted the last.
+func (s *Sender) sendNew(ctx context.Context, sub *submission) (*ending, error) {
+	for {
+		v, err := s.send(ctx, sub)
+		switch {
+		case errors.Is(err, errNotFound):
+			return nil, err
+		case errors.Is(err, ErrInvalid) && sub.taken:
+			sub.refusal = err
+			return s.giveUp(ctx, sub)
+		case err != nil:
+			if !sub.taken && (!sub.isReplay || errors.Is(err, ErrInvalid)) {
+				sub.refusal = err
+			}
+			return nil, err
+		case v.gap: // Within one era a gap shows nothing, since anyone may fill it.
+			return nil, s.wentBack(sub)
+		case v.mayBeSigned && v.time >= sub.request.expires && v.coverExpired:
+			renewed, err := s.newRequest(sub.request.transactions[1:], v.time)
+			if err != nil {
+				return nil, err
+			}
+			sub.request = renewed
+		case v.mayBeSigned && (v.time < sub.request.expires || sub.isReplay):
+			return nil, ErrUnsigned // The owner may change, or an earlier process may have signed.
+		case v.unsigned && !v.conflict:
+			return &ending{v.receipts, ErrUnsigned}, nil
+		case v.conflict:
+			return &ending{v.receipts, ErrConflict}, nil
+		default:
+			return &ending{receipts: v.receipts}, nil
+		}
+	}
+}
+
+// sendRest sends the part of a replay whose numbers are free, if the part before it ran.
+func (s *Sender) sendRest(ctx context.Context, sub *submission) (*ending, error) {
+	last, era, err := s.lastSequence(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if last+1 < sub.first() {
+		return nil, fail(errEarly, "the next sequence of %q is %d", s.name, last+1)
+	}
+	sub.era = max(sub.era, era)
+	used := min(last+1, sub.end()) - sub.first()
+	receipts, err := s.compare(ctx, sub.batch[:used])
+	if err != nil {
+		return nil, err
+	}
+	if slices.Contains(receipts, nil) {
+		// An attempt may still be on its way, perhaps an earlier process's, and would run the rest.
+		sub.refusal = ErrConflict
+		return s.giveUp(ctx, sub)
+	}
+	if len(receipts) == len(sub.batch) {
+		return &ending{receipts: receipts}, nil
+	}
+	if sub.request, err = s.newRequest(sub.batch[used:], 0); err != nil {
+		return nil, err
+	}
+	result, err := s.sendNew(ctx, sub)
+	if err != nil || sub.refusal != nil {
+		return result, err
+	}
+	if result.err != nil { // Another attempt used some of the numbers meanwhile.
+		return s.sendRest(ctx, sub)
+	}
+	return &ending{receipts: append(receipts, result.receipts...)}, nil
+}
+
+// giveUp leaves none of the submission's numbers free, and then finds what used each.
+func (s *Sender) giveUp(ctx context.Context, sub *submission) (*ending, error) {
+	for now := uint64(0); ; {
+		last, _, err := s.lastSequence(ctx)
+		if err != nil {
+			return nil, err
+		}
+		free := max(last+1, sub.first())
+		if free >= sub.end() {
+			break
+		}
+		switch v, err := s.sendBlanks(ctx, free, min(sub.end()-free, blanksPerRequest), sub.era, now); {
+		case err != nil:
+			return nil, err
+		case v.gap:
+			return nil, s.wentBack(sub)
+		case v.mayBeSigned && !v.coverExpired:
+			return nil, ErrUnsigned
+		default:
+			now = max(now, v.time)
+		}
+	}
+	receipts, err := s.compare(ctx, sub.batch)
+	if err != nil {
+		return nil, err
+	}
+	if slices.Contains(receipts, nil) {
+		return &ending{receipts, sub.refusal}, nil
+	}
+	return &ending{receipts: receipts}, nil
+}
+
+// compare takes transactions whose numbers are used, and gives the receipts of those that ran.
+func (s *Sender) compare(ctx context.Context, used []encoded) (receipts []*Receipt, err error) {
+	before := s.client.knowledge()
+	for err == nil && len(receipts) < len(used) {
+		err = s.client.ask(ctx, func(ctx context.Context, n *node) error {
+			more, err := s.client.uses(ctx, n, used[len(receipts):])
+			receipts = append(receipts, more...)
+			return err
+		})
+	}
+	if err != nil {
+		return nil, err
+	}
+	return receipts, s.client.note(before, 0) // They must all be of one history.
+}
+
+func (s *Sender) sendBlanks(ctx context.Context, first, count, era, now uint64) (verdict, error) {
+	blanks := make([]Operation, count)
+	for i := range blanks {
+		blanks[i] = Write(nil)
+	}
+	batch, err := s.number(first, blanks)
+	if err != nil {
+		return verdict{}, err
+	}
+	request, err := s.newRequest(batch, now)
+	if err != nil {
+		return verdict{}, err
+	}
+	return s.send(ctx, &submission{request: request, era: era})
+}
+
+// send tries the nodes until one gives a reply that it can prove.
+func (s *Sender) send(ctx context.Context, sub *submission) (v verdict, err error) {
+	message := &api.SubmitRequest{RequestId: sub.id, Era: &sub.era}
+	for _, each := range sub.request.transactions {
+		message.Transactions = append(message.Transactions, each.Transaction)
+	}
+	err = s.client.ask(ctx, func(ctx context.Context, n *node) error {
+		var reply api.SubmitReply
+		err := n.call(ctx, "Submit", message, &reply)
+		sub.taken = sub.taken || !isAny(err, ErrInvalid, ErrDenied, errTurnedAway)
+		if err != nil {
+			return err
+		}
+		v, err = s.client.checkReply(ctx, n, sub.request.transactions, reply.Receipts)
+		if err != nil && !isAny(err, ErrVerification, ErrPruned) {
+			// From here on, no error may pass for a refusal of the submission.
+			return fail(ErrUnavailable, "checking the receipts: %v", err)
+		}
+		return err
+	})
+	return v, err
+}

@@ -1,0 +1,175 @@
+package tallyfold
+
+import (
+	"context"
+	"crypto"
+	"errors"
+	"fmt"
+	"math"
+
+	"google.golang.org/protobuf/proto"
+
+	"tallyfold.example/clients/go/api"
+)
+
+const (
+	maxTransactions = 100_000
+	maxBytes        = 64 << 20
+)
+
+// A Sender numbers transactions under one name, which nothing else should be using. Any goroutine
+// may call it, but its submissions go one at a time, so use many names for throughput.
+type Sender struct {
+	client  *Client
+	name    string
+	signers []crypto.Signer
+
+	turn    chan struct{} // Guards the rest, and every submission.
+	next    uint64        // The number that should come next, or 0 if any may.
+	used    uint64        // The highest number that a receipt has shown to be used.
+	open    *submission   // In doubt.
+	toldEra uint64        // A node's word, since an idle ledger has no certificate of its era.
+}
+
+// NewSender takes the Ed25519 keys, if any, that sign each of its batches.
+func (c *Client) NewSender(name string, signers ...crypto.Signer) *Sender {
+	return &Sender{client: c, name: name, signers: signers, turn: make(chan struct{}, 1)}
+}
+
+// An UnsettledError means that a submission may have run, or may yet. It does not unwrap, so that
+// its cause cannot be mistaken for an ending.
+type UnsettledError struct {
+	Cause error
+	// Refused means that no node says it took the submission. That is only their word, so Settle
+	// gives it up by using its numbers for writes of nothing.
+	Refused bool
+
+	sender     *Sender
+	submission *submission
+}
+
+func (e *UnsettledError) Error() string { return fmt.Sprintf("the outcome is not known: %v", e.Cause) }
+
+// Settle goes on with the submission, and returns as Submit does. It may be called again.
+func (e *UnsettledError) Settle(ctx context.Context) ([]*Receipt, error) {
+	if err := e.sender.takeTurn(ctx); err != nil {
+		return nil, &UnsettledError{err, e.Refused, e.sender, e.submission}
+	}
+	defer e.sender.endTurn()
+	return e.sender.finish(ctx, e.submission)
+}
+
+// Submit runs each operation once, in order, and returns a proved receipt for each.
+//
+// After an *UnsettledError, every Submit fails with ErrBlocked until that one is settled. After any
+// other error, the operations that have no receipt, or a nil one, did not run and never will.
+func (s *Sender) Submit(ctx context.Context, operations ...Operation) ([]*Receipt, error) {
+	if len(operations) == 0 {
+		return nil, nil
+	}
+	if err := s.takeTurn(ctx); err != nil {
+		return nil, err
+	}
+	defer s.endTurn()
+	if s.open != nil {
+		return nil, ErrBlocked
+	}
+	last, era, err := s.lastSequence(ctx)
+	if err != nil {
+		return nil, err
+	}
+	// The caller hears once of each surprise.
+	if last < s.used || (s.next != 0 && s.next != last+1) {
+		kind := ErrConflict
+		if last < s.used {
+			kind = ErrDiverged
+		}
+		s.next, s.used = 0, 0
+		return nil, fail(kind, "nothing was sent, since the last sequence of %q is now %d", s.name, last)
+	}
+	batch, err := s.number(last+1, operations)
+	if err != nil {
+		return nil, err
+	}
+	request, err := s.newRequest(batch, 0)
+	if err != nil {
+		return nil, err
+	}
+	return s.finish(ctx, &submission{batch: batch, request: request, id: newRequestID(), era: era})
+}
+
+// Replay is Submit with the caller's own numbers, for a program that must survive its own crash. It
+// saves the first number and the operations, and after a restart replays them. Those that had run
+// get their original receipts. If a number was used for anything else, the rest is given up.
+func (s *Sender) Replay(ctx context.Context, first uint64, operations ...Operation) ([]*Receipt, error) {
+	batch, err := s.number(first, operations)
+	if err != nil || len(batch) == 0 {
+		return nil, err
+	}
+	// An earlier process may have sent it, so it is in doubt from the start.
+	return (&UnsettledError{sender: s, submission: &submission{batch: batch, isReplay: true}}).Settle(ctx)
+}
+
+func (s *Sender) takeTurn(ctx context.Context) error {
+	select {
+	case s.turn <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return fmt.Errorf("%w: %w", ErrUnavailable, context.Cause(ctx))
+	}
+}
+
+func (s *Sender) endTurn() { <-s.turn }
+
+// number copies the operations, so that a caller cannot change what is in doubt.
+func (s *Sender) number(first uint64, operations []Operation) ([]encoded, error) {
+	batch, size := make([]encoded, len(operations)), 0
+	for i, operation := range operations {
+		if operation == nil || operation.GetTick() != nil || operation.GetCover() != nil {
+			return nil, fail(ErrInvalid, "operation %d is nil, a tick or a cover", i)
+		}
+		numbered := proto.Clone(operation).(*api.Transaction)
+		numbered.Client, numbered.Sequence = &s.name, proto.Uint64(first+uint64(i))
+		var err error
+		if batch[i], err = encode(numbered); err != nil {
+			return nil, fmt.Errorf("operation %d: %w", i, err)
+		}
+		size += len(batch[i].bytes)
+	}
+	if first == 0 || first > math.MaxUint64-uint64(len(batch)) {
+		return nil, fail(ErrInvalid, "sequence %d is out of range", first)
+	}
+	if len(batch) > maxTransactions || size > maxBytes {
+		return nil, fail(ErrInvalid, "a submission holds 100,000 operations or 64 MiB at most")
+	}
+	return batch, nil
+}
+
+func (s *Sender) finish(ctx context.Context, sub *submission) ([]*Receipt, error) {
+	if sub.ending == nil {
+		err := ErrBlocked
+		if s.open == nil || s.open == sub {
+			s.open = sub
+			// An early replay holds up nothing, since its gap must be filled first.
+			if sub.ending, err = s.deliver(ctx, sub); err == nil || errors.Is(err, errEarly) {
+				s.open = nil
+			}
+		}
+		if err != nil {
+			return nil, &UnsettledError{err, sub.refusal != nil, s, sub}
+		}
+		s.next = 0
+		if errors.Is(sub.ending.err, ErrDiverged) {
+			s.used = 0
+		}
+		for i, receipt := range sub.ending.receipts {
+			if receipt != nil {
+				s.used = max(s.used, sub.first()+uint64(i))
+			}
+		}
+		if sub.ending.err == nil && !sub.isReplay {
+			s.next = sub.end()
+		}
+	}
+	return sub.ending.receipts, sub.ending.err
+}

@@ -1,0 +1,177 @@
+package tallyfold
+
+// The stream keeps the accumulator's frontier, appends each version's leaves itself, and compares
+// the root with the certified header's. Each header must also name the one before it, so the stream
+// never passes from one history to another.
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/transparency-dev/merkle/compact"
+	"google.golang.org/grpc"
+
+	"tallyfold.example/clients/go/api"
+)
+
+// A Block is one committed version. To resume after it, save its header's Bytes.
+type Block struct {
+	Header
+	Transactions []Transaction
+}
+
+// A Transaction is a committed one, with all that it did.
+type Transaction struct {
+	Index uint32
+	*api.ExecutedTransaction
+}
+
+// Stream calls handle for each version after a header, once and in order, moving between nodes as
+// they fail. It returns when ctx ends, handle returns an error, or the nodes refuse to go on. For a
+// first start, take the header of Read or ReadAt.
+//
+// With a prefix, it gives only ticks and the transactions that name an account which starts so.
+// They are proved, but nothing proves that none was left out.
+func (c *Client) Stream(ctx context.Context, after Header, prefix string, handle func(Block) error) error {
+	s := stream{client: c, previous: after, prefix: prefix, handle: handle, patience: c.AttemptTimeout}
+	err := c.tryNodes(ctx, func(ctx context.Context, n *node) error {
+		start := s.previous
+		err := s.follow(ctx, n)
+		if s.stopped != nil {
+			return nil
+		}
+		mayBeBehind := false
+		if errors.Is(err, ErrNotYetCommitted) && s.previous != after {
+			c.learnEra(ctx)
+			mayBeBehind = c.knowledge().era == s.era
+		}
+		if mayBeBehind || s.previous != start {
+			return fail(ErrUnavailable, "%v", err)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return s.stopped
+}
+
+type stream struct {
+	client   *Client
+	prefix   string
+	handle   func(Block) error
+	stopped  error // What handle returned.
+	previous Header
+	frontier [][]byte // Of previous, once a version has been checked.
+	era      uint64   // In which previous was checked.
+	patience time.Duration
+}
+
+// follow reads from one node until it fails. A paused or false node is as silent as an idle ledger,
+// and so is a large part on a thin link, so after a silence the next node gets more time.
+func (s *stream) follow(ctx context.Context, n *node) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	silence := time.AfterFunc(s.patience, func() { cancel(context.DeadlineExceeded) })
+	defer silence.Stop()
+	h := s.previous
+	request := &api.SubscribeRequest{Prove: true, WholeTransactions: true, AccountPrefix: s.prefix,
+		After: &api.Header{Ledger: h.Ledger[:], Validators: h.Validators[:], Version: h.Version,
+			Parent: h.Parent[:], Block: h.Block[:], StateRoot: h.StateRoot[:],
+			AccumulatorRoot: h.AccumulatorRoot[:], AccumulatorSize: h.AccumulatorSize}}
+	var falsehood error
+	err := n.use(ctx, func(link *grpc.ClientConn) (bool, error) {
+		parts, err := link.NewStream(ctx, &grpc.StreamDesc{ServerStreams: true}, service+"Subscribe")
+		if err != nil {
+			return false, err
+		}
+		var received []*api.ExecutedTransaction
+		for err = parts.SendMsg(request); err == nil && falsehood == nil && s.stopped == nil; {
+			var part api.VersionPart
+			if err = parts.RecvMsg(&part); err != nil {
+				break
+			}
+			silence.Stop()
+			if received = append(received, part.Transactions...); part.Last {
+				falsehood, received = s.finish(ctx, &part, received), nil
+			} else if len(part.Transactions) == 0 || len(received) > maxTransactions {
+				falsehood = fail(ErrVerification, "version %d does not end", s.previous.Version+1)
+			}
+			silence.Reset(s.patience)
+		}
+		return true, err
+	})
+	if ctx.Err() != nil {
+		s.patience = min(2*s.patience, 8*s.client.AttemptTimeout)
+	}
+	return errors.Join(falsehood, err)
+}
+
+// finish checks a whole version, and hands it over.
+func (s *stream) finish(ctx context.Context, last *api.VersionPart, received []*api.ExecutedTransaction) error {
+	header, err := s.client.confirm(ctx, last.Confirmation, s.previous.Version+1)
+	if err != nil {
+		return err
+	}
+	if header.Parent != s.previous.hash() {
+		return fail(ErrDiverged, "its version %d is another", s.previous.Version)
+	}
+	mismatch := fail(ErrVerification, "version %d does not match its header", header.Version)
+	frontier := s.frontier
+	if frontier == nil {
+		frontier = last.ParentFrontier
+	}
+	tree, ok := newTree(s.previous.AccumulatorSize, frontier)
+	if !ok || !isTreeOf(tree, s.previous) || tree.Append(hasher.HashLeaf(s.previous.leaf()), nil) != nil {
+		return mismatch
+	}
+	block, first := Block{Header: header}, tree.End()
+	for _, executed := range received {
+		if executed.Skipped != nil {
+			if s.prefix == "" || !appendSkipped(tree, executed.Skipped) {
+				return mismatch
+			}
+			continue
+		}
+		block.Transactions = append(block.Transactions, Transaction{uint32(tree.End() - first), executed})
+		leaf, err := transactionLeaf(executed)
+		if err != nil || executed.Piece != nil || tree.Append(hasher.HashLeaf(leaf), nil) != nil {
+			return errors.Join(mismatch, err)
+		}
+	}
+	if !isTreeOf(tree, header) {
+		return mismatch
+	}
+	s.previous, s.frontier, s.era = header, tree.Hashes(), s.client.knowledge().era
+	s.patience, s.stopped = s.client.AttemptTimeout, s.handle(block)
+	return nil
+}
+
+// areHashes matters because bytes could otherwise be moved from one sibling to the other.
+func areHashes(list [][]byte) bool {
+	return !slices.ContainsFunc(list, func(hash []byte) bool { return len(hash) != len(Hash{}) })
+}
+
+func newTree(size uint64, frontier [][]byte) (*compact.Range, bool) {
+	tree, err := ranges.NewRange(0, size, slices.Clone(frontier))
+	return tree, err == nil && areHashes(frontier)
+}
+
+func rootOf(tree *compact.Range) []byte {
+	if root, _ := tree.GetRootHash(nil); root != nil { // It fails only if the tree does not start at 0.
+		return root
+	}
+	return hasher.EmptyRoot()
+}
+
+func isTreeOf(tree *compact.Range, header Header) bool {
+	return tree.End() == header.AccumulatorSize && bytes.Equal(rootOf(tree), header.AccumulatorRoot[:])
+}
+
+func appendSkipped(tree *compact.Range, skipped *api.ExecutedTransaction_Skipped) bool {
+	run, err := ranges.NewRange(tree.End(), tree.End()+uint64(skipped.Count), skipped.Subtrees)
+	return err == nil && areHashes(skipped.Subtrees) && tree.AppendRange(run, nil) == nil
+}
