@@ -63,6 +63,7 @@ func (e *UnsettledError) Settle(ctx context.Context) ([]*Receipt, error) {
 //
 // After an *UnsettledError, every Submit fails with ErrBlocked until that one is settled. After any
 // other error, the operations that have no receipt, or a nil one, did not run and never will.
+// Beside ErrConflict, a replayed receipt may be that of another sender's identical operation.
 func (s *Sender) Submit(ctx context.Context, operations ...Operation) ([]*Receipt, error) {
 	if len(operations) == 0 {
 		return nil, nil

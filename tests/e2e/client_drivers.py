@@ -1,0 +1,169 @@
+"""Makes each client take the steps of client_scenarios.py, and answer in its words."""
+
+import base64
+import json
+import subprocess
+import threading
+from contextlib import closing
+
+import harness
+import tallyfold
+from client_clock import PATIENT, pass_time
+from covers import sha256
+
+
+def outcome_of(receipt):
+    return receipt["outcome"] + (f" at {receipt['step']}" if "step" in receipt else "")
+
+
+def text_of(data):
+    return base64.b64encode(data).decode()
+
+
+class Go:
+    lacks = set()
+
+    def __init__(self, cluster, endpoints):
+        command = [harness.ROOT / "clients/go/driver", cluster.directory]
+        members = [{"address": e.address, "certificate": e.certificate.decode()} for e in endpoints]
+        command += [json.dumps(members)] if members else []
+        pipe = subprocess.PIPE
+        self._process = subprocess.Popen(command, stdin=pipe, stdout=pipe, text=True)
+        self._calls, self._lock = 0, threading.Lock()
+
+    def close(self):
+        self._process.communicate()
+        assert self._process.returncode == 0
+
+    def _tell(self, do, **fields):
+        with self._lock:
+            line = json.dumps({"id": self._calls, "do": do, **fields})
+            print(line, file=self._process.stdin, flush=True)
+
+    def _call(self, do, **fields):
+        self._calls += 1
+        self._tell(do, **fields)
+        return json.loads(self._process.stdout.readline())
+
+    def expire(self):
+        self._tell("expire")
+
+    def submit(self, operations, name, first, signers):
+        def as_protobuf(fields):
+            if "keys" in fields:
+                fields["keys"] = [text_of(bytes.fromhex(key)) for key in fields["keys"]]
+            return fields
+
+        operations = json.loads(json.dumps(operations), object_hook=as_protobuf)
+        seeds = [text_of(sha256(label.encode())) for label in signers]
+        return self._call("submit", operations=operations, name=name, first=first, seeds=seeds)
+
+    def settle(self):
+        return self._call("settle")
+
+    def balance(self, account):
+        return self._call("balance", account=account)
+
+    def stream(self, count, prefix=""):
+        return self._call("stream", count=count, prefix=prefix)
+
+
+class Python:
+    lacks = {"rules"}
+    _WORDS = {
+        tallyfold.RefusedError: "refused",
+        tallyfold.UnsettledError: "in doubt",
+        tallyfold.BlockedError: "blocked",
+        tallyfold.DeniedError: "denied",
+        tallyfold.DivergedError: "went back",
+        tallyfold.SequenceError: "conflict",
+        tallyfold.VerificationError: "false",
+    }
+    _OPERATIONS = {"open": tallyfold.Open, "transfer": tallyfold.Transfer}
+
+    def __init__(self, cluster, endpoints):
+        whole = tallyfold.Network.load(cluster.directory)
+        network = tallyfold.Network(whole.genesis, endpoints or whole.endpoints, whole.identity)
+        self._client = tallyfold.Client(network, name="payer", **PATIENT)
+        self._doubt = self._streamed = None
+
+    def close(self):
+        self._client.close()
+
+    def expire(self):
+        pass_time(10 * harness.PATIENCE_SECONDS)
+
+    def _answer(self, call):
+        try:
+            return call()
+        except tuple(self._WORDS) as error:
+            if isinstance(error, tallyfold.RefusedError | tallyfold.UnsettledError):
+                self._doubt = error
+            if isinstance(error, tallyfold.SequenceError) and "went back" in str(error):
+                return "went back"
+            return next(word for kind, word in self._WORDS.items() if isinstance(error, kind))
+
+    def _outcomes(self, call):
+        return self._answer(lambda: [receipt.outcome.name.lower() for receipt in call()])
+
+    def submit(self, operations, name, first, signers):
+        assert name == self._client.name and not signers
+        batch = [
+            self._OPERATIONS[kind](*fields.values())
+            for each in operations
+            for kind, fields in each.items()
+        ]
+        return self._outcomes(lambda: self._client.submit(batch, first_sequence=first))
+
+    def settle(self):
+        return self._outcomes(self._doubt.settle)
+
+    def balance(self, account):
+        return self._answer(lambda: self._client.balance(account).value)
+
+    def stream(self, count):
+        def read():
+            credits, credited = [], tallyfold.EventKind.CREDITED
+            after = self._streamed or self._client.header(0)
+            with closing(self._client.blocks(after=after)) as blocks:
+                while len(credits) < count:
+                    block = next(blocks)
+                    events = [event for each in block.transactions for event in each.events]
+                    credits += [event.amount for event in events if event.kind is credited]
+            self._streamed = block.header
+            return credits
+
+        return self._answer(read)
+
+
+class Command:
+    # It keeps nothing between runs, and asks only the members of the genesis.
+    lacks = {"settle", "stream", "relays"}
+
+    def __init__(self, cluster, endpoints):
+        self._cluster = cluster
+        self.balance = cluster.balance
+
+    def close(self):
+        pass
+
+    def submit(self, operations, name, first, signers):
+        options = ["--timeout", f"{harness.PATIENCE_SECONDS}s"]
+        for label in signers:
+            key = self._cluster.directory / f"{label}.key"
+            key.touch(0o600)
+            key.write_text(sha256(label.encode()).hex())
+            options += ["--sign", key]
+        if first in (None, 1):
+            options += ["--client", name]
+        else:
+            numbered = enumerate(operations, first)
+            operations = [{**each, "client": name, "sequence": at} for at, each in numbered]
+        lines = harness.block_lines([operations])
+        result = self._cluster.run("submit", "-", *options, input=lines, code=None)
+        outcomes = list(map(outcome_of, harness.json_lines(result.stdout)))
+        if result.returncode == 0:
+            return "unsigned" if "unsigned" in outcomes else outcomes
+        # It leaves the rest of a conflicting file's numbers free, and so calls that file unsettled.
+        assert result.returncode == harness.UNSETTLED and "in conflict" in result.stderr, result
+        return "conflict"
