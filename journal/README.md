@@ -81,6 +81,7 @@ each design decision, with the options that lost and their figures. Both record 
 
 - [A front door that needs no socket meter](decisions/front-door.md)
 - [What the Python client checks, and how](decisions/client-verification.md)
+- [The Go client, and one table of scenarios](decisions/go-client.md)
 - [Exact answers about ranges, and streams that cannot mislead](decisions/exact-answers.md)
 - [Whose payment it was](decisions/whose-payment.md)
 - [Proving that a payment did not run](decisions/proving-that-a-payment-did-not-run.md)

@@ -82,16 +82,20 @@ func (c *Client) inTurn() []*node {
 	return nodes
 }
 
-// ask is tryNodes with a limit on each attempt, which doubles when a node has used it up.
 func (c *Client) ask(ctx context.Context, attempt func(context.Context, *node) error) error {
-	patience := c.AttemptTimeout
+	return c.askAfter(ctx, new(int), attempt)
+}
+
+// askAfter is tryNodes with a limit on each attempt, which doubles whenever a node has used it up.
+func (c *Client) askAfter(ctx context.Context, silences *int, attempt func(context.Context, *node) error) error {
 	return c.tryNodes(ctx, func(ctx context.Context, n *node) error {
+		patience := c.AttemptTimeout << min(*silences, 6)
 		deadline := time.Now().Add(patience)
 		ctx, cancel := context.WithDeadline(ctx, deadline)
 		defer cancel()
 		err := attempt(ctx, n)
 		if time.Until(deadline) < patience/4 {
-			patience = min(2*patience, 32*c.AttemptTimeout)
+			*silences++
 		}
 		return err
 	})
@@ -114,6 +118,7 @@ func (c *Client) tryNodes(ctx context.Context, attempt func(context.Context, *no
 				c.current.Store(n)
 				return nil
 			}
+			c.current.CompareAndSwap(n, nil) // Or calls with short deadlines would never leave it.
 			last = fmt.Errorf("%s: %w", n.name, err)
 			switch {
 			case isAny(err, ErrInvalid, errNotFound): // Every honest node would say the same.

@@ -36,6 +36,11 @@ type submission struct {
 	taken    bool    // Some attempt ended with no refusal.
 	refusal  error   // Why it is being given up. It is never sent again.
 	ending   *ending
+
+	// These leave each Settle less to do than the last.
+	silences   int
+	compared   []*Receipt // For its first numbers, as the era comparedIn has them.
+	comparedIn uint64
 }
 
 func (s *submission) first() uint64 { return s.batch[0].GetSequence() }
@@ -206,7 +211,7 @@ func (s *Sender) sendRest(ctx context.Context, sub *submission) (*ending, error)
 	}
 	sub.era = max(sub.era, era)
 	used := min(last+1, sub.end()) - sub.first()
-	receipts, err := s.compare(ctx, sub.batch[:used])
+	receipts, err := s.compare(ctx, sub, int(used))
 	if err != nil {
 		return nil, err
 	}
@@ -253,7 +258,7 @@ func (s *Sender) giveUp(ctx context.Context, sub *submission) (*ending, error) {
 			now = max(now, v.time)
 		}
 	}
-	receipts, err := s.compare(ctx, sub.batch)
+	receipts, err := s.compare(ctx, sub, len(sub.batch))
 	if err != nil {
 		return nil, err
 	}
@@ -263,20 +268,23 @@ func (s *Sender) giveUp(ctx context.Context, sub *submission) (*ending, error) {
 	return &ending{receipts: receipts}, nil
 }
 
-// compare takes transactions whose numbers are used, and gives the receipts of those that ran.
-func (s *Sender) compare(ctx context.Context, used []encoded) (receipts []*Receipt, err error) {
+// compare takes how many of the submission's numbers are used, and gives a receipt for each that ran.
+func (s *Sender) compare(ctx context.Context, sub *submission, used int) ([]*Receipt, error) {
 	before := s.client.knowledge()
-	for err == nil && len(receipts) < len(used) {
-		err = s.client.ask(ctx, func(ctx context.Context, n *node) error {
-			more, err := s.client.uses(ctx, n, used[len(receipts):])
-			receipts = append(receipts, more...)
+	if sub.comparedIn != before.era {
+		sub.compared, sub.comparedIn = nil, before.era
+	}
+	for len(sub.compared) < used {
+		err := s.client.ask(ctx, func(ctx context.Context, n *node) error {
+			more, err := s.client.uses(ctx, n, sub.batch[len(sub.compared):used])
+			sub.compared = append(sub.compared, more...)
 			return err
 		})
+		if err != nil {
+			return nil, err
+		}
 	}
-	if err != nil {
-		return nil, err
-	}
-	return receipts, s.client.note(before, 0) // They must all be of one history.
+	return slices.Clone(sub.compared[:used]), s.client.note(before, 0) // All must be of one era.
 }
 
 func (s *Sender) sendBlanks(ctx context.Context, first, count, era, now uint64) (verdict, error) {
@@ -301,7 +309,7 @@ func (s *Sender) send(ctx context.Context, sub *submission) (v verdict, err erro
 	for _, each := range sub.request.transactions {
 		message.Transactions = append(message.Transactions, each.Transaction)
 	}
-	err = s.client.ask(ctx, func(ctx context.Context, n *node) error {
+	err = s.client.askAfter(ctx, &sub.silences, func(ctx context.Context, n *node) error {
 		var reply api.SubmitReply
 		err := n.call(ctx, "Submit", message, &reply)
 		sub.taken = sub.taken || !isAny(err, ErrInvalid, ErrDenied, errTurnedAway)

@@ -26,7 +26,9 @@ func Example() {
 	receipts, err := client.NewSender("payroll").Submit(ctx, tallyfold.Transfer("alice", "bob", 5))
 	for doubt := new(tallyfold.UnsettledError); errors.As(err, &doubt); time.Sleep(time.Second) {
 		log.Print(doubt)
-		receipts, err = doubt.Settle(context.Background())
+		ctx, cancel := context.WithTimeout(context.Background(), 30*time.Second)
+		receipts, err = doubt.Settle(ctx)
+		cancel()
 	}
 	if err != nil {
 		log.Fatal(err)

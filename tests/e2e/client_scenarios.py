@@ -121,7 +121,11 @@ SCENARIOS = {
         submit([pay(1)], gives=OK),
         one_node("forges_leaf"),
         submit([pay(5000)], gives=["short"]),
-        balance("bob", gives=1),
+        one_node("points_at_another"),
+        submit([pay(5000)], gives=["short"]),
+        one_node("sends_second_alone"),
+        submit([pay(2), pay(4)], gives=OK * 2),
+        balance("bob", gives=7),
     ],
     "false reads": [
         submit([pay(7)], gives=OK),
@@ -184,7 +188,9 @@ SCENARIOS = {
     ],
     "signed batches through false nodes": [
         REGISTER,
-        one_node("strips_cover"),
+        one_node("misplaces_cover"),
+        submit(SPEND, **SIGNED, gives=OK),
+        one_node("sends_second_alone"),
         submit(SPEND, **SIGNED, gives=OK),
         one_node("drops_reply"),
         submit(SPEND, **SIGNED, gives=OK),
@@ -193,7 +199,7 @@ SCENARIOS = {
         behave(),
         settle(gives="denied"),
         pass_on(),
-        balance("bob", gives=10),
+        balance("bob", gives=15),
     ],
     "a filtered stream": [
         REGISTER,

@@ -66,8 +66,20 @@ class Misdeeds:
         reply.leaves[0] = bytes(leaf)
 
     @on((pb.SubmitRequest, pb.SubmitReply))
-    def strips_cover(self, message):
-        """It shows the true record of a bare copy, while the signed one runs."""
+    def misplaces_cover(self, message):
+        if isinstance(message, pb.SubmitRequest):
+            message.transactions.reverse()
+            message.as_block, message.request_id = True, 0
+        else:
+            message.receipts.reverse()
+
+    @on(pb.SubmitReply)
+    def points_at_another(self, reply):
+        reply.receipts[0].CopyFrom(pb.Receipt(version=1, index=0, outcome=pb.OUTCOME_OK))
+
+    @on((pb.SubmitRequest, pb.SubmitReply))
+    def sends_second_alone(self, message):
+        """It shows the true record of a copy that did nothing, while the whole request runs."""
         if isinstance(message, pb.SubmitRequest):
             self._bare = self._stage.order(transactions=message.transactions[1:])
         else:
