@@ -16,6 +16,7 @@ PATIENT = {"timeout_seconds": PATIENCE_SECONDS, "attempt_seconds": PATIENCE_SECO
 class _Clock:
     ahead_seconds = 0
     sleep = staticmethod(time.sleep)
+    time_ns = staticmethod(time.time_ns)  # A cover expires by ledger time, which does not jump.
 
     @classmethod
     def monotonic(cls):

@@ -5,6 +5,7 @@ import json
 import subprocess
 import threading
 from contextlib import closing
+from dataclasses import replace
 
 import harness
 import tallyfold
@@ -12,8 +13,8 @@ from client_clock import PATIENT, pass_time
 from covers import sha256
 
 
-def outcome_of(receipt):
-    return receipt["outcome"] + (f" at {receipt['step']}" if "step" in receipt else "")
+def outcome_of(outcome, step=None, **_):
+    return outcome if step is None else f"{outcome} at {step}"
 
 
 def text_of(data):
@@ -69,7 +70,7 @@ class Go:
 
 
 class Python:
-    lacks = {"rules"}
+    lacks = set()
     _WORDS = {
         tallyfold.RefusedError: "refused",
         tallyfold.UnsettledError: "in doubt",
@@ -79,16 +80,38 @@ class Python:
         tallyfold.SequenceError: "conflict",
         tallyfold.VerificationError: "false",
     }
-    _OPERATIONS = {"open": tallyfold.Open, "transfer": tallyfold.Transfer}
+    _OPERATIONS = {
+        "open": tallyfold.Open,
+        "transfer": tallyfold.Transfer,
+        "open_asset": tallyfold.OpenAsset,
+        "hold": tallyfold.Hold,
+        "post": tallyfold.Post,
+        "void": tallyfold.Void,
+        "owner": lambda prefix, threshold, keys: tallyfold.SetOwner(
+            prefix, threshold, list(map(bytes.fromhex, keys))
+        ),
+        "group": lambda reference, steps: tallyfold.Group(
+            Python._batch_of(steps), reference=reference
+        ),
+    }
 
     def __init__(self, cluster, endpoints):
         whole = tallyfold.Network.load(cluster.directory)
-        network = tallyfold.Network(whole.genesis, endpoints or whole.endpoints, whole.identity)
-        self._client = tallyfold.Client(network, name="payer", **PATIENT)
+        self._network = replace(whole, endpoints=endpoints or whole.endpoints)
+        self._clients = {}
+        self._client = self._client_for("payer", "")
         self._doubt = self._streamed = None
 
+    def _client_for(self, name, signers):
+        if (name, signers) not in self._clients:
+            keys = [tallyfold.SigningKey(sha256(label.encode())) for label in signers]
+            client = tallyfold.Client(self._network, name=name, signers=keys, **PATIENT)
+            self._clients[name, signers] = client
+        return self._clients[name, signers]
+
     def close(self):
-        self._client.close()
+        for client in self._clients.values():
+            client.close()
 
     def expire(self):
         pass_time(10 * harness.PATIENCE_SECONDS)
@@ -101,19 +124,26 @@ class Python:
                 self._doubt = error
             if isinstance(error, tallyfold.SequenceError) and "went back" in str(error):
                 return "went back"
+            if isinstance(error, tallyfold.DeniedError) and "of an owner" in str(error):
+                return "unsigned"
             return next(word for kind, word in self._WORDS.items() if isinstance(error, kind))
 
     def _outcomes(self, call):
-        return self._answer(lambda: [receipt.outcome.name.lower() for receipt in call()])
+        return self._answer(
+            lambda: [outcome_of(each.outcome.name.lower(), each.step) for each in call()]
+        )
 
-    def submit(self, operations, name, first, signers):
-        assert name == self._client.name and not signers
-        batch = [
-            self._OPERATIONS[kind](*fields.values())
+    @classmethod
+    def _batch_of(cls, operations):
+        return [
+            cls._OPERATIONS[kind](*fields.values())
             for each in operations
             for kind, fields in each.items()
         ]
-        return self._outcomes(lambda: self._client.submit(batch, first_sequence=first))
+
+    def submit(self, operations, name, first, signers):
+        client, batch = self._client_for(name, signers), self._batch_of(operations)
+        return self._outcomes(lambda: client.submit(batch, first_sequence=first))
 
     def settle(self):
         return self._outcomes(self._doubt.settle)
@@ -121,11 +151,11 @@ class Python:
     def balance(self, account):
         return self._answer(lambda: self._client.balance(account).value)
 
-    def stream(self, count):
+    def stream(self, count, prefix=""):
         def read():
             credits, credited = [], tallyfold.EventKind.CREDITED
             after = self._streamed or self._client.header(0)
-            with closing(self._client.blocks(after=after)) as blocks:
+            with closing(self._client.blocks(after=after, account_prefix=prefix)) as blocks:
                 while len(credits) < count:
                     block = next(blocks)
                     events = [event for each in block.transactions for event in each.events]
@@ -161,7 +191,7 @@ class Command:
             operations = [{**each, "client": name, "sequence": at} for at, each in numbered]
         lines = harness.block_lines([operations])
         result = self._cluster.run("submit", "-", *options, input=lines, code=None)
-        outcomes = list(map(outcome_of, harness.json_lines(result.stdout)))
+        outcomes = [outcome_of(**receipt) for receipt in harness.json_lines(result.stdout)]
         if result.returncode == 0:
             return "unsigned" if "unsigned" in outcomes else outcomes
         # It leaves the rest of a conflicting file's numbers free, and so calls that file unsettled.
