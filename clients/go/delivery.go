@@ -236,7 +236,7 @@ func (s *Sender) sendRest(ctx context.Context, sub *submission) (*ending, error)
 	return &ending{receipts: append(receipts, result.receipts...)}, nil
 }
 
-// giveUp leaves none of the submission's numbers free, and then finds what used each.
+// giveUp leaves free no number that the submission could use, and then finds what used each.
 func (s *Sender) giveUp(ctx context.Context, sub *submission) (*ending, error) {
 	for now := uint64(0); ; {
 		last, _, err := s.lastSequence(ctx)
@@ -245,23 +245,30 @@ func (s *Sender) giveUp(ctx context.Context, sub *submission) (*ending, error) {
 		}
 		free := max(last+1, sub.first())
 		if free >= sub.end() {
-			break
+			return s.endGivenUp(ctx, sub, len(sub.batch))
 		}
 		switch v, err := s.sendBlanks(ctx, free, min(sub.end()-free, blanksPerRequest), sub.era, now); {
 		case err != nil:
 			return nil, err
 		case v.gap:
 			return nil, s.wentBack(sub)
-		case v.mayBeSigned && !v.coverExpired:
-			return nil, ErrUnsigned
+		case v.mayBeSigned && !v.coverExpired: // The sender's keys cannot use the numbers up.
+			if sub.isReplay || v.time < sub.request.expires {
+				return nil, ErrUnsigned
+			}
+			return s.endGivenUp(ctx, sub, int(free-sub.first()))
 		default:
 			now = max(now, v.time)
 		}
 	}
-	receipts, err := s.compare(ctx, sub, len(sub.batch))
+}
+
+func (s *Sender) endGivenUp(ctx context.Context, sub *submission, used int) (*ending, error) {
+	receipts, err := s.compare(ctx, sub, used)
 	if err != nil {
 		return nil, err
 	}
+	receipts = append(receipts, make([]*Receipt, len(sub.batch)-used)...)
 	if slices.Contains(receipts, nil) {
 		return &ending{receipts, sub.refusal}, nil
 	}

@@ -201,6 +201,15 @@ SCENARIOS = {
         pass_on(),
         balance("bob", gives=15),
     ],
+    "a refusal that nobody signed is given up": [
+        REGISTER,
+        all_nodes("refuses"),
+        submit(SPEND, name="A/pay", gives="refused"),
+        behave(),
+        settle(gives="denied"),
+        pass_on(),
+        balance("bob", gives=0),
+    ],
     "a filtered stream": [
         REGISTER,
         submit([*[pay(1)] * 11, transfer("alice", "A/x", 2), *[pay(1)] * 6], gives=OK * 18),
