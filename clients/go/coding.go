@@ -71,9 +71,10 @@ func cutString(data []byte) (first, rest []byte) {
 const numberedBit = 0x80
 
 var (
-	kinds = map[protoreflect.Name]byte{"open": 1, "transfer": 2, "write": 3, "tick": 5, "cover": 6,
-		"group": 7, "open_asset": 8, "hold": 9, "post": 10, "void": 11, "owner": 12}
-	rawSizes = map[protoreflect.Name]int{"keys": 32, "signatures": 64}
+	kinds = map[protoreflect.Name]byte{"open": 1, "transfer": 2, "write": 3, "change": 4, "tick": 5,
+		"cover": 6, "group": 7, "open_asset": 8, "hold": 9, "post": 10, "void": 11, "owner": 12}
+	rawSizes = map[protoreflect.Name]int{"keys": 32, "signatures": 64,
+		"validators": 32, "registrar_keys": 32, "previous": 32, "consents": 96}
 )
 
 // An encoder relies on the protos, which declare each operation's fields in canonical order.
@@ -168,7 +169,7 @@ func transactionLeaf(executed *api.ExecutedTransaction) ([]byte, error) {
 		events = append(append(events, byte(event.Kind)), counted(event.Name)...)
 		switch event.Kind {
 		case api.Event_KIND_OPENED, api.Event_KIND_DEBITED, api.Event_KIND_CREDITED,
-			api.Event_KIND_HELD, api.Event_KIND_RELEASED:
+			api.Event_KIND_HELD, api.Event_KIND_RELEASED, api.Event_KIND_CHANGED:
 			events = append(events, varint(event.Amount)...)
 		default:
 			if event.Amount != 0 || api.Event_Kind_name[int32(event.Kind)] == "" {

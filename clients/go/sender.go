@@ -126,8 +126,9 @@ func (s *Sender) endTurn() { <-s.turn }
 func (s *Sender) number(first uint64, operations []Operation) ([]encoded, error) {
 	batch, size := make([]encoded, len(operations)), 0
 	for i, operation := range operations {
-		if operation == nil || operation.GetTick() != nil || operation.GetCover() != nil {
-			return nil, fail(ErrInvalid, "operation %d is nil, a tick or a cover", i)
+		if operation == nil || operation.GetTick() != nil || operation.GetCover() != nil ||
+			operation.GetChange() != nil {
+			return nil, fail(ErrInvalid, "operation %d is nil, a tick, a cover or a change", i)
 		}
 		numbered := proto.Clone(operation).(*api.Transaction)
 		numbered.Client, numbered.Sequence = &s.name, proto.Uint64(first+uint64(i))

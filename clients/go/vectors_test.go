@@ -124,7 +124,8 @@ func TestOperations(t *testing.T) {
 	if !proto.Equal(got, &want) {
 		t.Errorf("got %v", got)
 	}
-	for _, bad := range []Operation{got, Group("", Group("")), Group("", nil), Open("\xff", 0), nil, {}} {
+	for _, bad := range []Operation{got, Group("", Group("")), Group("", nil), Open("\xff", 0), nil, {},
+		{Operation: &api.Transaction_Change{Change: &api.Change{}}}} {
 		if _, err := new(Sender).number(1, []Operation{bad}); !errors.Is(err, ErrInvalid) {
 			t.Errorf("%v gave %v", bad, err)
 		}
