@@ -1,15 +1,15 @@
 package tallyfold
 
 // A node that has renewed its certificate or moved is found by the card that its listed key signed.
-// docs/reference/links.md has the bytes.
+// The handovers come the same way. docs/reference/links.md has the bytes.
 
 import (
 	"bytes"
 	"context"
-	"crypto/ed25519"
 	"crypto/tls"
 	"encoding/binary"
 	"io"
+	"slices"
 	"time"
 )
 
@@ -18,62 +18,94 @@ const (
 	cardPatience    = 2 * time.Second
 	cardPause       = time.Second
 	cardAskedAtOnce = 4
-	maxCardBytes    = 32 << 10
+	cardGrace       = 100 * time.Millisecond // For a member that knows more than the first to answer.
+	maxAnswerBytes  = 256 << 10
+
+	ownKind      = 0
+	handoverKind = 2
+	moreFollows  = 4
 )
 
-// learn ignores anything but a newer card of this node.
-func (n *node) learn(ledger Hash, card []byte) {
-	end := max(len(card)-ed25519.SignatureSize, 0)
-	rest, isOwn := bytes.CutPrefix(card[:end], append([]byte{0}, n.key...))
-	if !n.hasCards || !isOwn || len(rest) < 8 ||
-		!verifySignature(n.key, join([]byte("tallyfold-card-1"), ledger[:], card[:end]), card[end:]) {
-		return
-	}
-	address, after := cutString(rest[8:])
-	certificate, _ := cutString(after)
-	at, ok := newPlace(binary.BigEndian.Uint64(rest), string(address), certificate)
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	if ok && at.serial > n.place.serial {
-		n.place = at
-		n.leave(n.connection)
-	}
-}
-
-// seekCard asks the node and a few others, and more only if none answers. It works in the
-// background, since an address that has gone silent leaves its caller no time.
+// seekCard works in the background, since an address that has gone silent leaves its caller no time.
 func (c *Client) seekCard(lost *node) {
-	if !lost.hasCards || lost.sought.Swap(true) {
+	if lost.sought.Swap(true) {
 		return
 	}
 	go func() {
-		defer time.AfterFunc(cardPause, func() { lost.sought.Store(false) })
-		question := binary.AppendUvarint(append([]byte{0, 0}, lost.key[:8]...), lost.where().serial)
-		sources := []*node{lost}
-		for _, n := range c.inTurn() {
-			if n != lost && n.hasCards {
-				sources = append(sources, n)
-			}
-		}
-		for answered := false; !answered && len(sources) > 0; {
-			asked := sources[:min(cardAskedAtOnce, len(sources))]
-			sources = sources[len(asked):]
-			ended := make(chan error)
-			for _, source := range asked {
-				go func(address string) {
-					card, err := askForCard(c.life, address, question)
-					lost.learn(c.ledger, card)
-					ended <- err
-				}(source.where().address)
-			}
-			for range asked {
-				answered = <-ended == nil || answered
-			}
-		}
+		c.seek(c.life, lost, func() bool { return true })
+		time.AfterFunc(cardPause, func() { lost.sought.Store(false) })
 	}()
 }
 
-func askForCard(ctx context.Context, address string, question []byte) ([]byte, error) {
+// seek asks a few members at a time, beginning with the one whose card is wanted, if any. It says
+// whether any answered. Answers that come after it has returned are still learned.
+func (c *Client) seek(ctx context.Context, wanted *node, isEnough func() bool) (answered bool) {
+	sources := shuffled(append(c.roster.endpoints(), c.roster.stubs...))
+	if wanted != nil {
+		sources = append([]*node{wanted}, slices.DeleteFunc(sources, func(n *node) bool { return n == wanted })...)
+	}
+	ended := make(chan error, len(sources))
+	var grace <-chan time.Time
+	for grace == nil && len(sources) > 0 {
+		asked := sources[:min(cardAskedAtOnce, len(sources))]
+		sources = sources[len(asked):]
+		for _, source := range asked {
+			go func(source *node) { ended <- c.consult(source, wanted) }(source)
+		}
+		for range asked {
+			select {
+			case err := <-ended:
+				if answered = answered || err == nil; answered && grace == nil && isEnough() {
+					grace = time.After(cardGrace)
+				}
+			case <-grace:
+				return true
+			case <-ctx.Done():
+				return false
+			}
+		}
+	}
+	return answered
+}
+
+// consult asks until it learns no more, since one answer may not hold every handover or card.
+func (c *Client) consult(source, wanted *node) error {
+	for asked := []byte(nil); ; {
+		question := c.question(wanted)
+		if bytes.Equal(question, asked) {
+			return nil
+		}
+		answer, err := askForCards(c.life, source.where().address, question)
+		if err != nil {
+			return err
+		}
+		var handovers, cards [][]byte
+		for item, rest := cutString(answer); len(item) > 0; item, rest = cutString(rest) {
+			if item[0] == handoverKind {
+				handovers = append(handovers, item[1:])
+			} else {
+				cards = append(cards, item)
+			}
+		}
+		c.roster.learn(handovers, cards, c.cardsFile)
+		asked = question
+	}
+}
+
+func (c *Client) question(wanted *node) []byte {
+	e := c.roster.newest.Load()
+	question := join([]byte{0, handoverKind}, make([]byte, 8), varint(e.number))
+	if wanted != nil && wanted.hasCards {
+		question = join(question, []byte{ownKind}, wanted.key[:8], varint(wanted.where().serial))
+	}
+	_, unknown := c.roster.validators(e)
+	for _, key := range unknown {
+		question = join(question, []byte{ownKind}, key[:8], varint(0))
+	}
+	return question
+}
+
+func askForCards(ctx context.Context, address string, question []byte) (answer []byte, err error) {
 	ctx, cancel := context.WithTimeout(ctx, cardPatience)
 	defer cancel()
 	// A card proves itself, so it does not matter who answers.
@@ -90,11 +122,14 @@ func askForCard(ctx context.Context, address string, question []byte) ([]byte, e
 	if _, err := link.Write(join(frame, question)); err != nil {
 		return nil, err
 	}
-	if _, err := io.ReadFull(link, frame); err != nil {
-		return nil, err
+	for {
+		if _, err := io.ReadFull(link, frame); err != nil {
+			return nil, err
+		}
+		part := make([]byte, min(binary.BigEndian.Uint32(frame[1:]), uint32(maxAnswerBytes-len(answer))))
+		_, err = io.ReadFull(link, part)
+		if answer = append(answer, part...); err != nil || frame[0] != moreFollows || len(part) == 0 {
+			return answer, err
+		}
 	}
-	answer := make([]byte, min(binary.BigEndian.Uint32(frame[1:]), maxCardBytes))
-	_, err = io.ReadFull(link, answer)
-	card, _ := cutString(answer)
-	return card, err
 }

@@ -4,7 +4,6 @@ package tallyfold
 
 import (
 	"context"
-	"crypto/ed25519"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -21,12 +20,13 @@ type Client struct {
 	// AttemptTimeout is how long a call first waits for one node. Set it before the first call.
 	AttemptTimeout time.Duration
 
-	ledger, validatorsHash Hash
-	validators, endpoints  []*node
-	current                atomic.Pointer[node] // The last to answer.
-	checked                atomic.Pointer[certified]
-	life                   context.Context
-	end                    context.CancelFunc
+	ledger    Hash
+	roster    *roster
+	cardsFile string
+	current   atomic.Pointer[node] // The last to answer.
+	checked   atomic.Pointer[certified]
+	life      context.Context
+	end       context.CancelFunc
 
 	mutex sync.Mutex
 	known knowledge // Guarded by mutex.
@@ -38,28 +38,11 @@ func NewClient(network Network) (*Client, error) {
 		return nil, fail(ErrInvalid, "the network needs validators and endpoints")
 	}
 	c := &Client{AttemptTimeout: 5 * time.Second, ledger: sha256.Sum256([]byte(network.Ledger))}
-	nodes := map[Member]*node{}
-	for _, member := range append(slices.Clone(network.Validators), network.Endpoints...) {
-		n, err := newNode(member, &network.Identity, c.seekCard)
-		if err != nil {
-			return nil, err
-		}
-		for _, card := range network.Cards {
-			n.learn(c.ledger, card)
-		}
-		nodes[member] = n
+	roster, err := newRoster(network, c.ledger, c.seekCard)
+	if err != nil {
+		return nil, err
 	}
-	var keys []byte
-	for _, member := range network.Validators {
-		if len(nodes[member].key) != ed25519.PublicKeySize {
-			return nil, fail(ErrInvalid, "the public key of %s is not 32 bytes", member.Name)
-		}
-		c.validators, keys = append(c.validators, nodes[member]), append(keys, nodes[member].key...)
-	}
-	for _, member := range network.Endpoints {
-		c.endpoints = append(c.endpoints, nodes[member])
-	}
-	c.validatorsHash = sha256.Sum256(keys)
+	c.roster, c.cardsFile = roster, network.CardsFile
 	c.life, c.end = context.WithCancel(context.Background())
 	return c, nil
 }
@@ -67,15 +50,17 @@ func NewClient(network Network) (*Client, error) {
 // Close ends every call and connection.
 func (c *Client) Close() {
 	c.end()
-	for _, n := range append(slices.Clone(c.validators), c.endpoints...) {
-		n.close()
-	}
+	c.roster.close()
+}
+
+func shuffled(nodes []*node) []*node {
+	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	return nodes
 }
 
 // inTurn shuffles the nodes, so that a failed one's clients do not all crowd its neighbour.
 func (c *Client) inTurn() []*node {
-	nodes := slices.Clone(c.endpoints)
-	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	nodes := shuffled(c.roster.endpoints())
 	if at := slices.Index(nodes, c.current.Load()); at > 0 {
 		nodes[0], nodes[at] = nodes[at], nodes[0]
 	}
@@ -109,7 +94,8 @@ func (c *Client) tryNodes(ctx context.Context, attempt func(context.Context, *no
 	last := errors.New("no node was asked")
 	for pause := 20 * time.Millisecond; ; pause = min(2*pause, time.Second/2) {
 		var final, shared, own []error
-		for _, n := range c.inTurn() {
+		listed, nodes := c.roster.endpoints(), c.inTurn()
+		for _, n := range nodes {
 			if ctx.Err() != nil {
 				return fmt.Errorf("%w: %w (%v)", ErrUnavailable, context.Cause(ctx), last)
 			}
@@ -134,7 +120,14 @@ func (c *Client) tryNodes(ctx context.Context, attempt func(context.Context, *no
 		if len(final) > 0 {
 			return final[0]
 		}
-		if 2*len(shared) > len(c.endpoints) || len(shared)+len(own) == len(c.endpoints) {
+		// Validators that have retired may still answer, if only to refuse.
+		isRefused := 2*len(shared) > len(nodes) || len(shared)+len(own) == len(nodes)
+		if !isRefused {
+			c.seekCard(nodes[0])
+		} else if errors.Is(errors.Join(own...), ErrDenied) {
+			c.seek(ctx, nil, func() bool { return true })
+		}
+		if isRefused && slices.Equal(listed, c.roster.endpoints()) {
 			return errors.Join(append(shared, own...)...)
 		}
 		select {

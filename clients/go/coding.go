@@ -43,6 +43,12 @@ func ParseHeader(data []byte) (h Header, err error) {
 func (h Header) hash() Hash   { return sha256.Sum256(h.Bytes()) }
 func (h Header) leaf() []byte { return append([]byte{0}, h.Bytes()...) }
 
+func (h Header) message() *api.Header {
+	return &api.Header{Ledger: h.Ledger[:], Validators: h.Validators[:], Version: h.Version,
+		Parent: h.Parent[:], Block: h.Block[:], StateRoot: h.StateRoot[:],
+		AccumulatorRoot: h.AccumulatorRoot[:], AccumulatorSize: h.AccumulatorSize}
+}
+
 // headerOf pads or cuts a malformed hash. Only its result is checked and used.
 func headerOf(m *api.Header) Header {
 	hash := func(data []byte) (h Hash) {

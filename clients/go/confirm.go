@@ -25,6 +25,9 @@ var (
 	ranges = &compact.RangeFactory{Hash: hasher.HashChildren}
 )
 
+// That node may only be behind, so this is no lie.
+var errBeforeChange = fail(ErrUnavailable, "it answers from before the validators changed")
+
 type knowledge struct {
 	era       uint64
 	newest    uint64 // The highest version that was acknowledged or read as fresh.
@@ -47,13 +50,26 @@ func verifySignature(key, message, signature []byte) bool {
 	return isSound(key) && ed25519.Verify(key, message, signature) && isSound(signature[:32])
 }
 
-func (c *Client) isQuorum(count int) bool { return 3*count > 2*len(c.validators) }
+// seekEpochOf looks for the handovers to a header's validators, unless they are known.
+func (c *Client) seekEpochOf(ctx context.Context, header Header) error {
+	isKnown := func() bool { return c.roster.newest.Load().knows(header) }
+	answered := isKnown() || c.seek(ctx, nil, isKnown)
+	if isKnown() {
+		return nil
+	} else if !answered {
+		return fail(ErrUnavailable, "no member says who has certified version %d", header.Version)
+	}
+	return fail(ErrVerification, "version %d belongs to another genesis", header.Version)
+}
 
 // confirm gives the header of a version, if the confirmation proves it.
 func (c *Client) confirm(ctx context.Context, m *api.Confirmation, version uint64) (Header, error) {
 	header := headerOf(m.GetHeader())
-	if header.Version != version || header.Ledger != c.ledger || header.Validators != c.validatorsHash {
+	if header.Version != version || header.Ledger != c.ledger {
 		return header, fail(ErrVerification, "version %d came with another's header", version)
+	}
+	if err := c.seekEpochOf(ctx, header); err != nil {
+		return header, err
 	}
 	if version == 0 && m.Certificate == nil {
 		// Nothing is signed before the first block, but TLS proves which validator is speaking.
@@ -63,8 +79,8 @@ func (c *Client) confirm(ctx context.Context, m *api.Confirmation, version uint6
 		}
 		return header, err
 	}
-	top := certified{headerOf(m.Certificate.GetHeader()), m.Certificate.GetTerm()}
-	if err := c.checkVotes(top, m.Certificate.GetVotes()); err != nil {
+	top, err := c.checkCertificate(ctx, m.Certificate)
+	if err != nil {
 		return header, err
 	}
 	if header != top.header && proof.VerifyInclusion(hasher, header.AccumulatorSize,
@@ -84,24 +100,32 @@ func (c *Client) confirm(ctx context.Context, m *api.Confirmation, version uint6
 	return header, nil
 }
 
-func (c *Client) checkVotes(claim certified, votes []*api.Certificate_Vote) error {
+// checkCertificate trusts only the newest epoch, and the header that was handed over to it, since a
+// retired quorum's keys may have been stolen.
+func (c *Client) checkCertificate(ctx context.Context, m *api.Certificate) (certified, error) {
+	claim := certified{headerOf(m.GetHeader()), m.GetTerm()}
+	if claim.header.Ledger != c.ledger {
+		return claim, fail(ErrVerification, "a certificate is missing, or of another ledger")
+	}
+	if err := c.seekEpochOf(ctx, claim.header); err != nil {
+		return claim, err
+	}
+	e := c.roster.newest.Load()
+	if e.before != nil && claim.header == e.handedOver.header {
+		return e.handedOver, nil // Retired keys could sign it again, in any era.
+	}
+	if claim.header.Version < e.handedOver.header.Version {
+		return claim, errBeforeChange
+	}
 	// Many replies share one certificate, which takes milliseconds to check.
-	if last := c.checked.Load(); last != nil && *last == claim {
-		return nil
+	if last := c.checked.Load(); last != nil && *last == claim && claim.header.Validators == e.hash {
+		return claim, nil
 	}
-	message, voters := voteMessage(claim.header, claim.term), map[uint32]bool{}
-	for _, vote := range votes {
-		if vote.Validator >= uint32(len(c.validators)) || voters[vote.Validator] ||
-			!verifySignature(c.validators[vote.Validator].key, message, vote.Signature) {
-			return fail(ErrVerification, "a certificate has a forged or repeated vote")
-		}
-		voters[vote.Validator] = true
-	}
-	if !c.isQuorum(len(voters)) {
-		return fail(ErrVerification, "a certificate has only %d votes", len(voters))
+	if err := e.checkVotes(claim, m.Votes); err != nil {
+		return claim, err
 	}
 	c.checked.Store(&claim)
-	return nil
+	return claim, nil
 }
 
 // poll gives the header that a quorum has for a version. For the newest, which nil stands for, it
@@ -109,8 +133,13 @@ func (c *Client) checkVotes(claim certified, votes []*api.Certificate_Vote) erro
 func (c *Client) poll(ctx context.Context, version *uint64) (certified, error) {
 	ctx, cancel := context.WithTimeout(ctx, c.AttemptTimeout)
 	defer cancel()
-	answers := make(chan *certified, len(c.validators))
-	for _, n := range c.validators {
+	e := c.roster.newest.Load()
+	validators, unknown := c.roster.validators(e)
+	if len(unknown) > 0 {
+		c.seekCard(c.inTurn()[0])
+	}
+	answers := make(chan *certified, len(validators))
+	for _, n := range validators {
 		go func(n *node) {
 			var status api.NodeStatus
 			var reply api.GetHeaderReply
@@ -124,9 +153,9 @@ func (c *Client) poll(ctx context.Context, version *uint64) (certified, error) {
 		}(n)
 	}
 	counts := map[certified]int{}
-	for range c.validators {
+	for range validators {
 		if answer := <-answers; answer != nil {
-			if counts[*answer]++; c.isQuorum(counts[*answer]) {
+			if counts[*answer]++; e.isQuorum(counts[*answer]) {
 				return *answer, nil
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
@@ -12,7 +13,9 @@ import (
 	"github.com/BurntSushi/toml"
 )
 
-// A Member is a validator or a follower, as the genesis or the followers file lists it.
+const handoverMark = "handover:"
+
+// A Member is a validator, a follower or a stub, as the genesis or the followers file lists it.
 type Member struct {
 	Name        string
 	Address     string
@@ -24,18 +27,21 @@ type Member struct {
 // A Network says whom a client trusts, where it connects, and who it is.
 type Network struct {
 	Ledger     string
-	Validators []Member        // All of them, in the order of the genesis.
+	Validators []Member        // All the founders, in the order of the genesis.
 	Endpoints  []Member        // The nodes to ask.
+	Stubs      []Member        // They are asked only for cards and handovers.
 	Identity   tls.Certificate // Needed unless the nodes let anyone read.
 	Cards      [][]byte        // Any that the members have signed.
+	Handovers  [][]byte        // In order, from the genesis on.
+	CardsFile  string          // The client adds each handover that it learns of, as LoadNetwork reads them.
 }
 
 // LoadNetwork reads genesis.toml and, where they exist, followers.toml, members.cards and client/.
 func LoadNetwork(directory string) (Network, error) {
 	in := func(name string) string { return filepath.Join(directory, name) }
 	genesis := struct {
-		Ledger    string
-		Validator []Member
+		Ledger          string
+		Validator, Stub []Member
 	}{Ledger: "tallyfold-dev"}
 	if _, err := toml.DecodeFile(in("genesis.toml"), &genesis); err != nil {
 		return Network{}, fail(ErrInvalid, "%s: %v", in("genesis.toml"), err)
@@ -53,12 +59,29 @@ func LoadNetwork(directory string) (Network, error) {
 	}
 	network := Network{
 		Ledger: genesis.Ledger, Validators: genesis.Validator, Identity: identity,
-		Endpoints: append(followers.Follower, genesis.Validator...),
+		Endpoints: append(followers.Follower, genesis.Validator...), Stubs: genesis.Stub,
 	}
 	for _, line := range strings.Fields(string(cards)) {
-		if card, err := hex.DecodeString(line); err == nil {
-			network.Cards = append(network.Cards, card)
+		digits, isHandover := strings.CutPrefix(line, handoverMark)
+		if data, err := hex.DecodeString(digits); err == nil && isHandover {
+			network.Handovers = append(network.Handovers, data)
+		} else if err == nil {
+			network.Cards = append(network.Cards, data)
 		}
 	}
-	return network, nil
+	var err error
+	network.CardsFile, err = filepath.Abs(in("members.cards"))
+	return network, err
+}
+
+// saveLines starts a new line, in case an earlier write was cut short.
+func saveLines(path string, lines []string) {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o666)
+	if err == nil {
+		_, err = file.WriteString("\n" + strings.Join(lines, "\n") + "\n")
+		err = errors.Join(err, file.Close())
+	}
+	if err != nil {
+		slog.Warn("tallyfold: the validators have changed, and that cannot be saved", "error", err)
+	}
 }

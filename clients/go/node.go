@@ -69,6 +69,18 @@ func (n *node) where() place {
 	return n.place
 }
 
+// moveTo ignores a place that is no newer.
+func (n *node) moveTo(at place) bool {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if at.serial <= n.place.serial {
+		return false
+	}
+	n.place = at
+	n.leave(n.connection)
+	return true
+}
+
 func (n *node) close() {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()

@@ -109,6 +109,10 @@ func (c *Client) readFresh(ctx context.Context, n *node, keys ...Key) (Snapshot,
 	if err != nil {
 		return Snapshot{}, err
 	}
+	// The reply that brought word of a handover may itself be a retired validator's.
+	if snapshot.Version < c.roster.newest.Load().handedOver.header.Version {
+		return Snapshot{}, errBeforeChange
+	}
 	if snapshot.Version < before.newest {
 		c.learnEra(ctx)
 		return Snapshot{}, fail(ErrUnavailable, "a fresh read got version %d, from before %d",

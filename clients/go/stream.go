@@ -77,11 +77,8 @@ func (s *stream) follow(ctx context.Context, n *node) error {
 	defer cancel(nil)
 	silence := time.AfterFunc(s.patience, func() { cancel(context.DeadlineExceeded) })
 	defer silence.Stop()
-	h := s.previous
 	request := &api.SubscribeRequest{Prove: true, WholeTransactions: true, AccountPrefix: s.prefix,
-		After: &api.Header{Ledger: h.Ledger[:], Validators: h.Validators[:], Version: h.Version,
-			Parent: h.Parent[:], Block: h.Block[:], StateRoot: h.StateRoot[:],
-			AccumulatorRoot: h.AccumulatorRoot[:], AccumulatorSize: h.AccumulatorSize}}
+		After: s.previous.message()}
 	var falsehood error
 	err := n.use(ctx, func(link *grpc.ClientConn) (bool, error) {
 		parts, err := link.NewStream(ctx, &grpc.StreamDesc{ServerStreams: true}, service+"Subscribe")

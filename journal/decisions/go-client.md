@@ -27,3 +27,5 @@ The first draft stayed with a node until another answered, so calls with shorter
 **The table** is data, and one runner gives each client the same false nodes. A call runs out of time at an event, never by a clock.
 Twelve checks of the Go client were removed in turn. The first table missed three: a receipt of another transaction, and two checks of `unsigned` that covered for each other. Each now has its own lie.
 The expiry of a cover takes a minute, so both of its endings were run once by hand, and are not in the table.
+
+**Changes of the validators** are followed by [Python's rules](following-the-validators.md), with the same saved file. An epoch is an immutable value that points at the one before, so checking a certificate takes no lock.

@@ -16,6 +16,7 @@ def step(action):
 submit, settle, balance, stream = map(step, ("submit", "settle", "balance", "stream"))
 # What happens to the network.
 kill, renew, go_back, rival = map(step, ("kill", "renew", "go_back", "rival"))
+add_validator, remove = map(step, ("add_validator", "remove"))
 # What the nodes do to the client. `pass_on` gives the ledger each request that they have seen.
 one_node, all_nodes, behave, pass_on = map(step, ("one_node", "all_nodes", "behave", "pass_on"))
 
@@ -75,6 +76,28 @@ SCENARIOS = {
         )
     ],
     "renewed certificates": [renew(), submit([pay(1)], gives=OK), balance("bob", gives=1)],
+    "the validators change": [
+        submit([pay(1)], first=1, gives=OK),
+        add_validator(),
+        submit([pay(2)], first=2, gives=OK),
+        # Every validator that the client has met now leaves, so only the stubs can tell it more.
+        add_validator(),
+        remove("v0"),
+        remove("v1"),
+        balance("bob", gives=3),
+        submit([pay(2), pay(4)], first=2, gives=OK * 2),
+        balance("bob", gives=7),
+    ],
+    "a doubt and a stream cross a change of the validators": [
+        submit([pay(1)], gives=OK),
+        stream(1, gives=[1]),
+        submit([pay(4)], first=3, gives="in doubt"),
+        add_validator(),
+        remove("v0"),
+        submit([pay(2)], first=2, gives=OK),
+        settle(gives=OK),
+        stream(2, gives=[2, 4]),
+    ],
     "a lost reply is retried": [
         one_node("drops_reply"),
         submit([pay(1)], gives=OK),

@@ -191,6 +191,12 @@ class Stage:
     def renew(self):
         assert "has taken it" in self._cluster.run("renew", "--node", "v0").stdout
 
+    def add_validator(self):
+        self._cluster.manage("add", "--role", "validator")
+
+    def remove(self, name):
+        self._cluster.manage("remove", name)
+
     def go_back(self):
         cluster = self._cluster
         cluster.down()
