@@ -31,6 +31,7 @@ class Go:
         pipe = subprocess.PIPE
         self._process = subprocess.Popen(command, stdin=pipe, stdout=pipe, text=True)
         self._calls, self._lock = 0, threading.Lock()
+        self._answered = threading.Event()
 
     def close(self):
         self._process.communicate()
@@ -43,11 +44,16 @@ class Go:
 
     def _call(self, do, **fields):
         self._calls += 1
+        self._answered.clear()
         self._tell(do, **fields)
-        return json.loads(self._process.stdout.readline())
+        answer = self._process.stdout.readline()
+        self._answered.set()
+        return json.loads(answer)
 
     def expire(self):
+        """It waits, or a copy for a second node could arrive once the nodes behave again."""
         self._tell("expire")
+        self._answered.wait(harness.PATIENCE_SECONDS)
 
     def submit(self, operations, name, first, signers):
         def as_protobuf(fields):

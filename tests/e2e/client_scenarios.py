@@ -157,6 +157,8 @@ SCENARIOS = {
             for lie in ("forges_balance", "forges_vote", "drops_votes", "answers_from_the_past")
             for each in (one_node(lie), balance("bob", gives=7))
         ),
+        one_node("proves_another_absent"),
+        balance("bob", gives=7),
         all_nodes("forges_balance"),
         balance("bob", gives="false"),
     ],

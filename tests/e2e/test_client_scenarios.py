@@ -1,5 +1,6 @@
 """Runs the table of client_scenarios.py with each client, against real clusters."""
 
+import threading
 from contextlib import closing
 
 import grpc
@@ -105,6 +106,10 @@ class Misdeeds:
     def answers_from_the_past(self, request):
         request.version = 1
 
+    @on(pb.GetBatchRequest)
+    def proves_another_absent(self, request):
+        request.keys[0].account = "nobody"
+
     @on(pb.VersionPart)
     def omits_transaction(self, part):
         del part.transactions[-1:]
@@ -121,6 +126,7 @@ class Stage:
     def __init__(self, cluster, kind, needs, tmp_path, cleanup):
         self._cluster, self._backups = cluster, tmp_path / "backups"
         self._misdeed, self._culprits, self._killed, self.seen = None, [], None, []
+        self._meddling = threading.Lock()  # No misdeed outlasts its step.
         files = outsider(cluster, tmp_path)
         accounts = [open_account("alice", 1000), open_account("bob", 0)]
         if "rules" in needs:
@@ -140,10 +146,11 @@ class Stage:
     def _meddle(self, relay, message):
         if isinstance(message, pb.SubmitRequest):
             self.seen.append(message)
-        if (misdeed := self._misdeed) and isinstance(message, misdeed.message_type):
-            self._culprits.append(relay)
-            if self._is_everyone or relay is self._culprits[0]:
-                misdeed(message)
+        with self._meddling:
+            if (misdeed := self._misdeed) and isinstance(message, misdeed.message_type):
+                self._culprits.append(relay)
+                if self._is_everyone or relay is self._culprits[0]:
+                    misdeed(message)
 
     def order(self, **request):
         return Connection(self._cluster).call("Submit", **request)
@@ -167,8 +174,9 @@ class Stage:
         self.one_node(misdeed, is_everyone=True)
 
     def behave(self):
-        assert self._culprits or not self._misdeed, "no node got the chance"
-        self._misdeed = None
+        with self._meddling:
+            assert self._culprits or not self._misdeed, "no node got the chance"
+            self._misdeed = None
 
     def pass_on(self):
         for request in self.seen:

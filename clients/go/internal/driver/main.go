@@ -52,6 +52,7 @@ func main() {
 	client, err := tallyfold.NewClient(network)
 	must(err)
 	defer client.Close()
+	client.AttemptTimeout = 30 * time.Second // A slow refusal must not pass for a silence.
 	d := driver{client: client, senders: map[string]*tallyfold.Sender{}}
 	actions := map[string]func(context.Context, call) any{
 		"submit": d.submit, "settle": d.settle, "balance": d.balance, "stream": d.stream,
