@@ -56,6 +56,7 @@ each design decision, with the options that lost and their figures. Both record 
 - [Compressing a block once](decisions/compress-once.md)
 - [Repairing gaps from peers](decisions/repair-from-peers.md)
 - [Blocks in shards](decisions/coded-broadcast.md)
+- [The coded broadcast on separate machines](decisions/coded-broadcast-on-separate-machines.md)
 - [Pacing blocks by the links](decisions/pacing-by-the-links.md)
 - [Who is on the other end of a connection](decisions/identities.md)
 

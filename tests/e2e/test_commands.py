@@ -218,6 +218,14 @@ def test_one_validator_is_a_cluster(make_cluster):
     assert summary["transactions"] > 0 and summary["reads"] > 0 and summary["failed"] == 0
 
 
+def test_a_load_starts_at_the_nodes_that_it_is_given(make_cluster):
+    cluster = make_cluster("--accounts", 1000)
+    cluster.run("load", "--start-at", "v2", "--clients", 1, "--rate", 20, "--seconds", 0.1)
+    status = json.loads(cluster.run("status", "--json", "--node", "v2").stdout)
+    assert status["counters"]["submissions_acknowledged"] > 0
+    assert "v9 is no node" in cluster.run("load", "--start-at", "v9", code=None).stderr
+
+
 def test_a_retention_window_frees_the_disk(make_cluster):
     cluster = make_cluster("--retain", 20, "--segment-size", "64KiB", validators=1)
     versions = 300

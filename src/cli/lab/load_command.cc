@@ -6,6 +6,7 @@
 #include <csignal>
 #include <deque>
 #include <memory>
+#include <numeric>
 
 #include "base/check.h"
 #include "base/seconds.h"
@@ -24,6 +25,7 @@ using namespace std::chrono_literals;
 
 constexpr double kTickSeconds = 0.005;
 constexpr std::uint64_t kAccountsToOpen = 100'000;
+constexpr std::size_t kAuditors = 32;
 
 std::atomic<bool> interrupted = false;
 
@@ -34,6 +36,7 @@ struct Arguments {
   std::string skew = "zipf";
   std::optional<std::uint64_t> accounts;
   std::uint64_t clients = 32;
+  std::vector<std::string> start_at;
   std::uint64_t batch = 1'000;
   double read_rate = 0;
   std::uint64_t read_batch = 200;
@@ -61,15 +64,29 @@ std::string Describe(std::string_view unit, Tally now, const Tally& before, Dura
                      QuantileMs(now, 0.99));
 }
 
+// The nodes that the clients are spread over at first.
+Result<std::vector<std::size_t>> StartingNodes(const Target& target,
+                                               const std::vector<std::string>& names) {
+  std::vector<std::size_t> starts(names.empty() ? target.TrustedNodes().nodes.size() : 0);
+  std::iota(starts.begin(), starts.end(), 0);
+  const std::vector<Endpoint> nodes = target.FirstNodes(target.submitting_nodes).nodes;
+  for (const std::string& name : names) {
+    const auto node = std::ranges::find(nodes, name, &Endpoint::name);
+    if (node == nodes.end()) {
+      return Error(Code::kInvalid, "--start-at: {} is no node that this load submits to", name);
+    }
+    starts.push_back(node - nodes.begin());
+  }
+  return starts;
+}
+
 class Run {
  public:
   Run(const Arguments& arguments, const Target& target, const Genesis& genesis,
-      std::uint64_t accounts)
+      std::uint64_t accounts, const std::vector<std::size_t>& starts)
       : arguments_(arguments),
         accounts_{target.network.opening.generated_names,
                   {accounts, arguments.skew == "zipf" ? Skew::kZipf : Skew::kUniform}} {
-    // Clients start spread over the validators.
-    const std::size_t validators = target.trusted_nodes;
     ClientOptions options = target.FirstNodes(target.submitting_nodes);
     options.patience = arguments.target.timeout;
     options.outlast_outages = true;
@@ -77,14 +94,21 @@ class Run {
     options.attempt_timeout = std::min<Duration>(options.attempt_timeout, 2s);
     const std::uint64_t run = runtime_->Random() >> 24;
     for (std::uint64_t index = 0; index < arguments.clients; ++index) {
-      options.first_node = index % validators;
+      options.first_node = starts[index % starts.size()];
       payers_.emplace_back(options, fmt::format("{:010x}-{}", run, index), accounts_,
                            (arguments.seed << 20) + index);
     }
     for (std::uint64_t index = 0; arguments.read_rate > 0 && index < arguments.readers; ++index) {
-      options.first_node = index % validators;
+      options.first_node = starts[index % starts.size()];
       provers_.emplace_back(options, genesis, accounts_, ~((arguments.seed << 20) + index));
     }
+  }
+
+  // Real clients keep their connections, so handshakes are no part of a transfer's wait.
+  void Connect() {
+    WorkerPool workers(*runtime_, "connect", payers_.size());
+    workers.ForEach(payers_.size(), [&](std::size_t index) { payers_[index].Connect(); });
+    workers.ForEach(provers_.size(), [&](std::size_t index) { provers_[index].Connect(); });
   }
 
   Status OpenAccounts(std::uint64_t first, std::uint64_t end) {
@@ -122,9 +146,12 @@ class Run {
     return error_;
   }
 
-  Status Audit(Verifier verifier) {
-    for (Payer& payer : payers_) TF_TRY(payer.Audit(verifier));
-    return {};
+  Status Audit(const Verifier& first) {
+    WorkerPool workers(*runtime_, "audit", std::min(payers_.size(), kAuditors));
+    return workers.TryEach(payers_.size(), [&](std::size_t index) {
+      Verifier verifier = first;
+      return payers_[index].Audit(verifier);
+    });
   }
 
   void PrintSummary() const {
@@ -229,7 +256,9 @@ Status Load(const Arguments& arguments) {
   const std::uint64_t opened = target.network.opening.generated_accounts;
   const std::uint64_t accounts =
       arguments.accounts.value_or(opened >= 2 ? opened : kAccountsToOpen);
-  Run run(arguments, target, genesis, accounts);
+  TF_ASSIGN(const std::vector<std::size_t> starts, StartingNodes(target, arguments.start_at));
+  Run run(arguments, target, genesis, accounts, starts);
+  run.Connect();
   if (accounts > opened) {
     if (!arguments.quiet) PrintNote(fmt::format("Opening {} accounts", accounts - opened));
     TF_TRY(run.OpenAccounts(opened, accounts));
@@ -256,6 +285,8 @@ void AddLoadCommand(Command program) {
   command.Add("--accounts", arguments->accounts, "How many to use. It opens any that genesis lacks")
       .Between(2, kMaxGenerated);
   command.Add("--clients", arguments->clients, "Each has one request in flight").Between(1, 1024);
+  command.Add("--start-at", arguments->start_at, "The clients' own nodes (every validator)")
+      .Named("NAME");
   command.Add("--batch", arguments->batch, "The most transfers in one request")
       .Between(1, kMaxBlockTransactions);
   command.Add("--read-rate", arguments->read_rate, "Proved reads a second").Between(0, 1e9);

@@ -24,6 +24,7 @@ class Payer {
  public:
   Payer(ClientOptions options, std::string name, const Accounts& accounts, std::uint64_t seed);
 
+  void Connect() { client_.Connect(); }
   // Opens the accounts from `first` up to `end`. Those that exist are left as they are.
   Status Open(std::uint64_t first, std::uint64_t end);
   Status Pay(std::uint64_t transfers);
@@ -54,6 +55,7 @@ class Prover {
   Prover(const ClientOptions& options, Genesis genesis, const Accounts& accounts,
          std::uint64_t seed);
 
+  void Connect() { client_.Connect(); }
   Status Read(std::uint64_t count);
 
  private:

@@ -319,6 +319,17 @@ Client::Client(ClientOptions options) : options_(std::move(options)) {
   current_ = options_.first_node % options_.nodes.size();
 }
 
+void Client::Connect() {
+  Channel& channel = channels_[current_];
+  if (!channel) channel = OpenChannel(options_.nodes[current_], options_.identity);
+  const gpr_timespec deadline = DeadlineAfter(options_.attempt_timeout);
+  for (;;) {
+    const grpc_connectivity_state state = channel->GetState(/*try_to_connect=*/true);
+    const bool is_pending = state == GRPC_CHANNEL_IDLE || state == GRPC_CHANNEL_CONNECTING;
+    if (!is_pending || !channel->WaitForStateChange(state, deadline)) return;
+  }
+}
+
 void Client::MoveTo(std::size_t node) {
   if (node < options_.nodes.size()) current_ = node;
 }

@@ -97,6 +97,8 @@ class Client {
   // The node that gave the last reply, or whose reply is being checked. It is asked first.
   std::size_t current() const { return current_; }
   const Endpoint& current_node() const { return options_.nodes[current_]; }
+  // Connects to the current node ahead of a request, if that works within an attempt's time.
+  void Connect();
   // Only a hint, since another client's nodes may be those of another epoch.
   void MoveTo(std::size_t node);
   // A large reply takes as long as a large request, and its copies crowd a link as much.
