@@ -222,7 +222,7 @@ def test_a_load_starts_at_the_nodes_that_it_is_given(make_cluster):
     cluster = make_cluster("--accounts", 1000)
     cluster.run("load", "--start-at", "v2", "--clients", 1, "--rate", 20, "--seconds", 0.1)
     status = json.loads(cluster.run("status", "--json", "--node", "v2").stdout)
-    assert status["counters"]["submissions_acknowledged"] > 0
+    assert int(status["counters"]["submissions_acknowledged"]) > 0
     assert "v9 is no node" in cluster.run("load", "--start-at", "v9", code=None).stderr
 
 
