@@ -91,13 +91,16 @@ class Run {
     options.patience = arguments.target.timeout;
     options.outlast_outages = true;
     options.hedge = true;
-    options.attempt_timeout = std::min<Duration>(options.attempt_timeout, 2s);
+    options.ranking = std::make_shared<NodeRanking>(
+        std::set(arguments.start_at.begin(), arguments.start_at.end()));
     const std::uint64_t run = runtime_->Random() >> 24;
     for (std::uint64_t index = 0; index < arguments.clients; ++index) {
       options.first_node = starts[index % starts.size()];
       payers_.emplace_back(options, fmt::format("{:010x}-{}", run, index), accounts_,
                            (arguments.seed << 20) + index);
     }
+    // An answered read is no sign that the ledger commits.
+    options.hedges = std::make_shared<Hedges>();
     for (std::uint64_t index = 0; arguments.read_rate > 0 && index < arguments.readers; ++index) {
       options.first_node = starts[index % starts.size()];
       provers_.emplace_back(options, genesis, accounts_, ~((arguments.seed << 20) + index));

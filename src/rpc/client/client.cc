@@ -23,7 +23,9 @@ constexpr Duration kLeastLateness = 100ms;
 constexpr Duration kFirstLateness = 500ms;
 constexpr Duration kLatenessPerByte = 250ns;
 // More would only add to the load of a network that is slow everywhere.
-constexpr std::size_t kMostAttemptsAtOnce = 4;
+constexpr std::size_t kMostAttemptsAtOnce = 1 + Hedges::kMostScouts;
+// When this many nodes are overloaded the network is, and each further one is asked after a pause.
+constexpr std::size_t kRefusalsOfAnOverload = 2;
 // After this many attempts in a row have run out of time, they may be crowding one thin link.
 constexpr std::size_t kSilencesOfACrowd = 2;
 // A copy of so large a request fills such a link long after it is given up. So it gets one second
@@ -114,6 +116,8 @@ class Client::Tour {
         channels_(client.channels_) {
     BeginRound();
   }
+  Tour(const Tour&) = delete;
+  ~Tour() { options_.hedges->ReturnScouts(scouts_); }
 
   Verdict Run() {
     for (;;) {
@@ -152,10 +156,15 @@ class Client::Tour {
     if ((started_ && patient && now > give_up_at_) || attempts_.size() >= MostAtOnce()) return;
     if (round_.empty()) {
       if (!IsWorthAnotherRound(now)) return;
-      start_at_ = now + pause_;
-      pause_ = std::min<Duration>(2 * pause_, 250ms);
+      Pause(now);
       return BeginRound();
     }
+    if (attempts_.size() > scouts_ && !MayCopy()) {
+      start_at_ = now + Lateness() / 2;
+      return;
+    }
+    attempted_at_ = now;
+    was_overtaken_ = false;
 
     const std::size_t node = round_.back();
     round_.pop_back();
@@ -171,6 +180,20 @@ class Client::Tour {
                       return status;
                     });
     if (errand_.hedge) start_at_ = now + Lateness();
+  }
+
+  void Pause(Clock::time_point now) {
+    start_at_ = now + pause_;
+    pause_ = std::min<Duration>(2 * pause_, 250ms);
+  }
+
+  // When a pause of the ledger ends, answers come in any order. So it looks twice.
+  bool MayCopy() {
+    Hedges& hedges = *options_.hedges;
+    if (std::exchange(was_overtaken_, hedges.IsOvertaken(attempted_at_))) return true;
+    if (!hedges.TakeScout()) return false;
+    ++scouts_;
+    return true;
   }
 
   std::uint64_t CardsKnown(std::size_t node) const {
@@ -230,6 +253,7 @@ class Client::Tour {
       return false;
     }
     options_.ranking->NoteAnswered(options_.nodes[ended.node]);
+    options_.hedges->NoteAnswered(ended.began);
     for (const std::size_t outrun : attempts_.BeganBefore(ended.began)) {
       options_.ranking->NoteSlow(options_.nodes[outrun], now);
     }
@@ -241,7 +265,9 @@ class Client::Tour {
   void NoteFailure(const Attempts::Ended& ended, Answer answer) {
     const Clock::time_point now = Clock::now();
     const Code code = answer.status.code();
-    if (!IsAboutTheLedger(code)) {
+    // A busy node says so at once. Moving all its clients would add their handshakes to the load.
+    const bool is_busy = code == Code::kOverloaded && answer.from_node;
+    if (!IsAboutTheLedger(code) && !is_busy) {
       options_.ranking->NoteSlow(options_.nodes[ended.node], now);
       // A new connection is tried at once, where an old one would wait before it reconnects.
       channels_.erase(ended.node);
@@ -256,6 +282,7 @@ class Client::Tour {
     answer.at = now;
     failures_[ended.node] = std::move(answer);
     start_at_ = now;
+    if (is_busy && options_.patience > 0s && CountOf(code) >= kRefusalsOfAnOverload) Pause(now);
   }
 
   // How much an error says.
@@ -297,6 +324,9 @@ class Client::Tour {
   Clock::time_point start_at_ = began_;  // Of the next attempt.
   Duration timeout_ = options_.attempt_timeout;
   Duration pause_ = 10ms;
+  Clock::time_point attempted_at_;
+  bool was_overtaken_ = false;  // That attempt, at the last look.
+  std::size_t scouts_ = 0;
   bool started_ = false;
   bool in_doubt_ = false;
   std::size_t silences_ = 0;                // Attempts in a row that ran out of time.

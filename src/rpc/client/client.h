@@ -11,6 +11,7 @@
 #include <utility>
 #include <vector>
 
+#include "rpc/client/hedges.h"
 #include "rpc/client/node_ranking.h"
 #include "rpc/endpoint.h"
 #include "rpc/identity.h"
@@ -42,9 +43,10 @@ struct ClientOptions {
   bool hedge = false;
   // As the book learns of handovers, new validators join `nodes`, and retired ones leave it.
   bool follows_validators = false;
-  // Copies of these options share these two.
+  // Copies of these options share these three.
   std::shared_ptr<CardBook> book;
   std::shared_ptr<NodeRanking> ranking = std::make_shared<NodeRanking>();
+  std::shared_ptr<Hedges> hedges = std::make_shared<Hedges>();
 };
 
 // Sends each request to the node that answered last, and fails over to the others. So a request may

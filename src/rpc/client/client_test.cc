@@ -6,6 +6,7 @@
 #include <atomic>
 #include <latch>
 #include <set>
+#include <thread>
 
 #include "rpc/errors.h"
 #include "support/expect.h"
@@ -86,6 +87,39 @@ TEST(Client, ALateRequestGoesToASecondNodeAndOtherClientsLearnOfTheFirst) {
   EXPECT_NE(order.front(), 0U);
 }
 
+TEST(Client, ALateRequestIsNotCopiedWhileScoutsFindTheLedgerSlowToo) {
+  const ClientOptions options{
+      .nodes = Nodes(5), .attempt_timeout = 1h, .patience = 1h, .hedge = true};
+  while (options.hedges->TakeScout()) {
+  }
+  Client client(options);
+  ASSERT_OK(client.Call(&ScriptedStub::Call, Script{[](int) { return grpc::Status::OK; }}));
+  ASSERT_OK(client.Call(&ScriptedStub::Call, Script{[](int) {
+    std::this_thread::sleep_for(400ms);
+    return grpc::Status::OK;
+  }}));
+  EXPECT_EQ(client.retries(), 0U);
+
+  std::latch copied(1);
+  ASSERT_OK(client.Call(&ScriptedStub::Call, Script{[&](int attempt) {
+    options.hedges->NoteAnswered(Hedges::Clock::now());
+    if (attempt == 1) copied.count_down();
+    copied.wait();
+    return grpc::Status::OK;
+  }}));
+}
+
+TEST(Client, PausesAmongOverloadedNodesAndDrivesNoOtherClientFromThem) {
+  const ClientOptions options{.nodes = Nodes(9), .patience = 1h};
+  Client client(options);
+  const auto began = NodeRanking::Clock::now();
+  ASSERT_OK(client.Call(&ScriptedStub::Call, Script{[](int attempt) {
+    return attempt < 5 ? ToGrpc({Code::kOverloaded, "full"}) : grpc::Status::OK;
+  }}));
+  EXPECT_GE(NodeRanking::Clock::now() - began, 150ms);
+  EXPECT_EQ(options.ranking->Order(options.nodes, 0, began).front(), 0U);
+}
+
 TEST(Client, KeepsItsChannelsWhileEveryNodeHasPrunedWhatItAsksFor) {
   using Channel = std::shared_ptr<grpc::ChannelInterface>;
   struct Witness {
@@ -126,6 +160,16 @@ TEST(Client, KeepsItsChannelToANodeThatAnswersAboutTheLedger) {
   EXPECT_EQ(*call(grpc::Status::OK), *first);
   EXPECT_FALSE(call(ToGrpc({Code::kUnavailable, "no quorum"})).ok());
   EXPECT_NE(*call(grpc::Status::OK), *first);
+}
+
+TEST(NodeRanking, AClientComesBackToItsOwnNodeOnceThatIsWell) {
+  std::vector<Endpoint> nodes = Nodes(4);
+  nodes[2].name = "near";
+  const NodeRanking::Clock::time_point now;
+  NodeRanking ranking({"near"});
+  ranking.NoteSlow(nodes[2], now);
+  EXPECT_EQ(ranking.Order(nodes, 1, now + 1s).front(), 1U);
+  EXPECT_EQ(ranking.Order(nodes, 1, now + 1min).front(), 2U);
 }
 
 TEST(NodeRanking, TheNextIsDrawnAtRandomAndASlowNodeComesLastForAWhile) {

@@ -35,6 +35,8 @@ std::vector<std::size_t> NodeRanking::Order(std::span<const Endpoint> nodes, std
       if (slow != slow_until_.end()) usable_at[node] = slow->second;
     }
   }
+  std::ranges::stable_partition(order,
+                                [&](std::size_t node) { return own_.contains(nodes[node].name); });
   std::ranges::stable_sort(order, {}, [&](std::size_t node) { return usable_at[node]; });
   return order;
 }

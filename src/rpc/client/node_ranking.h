@@ -5,8 +5,10 @@
 #include <map>
 #include <mutex>
 #include <random>
+#include <set>
 #include <span>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "rpc/endpoint.h"
@@ -19,16 +21,20 @@ class NodeRanking {
  public:
   using Clock = std::chrono::steady_clock;
 
+  // `own` names the nodes that clients come back to, such as those at their site.
+  explicit NodeRanking(std::set<std::string> own = {}) : own_(std::move(own)) {}
+
   void NoteSlow(const Endpoint& node, Clock::time_point now);
   void NoteAnswered(const Endpoint& node);
 
   // The order in which to ask: `current`, then the others at random, which keeps the clients of a
   // failed node from crowding one neighbour. Slow nodes come last, the most recently slow at the
-  // end.
+  // end. Of the rest, the client's own come before all others.
   std::vector<std::size_t> Order(std::span<const Endpoint> nodes, std::size_t current,
                                  Clock::time_point now);
 
  private:
+  const std::set<std::string> own_;
   std::mutex mutex_;                                     // Guards the rest.
   std::map<std::string, Clock::time_point> slow_until_;  // By address.
   std::minstd_rand random_{std::random_device()()};
