@@ -52,6 +52,11 @@ Duration RoundTripToShow(const SocketFacts& path) {
              : std::min(path.round_trip, path.least_round_trip);
 }
 
+// Beyond one packet in 250, a window that shrinks with each loss no longer holds a message.
+bool LosesMuch(const SocketFacts& path) {
+  return path.resent_packets > 2 + path.sent_packets / 250;
+}
+
 Lane ReadLane(Reader& reader) {
   const auto lane = static_cast<Lane>(reader.ReadByte());
   if (lane > Lane::kCalls) reader.Fail();
@@ -70,6 +75,7 @@ Result<Hello> Hello::Decode(std::string_view body) {
 Link::Link(Shared& shared, Peer& peer, std::uint64_t id)
     : shared_(shared), peer_(peer), id_(id), lanes_{{{NewReader()}, {NewReader()}, {NewReader()}}} {
   lanes_[Index(Lane::kVotes)].wanted_strands = 1;
+  lanes_[Index(Lane::kCalls)].wants_bbr = true;
 }
 
 LaneReader Link::NewReader() const {
@@ -123,13 +129,24 @@ Status Link::Join(Strand& strand, Lane lane) {
 
 void Link::Enlist(Strand& strand, Lane lane) {
   // Asked any earlier, the choice would give way to one that the route makes.
-  has_bbr_ = strand.socket().AskForBbr();
-  if (!has_bbr_ && lane != Lane::kVotes) strand.socket().LimitUnsent(kMostUnsentBytes);
+  Tune(strand, lane);
   LaneState& state = lanes_[Index(lane)];
   state.strands.push_back(std::static_pointer_cast<Strand>(strand.shared_from_this()));
   state.wanted_strands = std::max(state.wanted_strands, state.strands.size());
   strand.Flush();
   if (lane == Lane::kVotes) peer_.OnOpen(shared_from_this());
+}
+
+void Link::TakeUpBbr(Lane lane) {
+  LaneState& state = lanes_[Index(lane)];
+  if (std::exchange(state.wants_bbr, true)) return;
+  for (const auto& strand : state.strands) Tune(*strand, lane);
+}
+
+void Link::Tune(Strand& strand, Lane lane) {
+  const bool has_bbr = lanes_[Index(lane)].wants_bbr && strand.socket().AskForBbr();
+  has_bbr_ = has_bbr_ || has_bbr;
+  if (lane != Lane::kVotes) strand.socket().LimitUnsent(has_bbr ? 0 : kMostUnsentBytes);
 }
 
 Lane Link::LaneOf(const Strand& strand) const {
@@ -362,10 +379,12 @@ void Link::Review() {
   if (closed_) return;
   for (const Lane lane : {Lane::kBlocks, Lane::kCalls}) {
     LaneState& state = lanes_[Index(lane)];
+    if (LosesMuch(state.path)) TakeUpBbr(lane);
     if (state.strands.size() < state.wanted_strands) {
       if (address_ && !DialStrands(lane).ok()) ReviewSoon();
     } else if (!state.writer.empty() && IsFar(state) &&
                shared_.loop.Now() - state.writer.oldest() > state.path.round_trip / 2) {
+      TakeUpBbr(lane);
       // Each step takes a handshake, and without BBR most of the steps will be needed.
       const std::size_t wider = (has_bbr_ ? 2 : 4) * state.strands.size();
       Widen(lane, lane == Lane::kBlocks ? std::min(wider, shared_.most_block_strands) : wider);

@@ -7,6 +7,8 @@
 //     either end first has something for them.
 //   - One connection's rate falls with its round trip, and unless it has BBR, with loss too. So a
 //     lane that backs up on a long path gets more strands, and what is not packed is compressed.
+//   - BBR paces a lane that never fills its path at about the rate that it has carried, which
+//     delays every message. So only the calls' lane has it before it has backed up or lost much.
 //   - Only the end that dialled opens strands, since it may be behind a firewall. The other asks.
 //   - A proxy, or a reader that waits for another strand, may keep one strand's window shut for
 //     long. So only a whole lane that takes nothing counts as stuck.
@@ -121,6 +123,7 @@ class Link final : public Strand::Owner, public std::enable_shared_from_this<Lin
     Time measured;
     Time heard;  // When its last piece came.
     bool watched = false;
+    bool wants_bbr = false;
     std::uint64_t taken_bytes = 0;     // What the other end has acknowledged.
     std::optional<Time> taken_at;      // When that last rose. Empty while nothing waits for it.
     std::shared_ptr<void> arrival;     // Counts the large message that is arriving.
@@ -138,6 +141,8 @@ class Link final : public Strand::Owner, public std::enable_shared_from_this<Lin
   LaneReader NewReader() const;
   Lane LaneOf(const Strand& strand) const;
   void Enlist(Strand& strand, Lane lane);
+  void TakeUpBbr(Lane lane);
+  void Tune(Strand& strand, Lane lane);
   Status OnPiece(Strand& strand, LaneState& state, std::string_view piece);
   void CountArrival(LaneState& state);
   void LookForRoomSoon(LaneState& state);

@@ -183,9 +183,13 @@ SocketFacts Socket::Measure() const {
   int unacknowledged = 0;
   getsockopt(number(), IPPROTO_TCP, TCP_INFO, &facts, &size);
   ioctl(number(), SIOCOUTQ, &unacknowledged);
-  return {std::chrono::microseconds(facts.tcpi_rtt), std::chrono::microseconds(facts.tcpi_min_rtt),
-          static_cast<std::uint64_t>(unacknowledged), facts.tcpi_bytes_acked,
-          unacknowledged > 0 && facts.tcpi_unacked == 0};
+  return {std::chrono::microseconds(facts.tcpi_rtt),
+          std::chrono::microseconds(facts.tcpi_min_rtt),
+          static_cast<std::uint64_t>(unacknowledged),
+          facts.tcpi_bytes_acked,
+          unacknowledged > 0 && facts.tcpi_unacked == 0,
+          facts.tcpi_data_segs_out,
+          facts.tcpi_total_retrans};
 }
 
 // These only tune a connection, so one that the kernel refuses is no reason to end it.

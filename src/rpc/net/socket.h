@@ -47,6 +47,8 @@ struct SocketFacts {
   std::uint64_t unacknowledged_bytes = 0;
   std::uint64_t acknowledged_bytes = 0;
   bool is_window_shut = false;  // Bytes wait, and the other end has no room for them.
+  std::uint64_t sent_packets = 0;
+  std::uint64_t resent_packets = 0;
 };
 
 // A TCP connection that never blocks, with or without TLS. One thread at a time may use it. Every
@@ -85,7 +87,7 @@ class Socket {
   void DetectLoss(Duration silence, Duration patience);
   // Asks for BBR, which holds its rate on a path that loses packets. Gives whether it was granted.
   bool AskForBbr();
-  // Makes writes block while the kernel holds this much that it cannot send yet.
+  // Makes writes block while the kernel holds this much that it cannot send yet. Zero ends that.
   void LimitUnsent(int bytes);
   SocketFacts Measure() const;
 
