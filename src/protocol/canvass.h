@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <set>
 #include <utility>
@@ -12,6 +13,8 @@ namespace tallyfold {
 
 // Who is asked when a question is repeated.
 enum class Audience : std::uint8_t { kSilent, kEveryone };
+// Who is not to be asked yet.
+using IsDeferred = std::function<bool(NodeId)>;
 
 // Puts one question to every validator but the asker, and puts it again to those that are silent.
 // The question and its replies carry a nonce, so that no reply to an earlier one is counted. One
@@ -30,13 +33,20 @@ class Canvass {
         wait_(first_wait),
         longest_wait_(longest_wait) {}
 
-  void Drive(Messenger& messenger, Time now, Audience audience = Audience::kSilent) {
+  void Drive(Messenger& messenger, Time now, Audience audience = Audience::kSilent,
+             const IsDeferred& is_deferred = {}) {
     if (now < ask_at_) return;
+    bool has_asked = false;
     for (std::size_t i = 0; i < validators_; ++i) {
       const NodeId validator = Genesis::Validator(i);
       const bool settled = audience == Audience::kSilent && replies_.contains(validator);
-      if (!settled && !skipped_.contains(validator)) messenger.Send(validator, question_);
+      if (settled || skipped_.contains(validator) || (is_deferred && is_deferred(validator))) {
+        continue;
+      }
+      messenger.Send(validator, question_);
+      has_asked = true;
     }
+    if (is_deferred && !has_asked) return;
     ask_at_ = now + wait_;
     wait_ = std::min(wait_ * 2, longest_wait_);
   }

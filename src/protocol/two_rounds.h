@@ -104,13 +104,14 @@ class TwoRounds {
   // Those who were late need not wait for the second question to run out of time.
   void RenewSoon() { renew_at_ = Time::min(); }
 
-  void Drive(Messenger& messenger, Time now) {
+  // `is_deferred` speaks of the second question.
+  void Drive(Messenger& messenger, Time now, const IsDeferred& is_deferred = {}) {
     if (Headcount(genesis_, first()).suffices() && now >= renew_at_ && HasNewcomer()) {
       BeginSecond(now);
     }
     // The first round stays open, in case one of those in the second has gone.
-    DriveRound(first_, messenger, now);
-    if (second_) DriveRound(*second_, messenger, now);
+    DriveRound(first_, messenger, now, {});
+    if (second_) DriveRound(*second_, messenger, now, is_deferred);
   }
 
   // Only repeats the first question, to everyone, since their answers may change.
@@ -143,9 +144,10 @@ class TwoRounds {
   }
 
   // A permit changes an answer, so everyone is asked again while too many are blank.
-  void DriveRound(Canvass<Reply>& round, Messenger& messenger, Time now) {
+  void DriveRound(Canvass<Reply>& round, Messenger& messenger, Time now,
+                  const IsDeferred& is_deferred) {
     const bool too_blank = Headcount(genesis_, round.replies()).too_blank();
-    round.Drive(messenger, now, too_blank ? Audience::kEveryone : Audience::kSilent);
+    round.Drive(messenger, now, too_blank ? Audience::kEveryone : Audience::kSilent, is_deferred);
   }
 
   const Genesis& genesis_;

@@ -14,6 +14,8 @@ using Answers = std::map<NodeId, wire::Answer>;
 
 // Long enough to dial a distant member and hear its answer.
 Duration WaitForOthers(const Timing& timing) { return 2 * timing.takeover; }
+// Machines that get their power back together start within about this time.
+Duration LongestGathering(const Timing& timing) { return 3 * timing.takeover; }
 
 template <typename T>
 T Highest(const Answers& answers, T wire::Answer::* field) {
@@ -117,6 +119,7 @@ void Healer::Begin() {
   adoption_.reset();
   begin_again_at_.reset();
   others_due_at_.reset();
+  second_began_.reset();
   followers_.clear();
   earlier_followers_.clear();
   first_ask_ = target_.NewAsk();
@@ -147,6 +150,7 @@ Canvass<wire::Answer> Healer::AskAgain(const Answers& first) {
   second_ask_.seating = voter_.TakeSeat(*second_ask_.raise_to);
   Announce(*second_ask_.seating);
   answered_itself_ = false;
+  if (!second_began_) second_began_ = context_.runtime.Now();
   return {context_.genesis, context_.self(), second_ask_, context_.timing.retry,
           context_.timing.heartbeat};
 }
@@ -171,7 +175,8 @@ void Healer::DriveRounds(Time now) {
   FollowFollowers();
   AskFollowers(now);
   if (SeeksPermittedVersion()) return rounds_->Poll(context_.messenger, now);
-  if (!rounds_->done() || begin_again_at_) rounds_->Drive(context_.messenger, now);
+  if (!rounds_->done() || begin_again_at_)
+    rounds_->Drive(context_.messenger, now, WhomToSpare(now));
   AnswerItself();
   rounds_->RejectIf(is_void);
   UsePermit();
@@ -198,6 +203,31 @@ void Healer::DriveRounds(Time now) {
   voter_.RaiseTerm(Highest(second, &wire::Answer::term));
   voter_.fences().Confirm();
   step_ = Step::kCatchingUp;
+}
+
+// The second question ends the term, so while the ledger commits without this node it is held back,
+// as a slow network might hold it. It waits for others that are away to start too. And it goes to
+// voters first, since only they know how long to rest after the last change of term.
+IsDeferred Healer::WhomToSpare(Time now) const {
+  const Duration waited = now - second_began_.value_or(now);
+  const Answers& first = rounds_->first();
+  const auto votes = [](const Answers::value_type& entry) {
+    return entry.second.can_vote && entry.second.live_stub;
+  };
+  const std::size_t validators = context_.genesis.validators.size();
+  const std::size_t voters = std::ranges::count_if(first, votes);
+  const std::size_t unheard = validators - first.size();
+  const std::size_t on_their_way = waited < context_.timing.takeover / 4 ? unheard : 0;
+  if (voters + on_their_way < context_.genesis.quorum() ||
+      waited >= LongestGathering(context_.timing)) {
+    return {};
+  }
+  const bool gathers = unheard > 0 && voters + 2 < validators;
+  return [this, &first, votes, gathers](NodeId validator) {
+    if (!rounds_->second()->empty() || voter_.term() >= second_ask_.raise_to) return false;
+    const auto answer = first.find(validator);
+    return gathers || answer == first.end() || !votes(*answer);
+  };
 }
 
 // The node need not wait for round two to begin catching up. Among too many blank disks it follows

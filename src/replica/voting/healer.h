@@ -52,6 +52,7 @@ class Healer {
   Canvass<wire::Answer> AskAgain(const std::map<NodeId, wire::Answer>& first);
   void Announce(const wire::Seating& seating);
   void DriveRounds(Time now);
+  IsDeferred WhomToSpare(Time now) const;
   void FollowFirstRound();
   void FollowFollowers();
   bool HasHeardEveryValidator() const;
@@ -92,6 +93,7 @@ class Healer {
   std::optional<Adoption> adoption_;
   Time ask_followers_at_ = Time::min();
   std::optional<Time> others_due_at_;  // From when a quorum sufficed in the present rounds.
+  std::optional<Time> second_began_;   // The first time, in the present rounds.
   bool weighed_others_ = false;
   std::optional<Time> begin_again_at_;  // While its quorum falls short of its pin.
   Time ask_behind_at_ = Time::min();
