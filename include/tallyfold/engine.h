@@ -81,6 +81,9 @@ struct EngineOptions {
   // If set, Engine::Borrow asks it, so that a host can make large work take turns. It may wait, and
   // any thread may call it.
   std::function<Result<std::unique_ptr<Pin>>(const MemoryNeed&)> lend;
+  // While this gives true, sealing keeps to its least share of the threads, however much it has to
+  // do. It must not block, and any thread may call it.
+  std::function<bool()> commits_are_urgent;
   Tuning tuning;
   // Another layout for the state shards and the Merkle tree. Empty is the built-in one.
   StateOpener open_state;

@@ -27,10 +27,9 @@ std::size_t SizeOf(const Original& original) {
 
 void Intake::OnOffer(NodeId from, wire::Offer offer) {
   Stream* const stream = StreamOf(from, offer.stream);
-  if (stream == nullptr || offer.number != stream->expected ||
-      bytes_ >= context_.options.queue_bytes || stream->placements.size() >= kUnconfirmedOffers) {
-    return;
-  }
+  if (stream == nullptr || offer.number != stream->expected) return;
+  stream->found_no_room = bytes_ >= context_.options.queue_bytes;
+  if (stream->found_no_room || stream->placements.size() >= kUnconfirmedOffers) return;
   ++stream->expected;
   const BlockCost cost = CostOf(offer.transactions);
   // Its replica has checked it too, but perhaps against another genesis file.
@@ -69,11 +68,17 @@ void Intake::OnOffer(NodeId from, wire::Offer offer) {
 
 void Intake::OnRecall(NodeId from, const wire::Recall& recall) {
   if (Stream* const stream = StreamOf(from, recall.stream)) {
-    // An offer that was sent again now would only be dropped again.
-    const bool is_full = bytes_ >= context_.options.queue_bytes;
+    const bool asks = stream->expected < recall.offered_below && MayInvite(*stream);
     Send({from, recall.stream.id}, *stream, stream->placements.size(),
-         is_full ? std::nullopt : std::optional(stream->expected));
+         asks ? std::optional(stream->expected) : std::nullopt);
   }
+}
+
+// If all who were turned away sent again for the room of one block, nearly all would be again.
+bool Intake::MayInvite(const Stream& stream) {
+  if (bytes_ >= context_.options.queue_bytes) return false;
+  return !stream.found_no_room || bytes_ <= context_.options.queue_bytes / 8 ||
+         std::exchange(has_made_room_, false);
 }
 
 bool Intake::HasFullBlock() const {
@@ -216,6 +221,7 @@ void Intake::Refuse(const Original::Waiter& waiter, Placement why) {
 
 std::shared_ptr<Original> Intake::Pop() {
   front_has_tick_ = false;
+  has_made_room_ = true;
   std::shared_ptr<Original> original = std::move(queue_.front());
   queue_.pop_front();
   transactions_ -= original->offer.transactions.size();

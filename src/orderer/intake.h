@@ -65,6 +65,7 @@ class Intake {
   struct Stream {
     std::uint64_t opened = 0;  // Orders the streams by age.
     std::uint64_t expected = 0;
+    bool found_no_room = false;        // For the offer that it expects.
     std::deque<Placement> placements;  // Those that the replica may not have.
     std::size_t unreported = 0;        // At the back of those.
     Version awaited{};                 // The highest version that it was placed in.
@@ -73,6 +74,7 @@ class Intake {
 
   // Null for another term's stream, or one that has been forgotten.
   Stream* StreamOf(NodeId from, const wire::Stream& named);
+  bool MayInvite(const Stream& stream);
   void AddTick(ByteList& transactions);
   void Refuse(const Original::Waiter& waiter, Placement why);
   std::shared_ptr<Original> Pop();
@@ -95,6 +97,7 @@ class Intake {
   std::size_t bytes_ = 0;
   Version acknowledged_{};
   bool has_news_ = false;
+  bool has_made_room_ = false;  // Since it last invited a stream that had found none.
   Time tick_due_at_ = Time::min();
   bool front_has_tick_ = false;  // However long it then waits for room, it gets no second one.
 };

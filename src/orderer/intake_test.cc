@@ -31,7 +31,7 @@ TEST(Intake, AsksForNoOfferAgainWhileItIsFull) {
   Intake intake(context, Term{1});
   const wire::Stream stream{.term = Term{1}};
   const auto resend_from = [&] {
-    intake.OnRecall(NodeId{1}, {stream});
+    intake.OnRecall(NodeId{1}, {stream, 1});
     return std::get<wire::Placements>(*wire::Decode(context.genesis, sent.bytes)).resend_from;
   };
 
@@ -42,6 +42,27 @@ TEST(Intake, AsksForNoOfferAgainWhileItIsFull) {
   EXPECT_EQ(resend_from(), std::nullopt);
   intake.Cut({});
   EXPECT_EQ(resend_from(), 0);
+}
+
+TEST(Intake, AsksOnlyForWhatIsMissingAndOneStreamForEachBlock) {
+  const auto runtime = NewRealRuntime();
+  LastMessage sent;
+  StubContext context({.genesis = {.stubs = {SigningKey::Insecure("stub").public_key()}},
+                       .block_transactions = 1,
+                       .queue_bytes = 4096},
+                      *runtime, sent);
+  Intake intake(context, Term{1});
+  wire::Offer offer{.stream = {.term = Term{1}}};
+  offer.transactions.Add(EncodeTransaction({OpenAccount{"a", 1}}));
+  constexpr std::uint32_t kStreams = 100;
+  for (std::uint32_t i = 0; i < kStreams; ++i) intake.OnOffer(NodeId{i}, offer);
+  intake.Cut({});
+  int asked = 0;
+  for (std::uint32_t i = 0; i < kStreams; ++i) {
+    intake.OnRecall(NodeId{i}, {offer.stream, 1});
+    if (std::get<wire::Placements>(*wire::Decode(context.genesis, sent.bytes)).resend_from) ++asked;
+  }
+  EXPECT_EQ(asked, 1);
 }
 
 TEST(Intake, RefusesOnlyAnOfferOfAnEarlierEra) {

@@ -132,6 +132,7 @@ class ThreadedOrderer final : public Orderer {
     if (bulletin.ready) ready_at_ = context_.runtime.Now();
     if (sequencer_) EndTerm(fmt::format("another stub has term {}", Number(bulletin.term)));
     campaign_->StandBy(context_.runtime.Now());
+    unfinished_ = {};
     retriever_->ForgetThrough(bulletin.certified);
     status.term = bulletin.term;
     status.ordered = bulletin.head.version;
@@ -219,6 +220,7 @@ class ThreadedOrderer final : public Orderer {
                  Number(view.epoch()), Number(view.floor()), context_.genesis.validators.size());
     context_.status.term = view.floor_term();
     heard_ = {};
+    unfinished_ = {};
     unlisted_by_.clear();
     yielder_.emplace(context_);
     retriever_.emplace(context_);
@@ -273,7 +275,8 @@ class ThreadedOrderer final : public Orderer {
     context_.status.term = inheritance.term;
     ++context_.status.terms_taken;
     campaign_.reset();
-    sequencer_.emplace(context_, *yielder_, *retriever_, std::move(inheritance));
+    sequencer_.emplace(context_, *yielder_, *retriever_, std::move(inheritance),
+                       std::exchange(unfinished_, {}));
   }
 
   void EndTerm(const std::string& reason) {
@@ -281,6 +284,7 @@ class ThreadedOrderer final : public Orderer {
     context_.status.ordering = false;
     context_.status.queued_transactions = context_.status.validators_heard = 0;
     const std::optional<wire::BlockId> avoided = sequencer_->avoided();
+    unfinished_ = sequencer_->ListUnfinished();
     sequencer_.reset();
     // One that gave way must not win the term back before the standby has begun its own.
     const Time now = context_.runtime.Now();
@@ -295,6 +299,7 @@ class ThreadedOrderer final : public Orderer {
   std::optional<orderer::Retriever> retriever_{std::in_place, context_};
   std::optional<orderer::Campaign> campaign_;
   std::optional<orderer::Sequencer> sequencer_;
+  orderer::Unfinished unfinished_;  // Of its last term, unless another stub has had one since.
   std::pair<Term, std::uint64_t> heard_;  // The newest bulletin of another stub.
   Time ready_at_ = context_.runtime.Now();
   std::map<NodeId, Time> unlisted_by_;

@@ -2,10 +2,11 @@
 
 // How many bytes of blocks the links can have under way, and so how large a block may be.
 //
-// A block's crossing is the time until a quorum had it, with their votes' way back. It leaves out
-// the time that validators held the block, since slow disks call for larger blocks, and slow links
-// for smaller ones. The allowance is steered so that a crossing takes only a little longer than on
-// idle links. The links then stay busy, and a backlog waits at the stub, where it can be refused.
+// A block's crossing is the time until most validators had it, with their votes' way back. It
+// leaves out the time that validators held the block, since slow disks call for larger blocks, and
+// slow links for smaller ones. The allowance is steered so that a crossing takes only a little
+// longer than on idle links. The links then stay busy, and a backlog waits at the stub, where it
+// can be refused.
 
 #include <cstddef>
 

@@ -37,15 +37,17 @@ void Retriever::Seek(const std::vector<Inheritance::Voted>& blocks, Time now) {
   began_ = progressed_at_ = look_at_ = now;
 }
 
+void Retriever::Take(const BlockPointer& block, Time now) {
+  const auto found = sought_.find(block->version);
+  if (found == sought_.end()) return;
+  Sought& sought = found->second;
+  if (sought.block != nullptr || sought.voted.block != wire::IdOf(*block)) return;
+  sought.block = block;
+  waiting_since_ = asked_at_ = progressed_at_ = now;
+}
+
 void Retriever::OnSupply(const wire::Supply& supply, Time now) {
-  for (const BlockPointer& block : supply.blocks) {
-    const auto found = sought_.find(block->version);
-    if (found == sought_.end()) continue;
-    Sought& sought = found->second;
-    if (sought.block != nullptr || sought.voted.block != wire::IdOf(*block)) continue;
-    sought.block = block;
-    waiting_since_ = asked_at_ = progressed_at_ = now;
-  }
+  for (const BlockPointer& block : supply.blocks) Take(block, now);
 }
 
 std::optional<wire::BlockId> Retriever::TakeBlockToAvoid(Time now) {

@@ -26,6 +26,8 @@ class Retriever {
 
   // Begins a term. It keeps what it has of these blocks, and drops the others.
   void Seek(const std::vector<Inheritance::Voted>& blocks, Time now);
+  // Takes a block that it seeks, and ignores any other.
+  void Take(const BlockPointer& block, Time now);
   void OnSupply(const wire::Supply& supply, Time now);
   // The block that a new term should try to do without, if such a try is due.
   std::optional<wire::BlockId> TakeBlockToAvoid(Time now);

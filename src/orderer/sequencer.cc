@@ -7,6 +7,7 @@
 #include "protocol/era.h"
 #include "protocol/shards.h"
 #include "protocol/window.h"
+#include "settlement/change.h"
 
 namespace tallyfold::orderer {
 namespace {
@@ -30,6 +31,8 @@ constexpr int kSlowCrossing = 2;
 constexpr int kLongestLingering = 60;
 // How long a term lasts with no progress while offers show a busy link, in takeover times.
 constexpr int kLongestCrawl = 10;
+// How long sealing is held back for a bare quorum, in takeover times. Logs grow meanwhile.
+constexpr int kLongestBareQuorum = 60;
 // Most of a small block's cost is fixed, so it gathers transactions while the last is under way.
 // That keeps weak machines from filling their cores with blocks, and costs fast ones little.
 constexpr std::size_t kSmallBlockTransactions = 1000;
@@ -44,7 +47,7 @@ void Smooth(Duration& average, Duration sample, Duration longest) {
 }  // namespace
 
 Sequencer::Sequencer(StubContext& context, Yielder& yielder, Retriever& retriever,
-                     Inheritance inheritance)
+                     Inheritance inheritance, const Unfinished& unfinished)
     : context_(context),
       yielder_(yielder),
       retriever_(retriever),
@@ -60,10 +63,38 @@ Sequencer::Sequencer(StubContext& context, Yielder& yielder, Retriever& retrieve
       head_(inheritance.base),
       certificate_(std::move(inheritance.certificate)),
       review_at_(began_) {
-  retriever_.Seek(inheritance.blocks, began_);
+  Resume(unfinished);
   Broadcast({.certificate = certificate_, .seatings = context.seats.List()}, began_);
   // Nodes serve only a version with a certificate of its own, so no client could bring the next.
   if (!certificate_ && inherited_.empty() && head_.version > Version{0}) OrderEmptyBlock(began_);
+}
+
+// Validators outside the quorum may have executed blocks that it had not logged, and would have to
+// reopen their stores to drop them. After what it inherits a stub may order anything, so it goes on
+// with those, as if one of the quorum had voted for them.
+void Sequencer::Resume(const Unfinished& unfinished) {
+  const bool follows = unfinished.term < term_ && EraOf(unfinished.term) == EraOf(term_);
+  for (const BlockPointer& block : unfinished.blocks) {
+    const wire::BlockId last = inherited_.empty() ? head_ : inherited_.back().block;
+    if (!follows || wire::ParentOf(*block) != last) continue;
+    inherited_.push_back({wire::IdOf(*block), {}, unfinished.term});
+    inherited_head_ = block->version;
+  }
+  retriever_.Seek({inherited_.begin(), inherited_.end()}, began_);
+  for (const BlockPointer& block : unfinished.blocks) retriever_.Take(block, began_);
+}
+
+// A change must be judged afresh. And until an era has its fence, what it inherits draws that.
+Unfinished Sequencer::ListUnfinished() const {
+  Unfinished unfinished{term_};
+  if (EraOf(term_) > EraOf(fence_.term)) return unfinished;
+  for (const Slot& slot : slots_) {
+    if (slot.is_coded && slot.block->version > acknowledged_ &&
+        !IsLoneChange(slot.block->transactions)) {
+      unfinished.blocks.push_back(slot.block);
+    }
+  }
+  return unfinished;
 }
 
 void Sequencer::OrderEmptyBlock(Time now) {
@@ -184,7 +215,10 @@ Time Sequencer::Drive(Time now) {
   intake_.ForgetThrough(Answered(now), now);
   if (now >= heartbeat_at_) Broadcast({.dissent = Dissent()}, now);
   const Slot* const oldest = SlotAt(Next(acknowledged_));
-  yielder_.DriveOrdering(Fed(), kTimePerByte * (oldest != nullptr ? BlockBytes(*oldest->block) : 0),
+  // Only relays are replaced when they die.
+  const std::size_t relays = std::min(roster_.relays(), Fed().size());
+  yielder_.DriveOrdering(relays > 0 ? Fed().first(relays) : Fed(),
+                         kTimePerByte * (oldest != nullptr ? BlockBytes(*oldest->block) : 0),
                          inherited_.empty() ? Duration{} : retriever_.OverdueFor(now), now);
   if (now >= review_at_) Review(now);
 
@@ -308,6 +342,7 @@ void Sequencer::Order(Intake::NewBlock next, Time now) {
   wire::Bulletin bulletin{.block = std::move(block), .origins = {{std::move(origin)}}};
   head_is_coded_ = roster_.relays() > 0 && bytes >= context_.options.least_coded_bytes &&
                    bytes <= kMostCodedBlockBytes;
+  slots_.back().is_coded = head_is_coded_;
   if (head_is_coded_) return BroadcastInShards(std::move(bulletin));
   relayed_head_ = head_;
   Broadcast(std::move(bulletin), now);
@@ -380,12 +415,15 @@ void Sequencer::Acknowledge(Time now) {
   }
 }
 
-// Validators had an inherited block before it was sent.
+// Validators had an inherited block before it was sent. The crossing is that of the same share of
+// those who are up, since the last of a bare quorum shows one machine's stalls, and not the links.
 void Sequencer::TellPacer(Slot& slot, Time now) {
   const std::size_t quorum = context_.genesis.quorum();
   if (slot.origin.inherited_from || slot.crossings.size() < quorum) return;
   std::ranges::sort(slot.crossings);
-  context_.pacer.Note({slot.bytes_under_way, slot.crossings[quorum - 1], now - slot.ordered_at});
+  const std::size_t up = std::max(quorum, roster_.HeardSince(slot.ordered_at));
+  const Duration crossing = slot.crossings[(quorum * up - 1) / context_.genesis.validators.size()];
+  context_.pacer.Note({slot.bytes_under_way, crossing, now - slot.ordered_at});
 }
 
 // A client's copy for a second node may arrive just after a quorum has committed. On a slow
@@ -413,6 +451,7 @@ void Sequencer::Review(Time now) {
     return;
   }
   AskIfSilent(now);
+  WatchSpares(now);
   ready_ = inherited_.empty() &&
            roster_.ReadySince(now - 2 * timing.takeover - transfer) >= context_.genesis.quorum();
 
@@ -454,6 +493,15 @@ void Sequencer::Review(Time now) {
   for (const NodeId recipient : recipients) context_.messenger.Send(recipient, reminder);
 }
 
+void Sequencer::WatchSpares(Time now) {
+  const std::size_t quorum = context_.genesis.quorum();
+  const std::size_t spares = context_.genesis.validators.size() - quorum;
+  const Duration takeover = context_.timing.takeover;
+  const bool has_spares = roster_.ReadySince(now - takeover / 2) > quorum + spares / 2;
+  if (has_spares) context_.had_spares_at = now;
+  quorum_is_bare_ = !has_spares && now < context_.had_spares_at + kLongestBareQuorum * takeover;
+}
+
 void Sequencer::AskIfSilent(Time now) {
   const Timing& timing = context_.timing;
   if (now < ask_at_ || roster_.HeardSince(now - timing.takeover / 2) >= context_.genesis.quorum()) {
@@ -477,6 +525,7 @@ wire::Bytes Sequencer::Sign(wire::Bulletin bulletin) {
   bulletin.acknowledged = acknowledged_;
   bulletin.fence = fence_;
   bulletin.ready = ready_;
+  bulletin.quorum_is_bare = quorum_is_bare_;
   bulletin.links_are_full = context_.pacer.links_are_full();
   return wire::SignBulletin(bulletin, *context_.options.key, context_.view->epoch());
 }

@@ -33,10 +33,17 @@
 
 namespace tallyfold::orderer {
 
+// The blocks that a stub had sent in shards, and not seen acknowledged, when its term ended.
+struct Unfinished {
+  Term term{};
+  std::vector<BlockPointer> blocks;  // Oldest first.
+};
+
 // Runs on the stub's loop.
 class Sequencer {
  public:
-  Sequencer(StubContext& context, Yielder& yielder, Retriever& retriever, Inheritance inheritance);
+  Sequencer(StubContext& context, Yielder& yielder, Retriever& retriever, Inheritance inheritance,
+            const Unfinished& unfinished);
 
   void OnBallot(NodeId from, const wire::Ballot& ballot);
   void OnAnswer(NodeId from, const wire::Answer& answer);
@@ -56,6 +63,7 @@ class Sequencer {
   const std::optional<std::string>& ended() const { return ended_; }
   // The inherited block that it ended so as to do without, if any.
   const std::optional<wire::BlockId>& avoided() const { return avoided_; }
+  Unfinished ListUnfinished() const;
 
  private:
   struct Slot {
@@ -68,6 +76,7 @@ class Sequencer {
     std::map<NodeId, Time> supply_again_at;
     std::size_t bytes_under_way = 0;  // These two are for the pacer.
     std::vector<Duration> crossings;
+    bool is_coded = false;
 
     // The first that it was cut from, unless it is inherited.
     std::optional<RequestId> request() const {
@@ -85,6 +94,7 @@ class Sequencer {
   void EndIfReturned(NodeId from, const Certificate& offered);
   void NoteClients(NodeId from);
   BlockPointer TakeForSupply(const wire::BlockId& id, NodeId asker, Time now);
+  void Resume(const Unfinished& unfinished);
   void OrderInherited(Time now);
   void CutBlocks(Time now);
   void OrderEmptyBlock(Time now);
@@ -104,6 +114,7 @@ class Sequencer {
   // The newest version whose clients have probably all had their answers.
   Version Answered(Time now);
   void Review(Time now);
+  void WatchSpares(Time now);
   void AskIfSilent(Time now);
 
   // The validators that it sends each bulletin to.
@@ -126,6 +137,7 @@ class Sequencer {
   Intake intake_;
   std::optional<Muster> muster_;  // For the first change that waits.
   bool ready_ = false;
+  bool quorum_is_bare_ = false;
   std::optional<std::string> ended_;
   std::optional<wire::BlockId> avoided_;
 

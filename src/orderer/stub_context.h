@@ -64,7 +64,8 @@ struct StubContext {
   WorkerPool workers;
   HandoverExchange handovers{view->chain(), timing, runtime, messenger};
   Seats seats;
-  Pacer pacer{timing};  // What it knows of the links outlasts a term.
+  Pacer pacer{timing};               // What it knows of the links outlasts a term.
+  Time had_spares_at = Time::min();  // When it last had well over a quorum that could vote.
   QuorumClock clock{genesis.quorum()};
   // Checked, and later than all that the last term inherited. The next begins from it.
   std::optional<Certificate> returned;

@@ -35,7 +35,7 @@ void Fields(auto& f, Is<Supply> auto& m) { f(m.blocks, m.certificate); }
 void Fields(auto& /*f*/, Is<Subscribe> auto& /*m*/) {}
 void Fields(auto& f, Is<Stream> auto& m) { f(m.term, m.id, m.first_unplaced); }
 void Fields(auto& f, Is<Offer> auto& m) { f(m.stream, m.number, m.whole_block_after, m.transactions, m.request, m.era, m.keeps_time); }
-void Fields(auto& f, Is<Recall> auto& m) { f(m.stream); }
+void Fields(auto& f, Is<Recall> auto& m) { f(m.stream, m.offered_below); }
 void Fields(auto& f, Is<Placements::Placement> auto& m) { f(m.number, m.block, m.first_index, m.shared, m.over_limit, m.era_ended, m.deferred, m.refusal); }
 void Fields(auto& f, Is<Appeal> auto& m) { f(m.term); }
 void Fields(auto& f, Is<VersionRange> auto& m) { f(m.first, m.last); }
@@ -73,7 +73,8 @@ void Fields(auto& f, Is<Placements> auto& m) {
 // IsPrompt reads the first.
 void Fields(auto& f, Is<Bulletin> auto& m) {
   f(m.prompt, m.term, m.serial, m.head, m.certified, m.acknowledged, m.fan_out, m.route,
-    m.certificate, m.dissent, m.origins, m.fence, m.seatings, m.ready, m.holders, m.links_are_full);
+    m.certificate, m.dissent, m.origins, m.fence, m.seatings, m.ready, m.holders, m.links_are_full,
+    m.quorum_is_bare);
 }
 
 template <typename T>

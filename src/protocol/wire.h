@@ -120,6 +120,8 @@ struct Bulletin {
   std::vector<NodeId> holders;
   // Blocks queue on their way, so replicas keep a shorter backlog.
   bool links_are_full = false;
+  // Many validators have just gone, so the ledger waits for the slowest of the rest.
+  bool quorum_is_bare = false;
   // It takes the votes' lane, so as not to wait behind the shards that a relay has yet to send.
   bool prompt = false;
 
@@ -265,6 +267,7 @@ struct Offer {
 
 struct Recall {
   Stream stream;
+  std::uint64_t offered_below = 0;  // Later offers are behind the recall, and so are not missing.
 };
 
 struct Placements {
@@ -282,7 +285,7 @@ struct Placements {
   Term term{};
   std::uint64_t stream_id = 0;
   Version acknowledged{};
-  // In answer to a recall: the first offer that the stub does not have.
+  // In answer to a recall: the first offer that has gone missing, if any.
   std::optional<std::uint64_t> resend_from;
   std::vector<Placement> placements;
 };

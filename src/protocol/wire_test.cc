@@ -56,7 +56,7 @@ TEST_F(Wire, EveryMessageDecodesToItselfAndNoPartOfOneDoes) {
       Supply{{block}, certificate_},
       Subscribe{},
       Offer{stream, 6, Version{3}, transactions_, RequestId{8}},
-      Recall{stream},
+      Recall{stream, 9},
       Placements{Term{2}, 77, Version{3}, 6, {{5, IdOf(*block), 1, true}}},
       Appeal{Term{2}},
       Inventory{true, 1, {}, Hash{}, holding, {{{2, 1500, holding}}}},

@@ -103,6 +103,8 @@ Time Protocol::Drive() {
   const Time fetch_at = fetcher_->Drive(now);
   census_.Drive(now);
   storage_.SetLate(CommitsAreLate(now));
+  storage_.SetUrgent(context_.is_validator() && relay_.LiveStub(now) &&
+                     relay_.news()->quorum_is_bare);
 
   Lifecycle::Standing standing = StandingForClients(now);
   if (standing.state != standing_.state && !lifecycle_.halt()) {

@@ -212,6 +212,54 @@ TEST_F(Coded, ARestartedValidatorsLanesAreOpenedBeforeAnyBlock) {
   });
 }
 
+TEST_F(Coded, ANewTermGoesOnWithABlockThatItsQuorumNeverSaw) {
+  Run([this](Scenario& s) {
+    const NodeId early = route_.back();
+    const NodeId restarted = route_.front();
+    const Term term = s.StatusOf(early).term;
+    const std::uint64_t votes = s.StatusOf(early).counters.votes_cast;
+    bool is_new_term = false;
+    s.network().SetFilter([&](NodeId from, NodeId to, const wire::Message* message) {
+      if (Is<wire::Bulletin>(message) && std::get<wire::Bulletin>(*message).term > term)
+        is_new_term = true;
+      if (Is<wire::Grant>(message)) return from != early;
+      return is_new_term || to == early || !(Is<wire::Shard>(message) || Is<wire::Supply>(message));
+    });
+    // The node that offered it dies, so nobody offers it again.
+    s.replica(restarted)->Submit(LargeWrite(), kPatience, [](const auto&) {});
+    s.Await([&] { return s.StatusOf(early).counters.votes_cast > votes; });
+    std::optional<Result<Acknowledgement>> answer;
+    s.replica(early)->Submit(LargeWrite(), kPatience, [&](const auto& given) { answer = given; });
+    s.Await([&] { return s.StatusOf(early).counters.votes_cast > votes + 1; });
+    const Version last = s.StatusOf(early).ordered;
+    s.Stop(restarted, Cluster::Ending::kKill);
+    s.Bring({restarted});
+    s.AwaitServing(s.replicas(), s.Pay(restarted));
+    s.Await([&] { return answer.has_value(); });
+    s.Heal();
+    EXPECT_EQ(s.StatusOf(early).counters.blocks_replaced, 0);
+    ASSERT_OK(*answer);
+    EXPECT_EQ((*answer)->version, last);
+  });
+}
+
+TEST_F(Relayed, TheStubStaysWhenTheLeavesThatItFeedsDie) {
+  Scenario::Run({.validators = 19, .stubs = 2}, [](Scenario& s) {
+    std::vector<NodeId> route;
+    s.on_message = [&](NodeId, NodeId, const wire::Message& message) {
+      const auto* const bulletin = std::get_if<wire::Bulletin>(&message);
+      if (bulletin != nullptr && !bulletin->route.empty()) route = bulletin->route;
+    };
+    s.BringAll();
+    s.Pay(kA);
+    s.on_message = {};
+    const Term term = s.StatusOf(route[0]).term;
+    for (std::size_t i = 5; i < 11; ++i) s.Stop(route[i], Cluster::Ending::kKill);
+    s.Sleep(4s);
+    EXPECT_EQ(s.StatusOf(route[0]).term, term);
+  });
+}
+
 TEST(PackedBlocks, AValidatorExpandsNoneForAFollower) {
   Scenario::Run([](Scenario& s) {
     s.Bring({kA, kB, kC, kD});

@@ -88,7 +88,7 @@ class Load {
     const std::string to = RandomName();
     Submission submission;
     submission.transactions.Add(EncodeTransaction({Transfer{from, to, 1}}));
-    replica->Submit(std::move(submission), 30s,
+    replica->Submit(std::move(submission), given_.patience,
                     [this, id, &runtime = cluster.runtime()](const auto& answer) {
                       if (answer.status().code() == Code::kOverloaded &&
                           given_.surge_per_second > 0 && open_.at(id) < until_ + kAfterSurge) {
@@ -158,15 +158,26 @@ void Stall(Cluster& cluster, Load& load, Duration length) {
   }
 }
 
-// Returns how long it took until all served.
-Duration Revive(Cluster& cluster, Load& load, const std::vector<NodeId>& dead) {
+std::uint64_t TermsTaken(Cluster& cluster) {
+  std::uint64_t terms = 0;
+  for (const NodeId stub : cluster.stubs()) terms += cluster.StubStatusOf(stub).terms_taken;
+  return terms;
+}
+
+void Revive(Cluster& cluster, Load& load, const std::vector<NodeId>& dead, Duration between_starts,
+            WideAreaFigures& figures) {
   Runtime& runtime = cluster.runtime();
   const Time began = runtime.Now();
-  for (const NodeId validator : dead) cluster.Start(validator);
+  const std::uint64_t terms = TermsTaken(cluster);
+  for (const NodeId validator : dead) {
+    cluster.Start(validator);
+    load.RunUntil(cluster, runtime.Now() + between_starts);
+  }
   while (!cluster.Serve(cluster.replicas()) && runtime.Now() < began + kLongestReturn) {
     load.RunUntil(cluster, runtime.Now() + 100ms);
   }
-  return runtime.Now() - began;
+  figures.until_all_serve = runtime.Now() - began;
+  figures.terms_until_all_serve = TermsTaken(cluster) - terms;
 }
 
 Result<WideAreaFigures> Measure(Runtime& runtime, const WideAreaCase& given) {
@@ -182,6 +193,11 @@ Result<WideAreaFigures> Measure(Runtime& runtime, const WideAreaCase& given) {
       if (is_measuring)
         figures.longest_pause = std::max(figures.longest_pause, now - certified.second);
       certified = {bulletin->certified, now};
+    }
+    if (const auto* const offer = std::get_if<wire::Offer>(&message);
+        offer != nullptr && is_measuring) {
+      figures.offered_per_second +=
+          static_cast<double>(offer->transactions.size() * kTransfersEach) / seconds;
     }
     const auto* const supply = std::get_if<wire::Supply>(&message);
     if (supply == nullptr || !is_measuring) return;
@@ -244,7 +260,7 @@ Result<WideAreaFigures> Measure(Runtime& runtime, const WideAreaCase& given) {
   load->RunUntil(cluster, runtime.Now() + (given.surge_per_second > 0 ? kAfterSurge : kCoolDown));
 
   if (const Time from = runtime.Now(); given.dead_return || given.surge_per_second > 0) {
-    if (given.dead_return) figures.until_all_serve = Revive(cluster, *load, dying);
+    if (given.dead_return) Revive(cluster, *load, dying, given.between_starts, figures);
     load->RunUntil(cluster, from + kAfterSurge);
     const Time until = runtime.Now();
     load->RunUntil(cluster, until + kCoolDown);
@@ -284,12 +300,14 @@ std::string Describe(const WideAreaCase& given, const WideAreaFigures& figures) 
   if (given.replaces_validator)
     text += fmt::format("; commits paused for {} ms", figures.longest_pause / 1ms);
   if (given.dead_return) {
-    text += fmt::format("; all serve after {} ms, with a p99 of {} ms meanwhile",
-                        figures.until_all_serve / 1ms, figures.later_p99 / 1ms);
+    text += fmt::format("; all serve after {} ms and {} terms, with a p99 of {} ms meanwhile",
+                        figures.until_all_serve / 1ms, figures.terms_until_all_serve,
+                        figures.later_p99 / 1ms);
   }
   if (given.surge_per_second > 0) {
-    text += fmt::format("; {:.0f} tx/s refused; from 2 s later, p99 {} ms",
-                        figures.refused_per_second, figures.later_p99 / 1ms);
+    text += fmt::format("; {:.0f} tx/s refused, {:.0f} sent to the stub; from 2 s later, p99 {} ms",
+                        figures.refused_per_second, figures.offered_per_second,
+                        figures.later_p99 / 1ms);
   }
   return text;
 }

@@ -34,6 +34,9 @@ struct WideAreaCase {
   std::size_t dying_validators = 0;
   // They start again when it ends, and the load goes on until all serve.
   bool dead_return = false;
+  Duration between_starts{};
+  // A submission is sent again when it has waited this long.
+  Duration patience = std::chrono::seconds(30);
   // More load during the measured time. What is refused is then not sent again.
   double surge_per_second = 0;
   // When the measured time begins, a change puts the first follower in a validator's place.
@@ -54,6 +57,7 @@ struct WideAreaFigures {
   // Of the 2 s that begin 2 s after a surge, or of the time until the dead serve again.
   Duration later_p99{};
   Duration until_all_serve{};
+  std::uint64_t terms_until_all_serve = 0;
   Duration longest_pause{};  // Between two new certificates, in the measured time.
   // How far the last follower is behind the certified version when the measured time ends.
   std::uint64_t follower_lag_versions = 0;
@@ -64,6 +68,7 @@ struct WideAreaFigures {
   // The blocks in answers to Wants, in copies of the load before compression.
   double stub_repairs = 0;
   double validator_repairs = 0;
+  double offered_per_second = 0;  // The transfers that were sent to the stub, repeats included.
 };
 
 // Fails if the network does not start, or the oracle finds a violation.

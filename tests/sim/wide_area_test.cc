@@ -52,6 +52,7 @@ TEST(WideArea, WhatTheLinksCannotTakeIsRefused) {
   EXPECT_GT(figures.transfers_per_second, 3'800);
   EXPECT_GT(figures.refused_per_second, 3'000);
   EXPECT_LT(figures.later_p99, 1s);
+  EXPECT_LT(figures.offered_per_second, 1.25 * figures.transfers_per_second);
 }
 
 TEST(WideArea, AThirdLosePowerAndReturn) {
@@ -65,6 +66,19 @@ TEST(WideArea, AThirdLosePowerAndReturn) {
   EXPECT_LT(figures.p99, 1s);
   EXPECT_LT(figures.follower_lag_versions, 64);
   EXPECT_LT(figures.until_all_serve, 20s);
+}
+
+TEST(WideArea, StartsThatAreSpreadOutShareOneChangeOfTerm) {
+  const WideAreaFigures figures = Measure({.validators = 16,
+                                           .fan_out = 4,
+                                           .transfers_per_second = 500,
+                                           .dying_validators = 5,
+                                           .dead_return = true,
+                                           .between_starts = 400ms,
+                                           .warm_up = 1s,
+                                           .measured = 1s});
+  EXPECT_EQ(figures.terms_until_all_serve, 1);
+  EXPECT_LT(figures.until_all_serve, 10s);
 }
 
 TEST(WideArea, AChangeOfValidatorsPausesCommitsForUnderASecond) {

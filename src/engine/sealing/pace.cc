@@ -41,7 +41,8 @@ WorkerPool* BackgroundPace::Hurry(std::size_t wanted_threads) {
 void BackgroundPace::WatchCommits(Time now) {
   if (now - watched_at_ < kWatch) return;
   const Duration busy = busy_time_();
-  commits_are_busy_ = 2 * (busy - busy_when_watched_) > now - watched_at_;
+  commits_are_busy_ = 2 * (busy - busy_when_watched_) > now - watched_at_ ||
+                      (site_.options.commits_are_urgent && site_.options.commits_are_urgent());
   busy_when_watched_ = busy;
   watched_at_ = now;
 }

@@ -15,7 +15,7 @@ namespace tallyfold {
 //
 // Work that has much to do may hurry: it gets up to half as many threads as the engine has, and no
 // rests, for as long as commits are busy less than half of the time. Whatever it takes from them
-// makes them busier, and so ends that.
+// makes them busier, and so ends that. So does the host, while commits are urgent.
 //
 // Any thread may call Yield, Stop and stopping. One at a time may call the rest.
 class BackgroundPace {

@@ -82,6 +82,16 @@ TEST(BackgroundPace, HurriesOnHalfTheThreadsUnlessCommitsAreBusy) {
   });
 }
 
+TEST(BackgroundPace, DoesNotHurryWhileCommitsAreUrgent) {
+  Simulate(8, [](Paced& paced) {
+    EXPECT_EQ(paced.Hurry(8), 4);
+    paced.site.options.commits_are_urgent = [] { return true; };
+    paced.Pass(1s, 0);
+    EXPECT_EQ(paced.RestedMs(), 2000);
+    EXPECT_EQ(paced.Hurry(8), 1);
+  });
+}
+
 TEST(BackgroundPace, AStopEndsEveryWorkersRest) {
   Simulate(16, [](Paced& paced) {
     paced.Overwork();

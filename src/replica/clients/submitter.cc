@@ -12,8 +12,6 @@ namespace {
 
 // Stands for what a submission costs beside its transactions, and so bounds their number.
 constexpr std::size_t kEntryOverheadBytes = 1024;
-// Offered and not yet placed. It is also the most that one recall can send again.
-constexpr std::size_t kOfferedBytes = std::size_t{4} << 20;
 // How long a submission may have waited for a block before more are refused, in takeover times.
 constexpr int kLongestQueue = 2;
 // How far back a whole block's search may have to read, and how much of that is one step.
@@ -22,6 +20,10 @@ constexpr std::uint64_t kVersionsPerStep = 256;
 
 // How long a whole block that cannot be offered may hold up others.
 Duration LongestHold(const Timing& timing) { return timing.takeover / 2; }
+
+Status Backlogged() {
+  return Error(Code::kOverloaded, "the network is not keeping up with submissions");
+}
 
 Status Overdue(bool in_lookup, bool safe_to_repeat) {
   if (!in_lookup) {
@@ -59,7 +61,7 @@ void Submitter::Submit(Request request) {
   }
   if (IsBacklogged(context_.runtime.Now())) {
     ++context_.counters.submissions_overloaded;
-    return request.done(Error(Code::kOverloaded, "the network is not keeping up with submissions"));
+    return request.done(Backlogged());
   }
   // Its answer would come late, and more than two thirds of the validators do not lag.
   if (const Duration lag = lag_.Lag(context_.runtime.Now());
@@ -122,6 +124,7 @@ void Submitter::OnPlacements(NodeId from, const wire::Placements& message) {
   }
   for (; !offered_.empty() && offered_.front().placed; ++first_unplaced_) {
     offered_bytes_ -= offered_.front().entry->bytes;
+    window_.NotePlaced(offered_.front().entry->bytes, now);
     offered_.pop_front();
     recall_at_ = now + 2 * context_.timing.retry;
   }
@@ -157,6 +160,7 @@ void Submitter::Drive(Time now, const Engine* engine, Term term) {
     acknowledged_ = std::min(acknowledged_, fence_.version);
   }
   if (large_bytes_ > 0) ShareBlocks();
+  window_.Age(now);
   if (engine != nullptr) {
     const Version committed = committer_.chain().base().version;
     lag_.Update(now, committed, acknowledged_);
@@ -175,8 +179,8 @@ void Submitter::Drive(Time now, const Engine* engine, Term term) {
     if (term <= term_ && !epoch_ends_ && !committer_.ending()) OfferUnsent(now, *engine);
   }
   if (!offered_.empty() && now >= recall_at_) {
-    context_.messenger.Send(stub_, wire::Recall{stream()});
     recalled_below_ = first_unplaced_ + offered_.size();
+    context_.messenger.Send(stub_, wire::Recall{stream(), recalled_below_});
     recall_at_ = now + 2 * context_.timing.retry;
   }
   if (now >= expire_at_) {
@@ -236,7 +240,8 @@ void Submitter::BeginStream(Term term, NodeId stub) {
 }
 
 void Submitter::OfferUnsent(Time now, const Engine& engine) {
-  while (term_ != Term{0} && !unsent_.empty() && offered_bytes_ < kOfferedBytes) {
+  while (term_ != Term{0} && !unsent_.empty()) {
+    if (offered_bytes_ >= window_.Bytes(context_.genesis.validators.size())) return ShedStale(now);
     // The stub may send a whole block back, and then nothing must have passed it.
     if (!offered_.empty() && offered_.back().entry->is_whole()) return;
     const EntryPointer entry = unsent_.begin()->second;
@@ -256,6 +261,17 @@ void Submitter::OfferUnsent(Time now, const Engine& engine) {
     offered_.push_back({entry, now});
     offered_bytes_ += entry->bytes;
     SendOffer(first_unplaced_ + offered_.size() - 1);
+  }
+}
+
+// In a queue that moves, what has used a third of its time here would be ordered about when its
+// client gives up, and so would everything behind it.
+void Submitter::ShedStale(Time now) {
+  while (window_.is_moving() && !unsent_.empty()) {
+    const EntryPointer entry = unsent_.begin()->second;
+    if (entry->offers > 0 || 2 * (now - entry->queued_at) < entry->request.deadline - now) return;
+    ++context_.counters.submissions_overloaded;
+    Finish(entry, Backlogged());
   }
 }
 
@@ -349,7 +365,7 @@ void Submitter::ShareBlocks() {
 void Submitter::SendOffer(std::uint64_t number) {
   const Entry& entry = *offered_[number - first_unplaced_].entry;
   // The stub would only make it wait, and this node needs the memory. A recall sends it later.
-  if (entry.bytes > kOfferedBytes && committer_.HoldsDearBlock()) return;
+  if (entry.bytes > OfferWindow::kMostBytes && committer_.HoldsDearBlock()) return;
   const Submission& submission = entry.request.submission;
   context_.messenger.Send(
       stub_, wire::Offer{stream(), number, submission.whole_block_after, entry.transactions(),

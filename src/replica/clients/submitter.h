@@ -27,6 +27,7 @@
 #include <utility>
 #include <vector>
 
+#include "replica/clients/offer_window.h"
 #include "replica/clients/search_marks.h"
 #include "replica/commit/committer.h"
 #include "replica/commit/lag_meter.h"
@@ -127,6 +128,7 @@ class Submitter {
   void AskForMissedOrigins(const wire::Bulletin& bulletin);
   void BeginStream(Term term, NodeId stub);
   void OfferUnsent(Time now, const Engine& engine);
+  void ShedStale(Time now);
   bool AnswerRepeatedChange(const EntryPointer& entry);
   bool RefuseIfHeldTooLong(const EntryPointer& entry, Time now);
   bool MustWait(const EntryPointer& entry, const Engine& engine);
@@ -169,6 +171,7 @@ class Submitter {
   SearchMarks marks_;
   std::uint64_t jumps_ = 0;  // The committer's, when searches last began afresh.
   LagMeter lag_;
+  OfferWindow window_{context_.timing};
   Time expire_at_ = Time::min();
   std::map<Version, Time> first_asked_;  // Of validators, whose requests it holds.
   std::pair<Term, Version> origins_checked_;

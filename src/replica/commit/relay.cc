@@ -30,8 +30,8 @@ bool Relay::OnBulletin(NodeId from, const wire::Bulletin& bulletin, const wire::
   PassOn(bulletin, bytes);
 
   if (!news_ || id > std::pair{news_->term, news_->serial}) {
-    news_ = {bulletin.term, bulletin.serial,    bulletin.stub,          from,
-             now,           bulletin.certified, bulletin.links_are_full};
+    news_ = {bulletin.term, bulletin.serial,    bulletin.stub,           from,
+             now,           bulletin.certified, bulletin.links_are_full, bulletin.quorum_is_bare};
     parent_heard_ = now;
     if (bulletin.ready) ready_at_ = now;
   }

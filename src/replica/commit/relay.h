@@ -41,6 +41,7 @@ class Relay {
     Time heard;
     Version certified{};
     bool links_are_full = false;
+    bool quorum_is_bare = false;
   };
   const std::optional<News>& news() const { return news_; }
   std::optional<NodeId> LiveStub(Time now) const;

@@ -36,12 +36,14 @@ constexpr int kMostRestDoublings = 8;
 constexpr std::string_view kNoSource =
     "no member that answers holds them. It fetches them as soon as one does";
 
-EngineOptions EngineOptionsOf(const Context& context, const std::atomic<bool>& stopping) {
+EngineOptions EngineOptionsOf(const Context& context, const std::atomic<bool>& stopping,
+                              const std::atomic<bool>& urgent) {
   EngineOptions options = context.options.engine;
   options.ledger = context.options.genesis.LedgerHash();
   options.validators = context.options.genesis.ValidatorsHash();
   options.await_repair = true;
   options.should_stop = [&stopping] { return stopping.load(); };
+  options.commits_are_urgent = [&urgent] { return urgent.load(); };
   return options;
 }
 
@@ -79,7 +81,7 @@ bool IsDamaged(const Engine& engine) {
 
 Storage::Storage(Context& context)
     : context_(context),
-      options_(EngineOptionsOf(context, cancelled_)),
+      options_(EngineOptionsOf(context, cancelled_, urgent_)),
       backfill_ended_(context.runtime.NewCondition()) {}
 
 Storage::~Storage() { StopBackfill(); }

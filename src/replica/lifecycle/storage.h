@@ -36,6 +36,8 @@ class Storage {
   void SetSharing(bool sharing) { sharing_ = sharing; }
   // Slows the serving of peers while this node's own commits fall behind.
   void SetLate(bool late) { late_ = late; }
+  // Keeps sealing from hurrying.
+  void SetUrgent(bool urgent) { urgent_ = urgent; }
   // The lease of its snapshot is renewed only while it gets on (S5).
   void SetAdvancing(bool advancing) { advancing_ = advancing; }
   LeaseHolders lease_holders() const {
@@ -105,6 +107,7 @@ class Storage {
 
   Context& context_;
   std::atomic<bool> cancelled_ = false;  // For good. Changes under mutex_.
+  std::atomic<bool> urgent_ = false;
   const EngineOptions options_;
   std::unique_ptr<DirectoryLock> directory_watch_;
   std::unique_ptr<Engine> owned_engine_;
