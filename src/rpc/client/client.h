@@ -11,6 +11,7 @@
 #include <utility>
 #include <vector>
 
+#include "rpc/client/hedges.h"
 #include "rpc/client/node_ranking.h"
 #include "rpc/endpoint.h"
 #include "rpc/identity.h"
@@ -42,9 +43,10 @@ struct ClientOptions {
   bool hedge = false;
   // As the book learns of handovers, new validators join `nodes`, and retired ones leave it.
   bool follows_validators = false;
-  // Copies of these options share these two.
+  // Copies of these options share these three.
   std::shared_ptr<CardBook> book;
   std::shared_ptr<NodeRanking> ranking = std::make_shared<NodeRanking>();
+  std::shared_ptr<Hedges> hedges = std::make_shared<Hedges>();
 };
 
 // Sends each request to the node that answered last, and fails over to the others. So a request may
@@ -97,6 +99,8 @@ class Client {
   // The node that gave the last reply, or whose reply is being checked. It is asked first.
   std::size_t current() const { return current_; }
   const Endpoint& current_node() const { return options_.nodes[current_]; }
+  // Connects to the current node ahead of a request, if that works within an attempt's time.
+  void Connect();
   // Only a hint, since another client's nodes may be those of another epoch.
   void MoveTo(std::size_t node);
   // A large reply takes as long as a large request, and its copies crowd a link as much.
