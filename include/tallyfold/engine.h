@@ -283,7 +283,7 @@ class Engine {
   // It works after version 0 has gone, unless the engine was restored and never given the proof, or
   // was pruned by release 0.3.0 or an earlier one. Then it is kPruned.
   virtual Result<OpeningProof> ProveOpening(Version anchor) const = 0;
-  // The roots of the shards at `count` versions, for another engine's FetchLostHistory.
+  // The roots of the shards at up to `count` versions, for another engine's FetchLostHistory.
   virtual Result<ByteList> ShardRoots(Version first, std::size_t count) const = 0;
   // Of the latest recovery, which is also logged.
   virtual RecoveryReport recovery_report() const = 0;

@@ -52,7 +52,7 @@ class LocalEngine final : public Engine {
 
   Result<ByteList> ShardRoots(Version first, std::size_t count) const override {
     TF_ASSIGN(const Gate::Pass pass, gate().EnterAt(first));
-    return ReadShardRoots(*pass, first, count);
+    return ReadShardRoots(gate(), *pass, first, count);
   }
 
   Result<ReadBackProgress> ReadBack(std::uint64_t ticket) override {

@@ -11,20 +11,6 @@
 #include "sync/snapshot_sync.h"
 
 namespace tallyfold {
-namespace {
-
-// No hash covers a root's shape, so one that is empty or a leaf is believed only with its entries.
-Status CheckSmallShard(Source& source, Duration timeout, const Header& header, std::size_t shard,
-                       const Subtree& root) {
-  const Prefix prefix = Prefix::Nth(shard, kShardBits);
-  TF_ASSIGN(const Chunk chunk, source.ReadChunk({header.version, prefix, kPageBytes}, timeout));
-  TF_TRY(CheckChunk(chunk, prefix, header));
-  if (chunk.prefix == prefix && RootOf(chunk.entries, kShardBits) == root) return {};
-  return Error(Code::kCorrupt, "got a wrong root for shard {} at version {}", shard,
-               Number(header.version));
-}
-
-}  // namespace
 
 PeerRepair::PeerRepair(SyncSession& session, const Header& anchor, Version newest)
     : session_(session), anchor_(anchor), newest_(newest) {}
@@ -86,15 +72,7 @@ Result<ByteList> PeerRepair::FetchShardRoots(std::span<const Header> headers) {
   session_.pool().Reconsider();
   TF_TRY(session_.pool().Ask([&](Source& source, Duration timeout) -> Result<std::size_t> {
     TF_ASSIGN(encoded, source.ReadShardRoots({headers.front().version, headers.size()}, timeout));
-    TF_ASSIGN(const auto roots, sealed::CheckShardRoots(encoded, headers));
-    for (std::size_t i = 0; i < roots.size(); ++i) {
-      for (std::size_t shard = 0; shard < kShardCount; ++shard) {
-        const Subtree& root = roots[i][shard];
-        if (root.shape == Subtree::Shape::kInner || (i > 0 && roots[i - 1][shard] == root))
-          continue;
-        TF_TRY(CheckSmallShard(source, timeout, headers[i], shard, root));
-      }
-    }
+    TF_TRY(sealed::CheckShardRoots(encoded, headers).status());
     return encoded.bytes().size();
   }));
   return encoded;

@@ -8,6 +8,7 @@
 #include "faults/scenarios.h"
 #include "log/log.h"
 #include "sealed/policy.h"
+#include "sealed/records/boundary.h"
 
 namespace tallyfold {
 namespace {
@@ -456,6 +457,32 @@ TEST(LostHistory, WhatNobodyHasIsReportedAndTheRestStaysReadable) {
     }
     EXPECT_THAT(rig.engine().statistics().damage, IsEmpty());
     EXPECT_FALSE(ReadsBackWhole(rig));
+  });
+}
+
+TEST(LostHistory, RootsOfShardsWithOneEntryComeInSeveralReplies) {
+  CrashRig::Run(Options(1, 16), [](CrashRig& rig) {
+    ASSERT_OK(Age(rig, 1));
+    ASSERT_OK(rig.Open());
+    std::string key = "alone";
+    const KeyValues state = rig.model().StateAt(rig.model().tip());
+    while (ModelEntries(state, Prefix::Of(ModelSha256(key), kShardBits)).size() > 0) key += '.';
+    const Version first = Next(rig.model().tip());
+    constexpr std::size_t kVersions = 40;
+    for (std::size_t i = 0; i < kVersions; ++i) {
+      TestBlock block;
+      block.AddTransaction({{key, std::to_string(i)}});
+      ASSERT_OK(rig.Commit(block));
+    }
+    std::vector<Header> headers;
+    for (Version at = first; at <= rig.model().tip(); at = Next(at))
+      headers.push_back(rig.model().header(at));
+    for (std::span<const Header> rest = headers; !rest.empty();) {
+      const ByteList reply = *rig.engine().ShardRoots(rest.front().version, rest.size());
+      ASSERT_OK(sealed::CheckShardRoots(reply, rest));
+      EXPECT_LT(reply.size(), kVersions);
+      rest = rest.subspan(reply.size());
+    }
   });
 }
 

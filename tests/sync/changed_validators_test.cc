@@ -68,9 +68,9 @@ void LoseRecords(TestNode& node, std::size_t first_index) {
   ASSERT_TRUE(Eventually(node.runtime(), [&] { return !node.engine().statistics().is_whole(); }));
 }
 
-TEST(ChangedValidators, TwoNodesThatLostDifferentRecordsMendEachOther) {
-  Simulate(1, [](Runtime& runtime) {
-    ChangingLedger ledger(runtime, 200);
+void MendEachOther(std::size_t accounts) {
+  Simulate(1, [&](Runtime& runtime) {
+    ChangingLedger ledger(runtime, accounts);
     ServingLedger fork(runtime, {.seed = 2, .accounts = 20, .versions = 20});
     EngineOptions options = ChangingLedger::Options();
     options.tuning.seal_interval_ms = UINT32_MAX;
@@ -101,6 +101,10 @@ TEST(ChangedValidators, TwoNodesThatLostDifferentRecordsMendEachOther) {
     }
   });
 }
+
+TEST(ChangedValidators, TwoNodesThatLostDifferentRecordsMendEachOther) { MendEachOther(200); }
+
+TEST(ChangedValidators, TwoNodesWithNearlyEmptyShardsMendEachOther) { MendEachOther(20); }
 
 TEST(ChangedValidators, ASnapshotOfOneEpochCatchesUpIntoTheNextAndIsSealed) {
   Simulate(1, [](Runtime& runtime) {

@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "engine/sealing/sealed_ledger.h"
+#include "engine/sealing/sealed_state.h"
 
 namespace tallyfold {
 namespace {
@@ -12,6 +13,23 @@ namespace {
 // A version is held as it was stored or sent, decoded, and encoded again.
 constexpr std::uint64_t kCopies = 4;
 constexpr std::uint64_t kLeastLentBytes = 4 << 20;
+// A reply ends after this many reads of the state, so that it comes in time.
+constexpr std::size_t kMostLeafReads = 32;
+
+// It needs no records of the version, which may be lost while the file after it is whole.
+Result<sealed::OnlyEntry> OnlyEntryOf(const Gate& gate, const View& view, Version version,
+                                      std::size_t shard) {
+  const Prefix prefix = Prefix::Nth(shard, kShardBits);
+  StoreSet& stores = view.StoresAt(version);
+  TF_ASSIGN(const std::optional<Chunk> chunk,
+            view.IsLogged(version) ? stores.Watch(stores.state().Export(version, prefix, 0))
+                                   : SealedState(gate, view).Export(version, prefix, 0));
+  if (!chunk || chunk->entries.size() != 1) {
+    return Error(Code::kCorrupt, "shard {} does not give its root at version {}", shard,
+                 Number(version));
+  }
+  return sealed::OnlyEntry{chunk->entries.key_hashes[0], Sha256(chunk->entries.values[0])};
+}
 
 }  // namespace
 
@@ -118,14 +136,18 @@ Result<sealed::Boundary> OldVersions::StateAt(Version version) {
   return end;
 }
 
-Result<ByteList> ReadShardRoots(const View& view, Version first, std::size_t count) {
+Result<ByteList> ReadShardRoots(const Gate& gate, const View& view, Version first,
+                                std::size_t count) {
   if (count > Number(view.marker->version()) - Number(first) + 1) {
     return Error(Code::kNotYetCommitted, "{} versions from {} on are not all committed", count,
                  Number(first));
   }
   SealedLedger files(view);
   ByteList encoded;
-  for (Version version = first; encoded.size() < count; version = Next(version)) {
+  sealed::OnlyEntries leaves;
+  std::size_t leaf_reads = 0;
+  for (Version version = first; encoded.size() < count && leaf_reads < kMostLeafReads;
+       version = Next(version)) {
     const Result<sealed::Boundary> end = files.EndOf(version);
     if (!view.IsLogged(version)) TF_TRY(end.status());
     sealed::ShardRoots roots = end.ok() ? end->shard_roots : sealed::ShardRoots();
@@ -138,7 +160,13 @@ Result<ByteList> ReadShardRoots(const View& view, Version first, std::size_t cou
                 stores.Watch(history->ReadChanges(version, 1, [](Version, const Write&) {})));
       roots[shard] = logged.front();
     }
-    encoded.Add(sealed::EncodeShardRoots(roots));
+    for (std::size_t shard = 0; shard < kShardCount; ++shard) {
+      if (roots[shard].shape != Subtree::Shape::kLeaf || roots[shard] == leaves[shard].root())
+        continue;
+      TF_ASSIGN(leaves[shard], OnlyEntryOf(gate, view, version, shard));
+      ++leaf_reads;
+    }
+    encoded.Add(sealed::EncodeShardRoots(roots, leaves));
   }
   return encoded;
 }

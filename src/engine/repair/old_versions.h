@@ -47,6 +47,7 @@ class OldVersions {
 };
 
 // Engine::ShardRoots, which is the other end of that.
-Result<ByteList> ReadShardRoots(const View& view, Version first, std::size_t count);
+Result<ByteList> ReadShardRoots(const Gate& gate, const View& view, Version first,
+                                std::size_t count);
 
 }  // namespace tallyfold

@@ -6,25 +6,40 @@
 
 namespace tallyfold::sealed {
 
-std::string EncodeShardRoots(const ShardRoots& roots) {
+std::string EncodeShardRoots(const ShardRoots& roots, const OnlyEntries& leaves) {
   std::string out;
-  for (const Subtree& root : roots) {
+  for (std::size_t shard = 0; shard < kShardCount; ++shard) {
+    const Subtree& root = roots[shard];
     PutByte(out, static_cast<std::uint8_t>(root.shape));
-    if (!root.empty()) PutHash(out, root.hash);
+    if (root.shape == Subtree::Shape::kInner) {
+      PutHash(out, root.hash);
+    } else if (root.shape == Subtree::Shape::kLeaf) {
+      PutHash(out, leaves[shard].key_hash);
+      PutHash(out, leaves[shard].value_hash);
+    }
   }
   return out;
 }
 
 Result<std::vector<ShardRoots>> CheckShardRoots(const ByteList& encoded,
                                                 std::span<const Header> headers) {
-  if (encoded.size() != headers.size()) return Error(Code::kCorrupt, "got other shard roots");
-  std::vector<ShardRoots> all(headers.size());
+  std::vector<ShardRoots> all(std::min(encoded.size(), headers.size()));
+  if (all.empty() || all.size() < encoded.size())
+    return Error(Code::kCorrupt, "got other shard roots");
   for (std::size_t i = 0; i < all.size(); ++i) {
     Reader reader(encoded[i]);
-    for (Subtree& root : all[i]) {
-      root.shape = static_cast<Subtree::Shape>(reader.ReadByte());
-      if (root.shape > Subtree::Shape::kInner) reader.Fail();
-      if (!root.empty()) root.hash = reader.ReadHash();
+    for (std::size_t shard = 0; shard < kShardCount; ++shard) {
+      const auto shape = static_cast<Subtree::Shape>(reader.ReadByte());
+      if (shape == Subtree::Shape::kInner) {
+        all[i][shard] = Subtree::Inner(reader.ReadHash());
+        if (all[i][shard].hash == Hash{}) reader.Fail();
+      } else if (shape == Subtree::Shape::kLeaf) {
+        const OnlyEntry entry{reader.ReadHash(), reader.ReadHash()};
+        if (ShardOf(entry.key_hash) != shard) reader.Fail();
+        all[i][shard] = entry.root();
+      } else if (shape != Subtree::Shape::kEmpty) {
+        reader.Fail();
+      }
     }
     if (JoinLevel(all[i]).hash != headers[i].state_root) reader.Fail();
     TF_TRY(reader.Finish("shard roots"));

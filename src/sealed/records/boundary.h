@@ -18,12 +18,23 @@
 
 namespace tallyfold::sealed {
 
-// No hash covers a shape, so a header proves these only as far as they are inner nodes.
+// No hash covers a shape, so a peer can pass a leaf off as an inner node. Its hash is still right.
+// Compare these by their hashes, and take an inner node's shape from what is rebuilt under it.
 using ShardRoots = std::array<Subtree, kShardCount>;
 
-// As nodes exchange them: for each shard its shape (byte) and, unless it is empty, its hash.
-std::string EncodeShardRoots(const ShardRoots& roots);
-// kCorrupt unless there are as many as headers, and each gives its header's state root.
+// What the root of a shard with one entry is the hash of.
+struct OnlyEntry {
+  Hash key_hash;
+  Hash value_hash;
+
+  Subtree root() const { return Subtree::Leaf(LeafHash(key_hash, value_hash)); }
+};
+using OnlyEntries = std::array<OnlyEntry, kShardCount>;
+
+// As nodes exchange them: for each shard its shape (byte), and an inner node's hash or a leaf's two
+// hashes. A leaf floats, so only those show that it is one, and of which shard.
+std::string EncodeShardRoots(const ShardRoots& roots, const OnlyEntries& leaves);
+// The roots of the first header, and perhaps of later ones. kCorrupt unless the headers prove them.
 Result<std::vector<ShardRoots>> CheckShardRoots(const ByteList& encoded,
                                                 std::span<const Header> headers);
 

@@ -192,6 +192,30 @@ TEST_F(StateTest, ALeafThatIsClaimedForAnotherShardIsNotBelieved) {
   EXPECT_TRUE(HasCode(ProveSnapshot(*snapshot, roots[ShardOf(key_hash)]), Code::kCorrupt));
 }
 
+TEST_F(StateTest, ShardRootsFromAPeerAreRefusedUnlessEachHashIsInItsPlace) {
+  const OnlyEntry entry{ModelSha256(KeysOfShard(4, 1)[0]), ModelSha256("value")};
+  OnlyEntries leaves;
+  leaves.fill(entry);
+  ShardRoots truth;
+  truth[0] = Subtree::Inner(ModelSha256("many"));
+  truth[4] = entry.root();
+  const Header header{.state_root = JoinLevel(truth).hash};
+  const auto check = [&](const ShardRoots& roots) {
+    EXPECT_EQ(JoinLevel(roots).hash, header.state_root);
+    ByteList encoded;
+    encoded.Add(EncodeShardRoots(roots, leaves));
+    return CheckShardRoots(encoded, std::array{header, header});
+  };
+  EXPECT_TRUE(*check(truth) == std::vector{truth});
+  EXPECT_TRUE(HasCode(CheckShardRoots({}, {&header, 1}), Code::kCorrupt));
+
+  std::array lies = {truth, truth, truth};
+  std::swap(lies[0][4], lies[0][5]);
+  lies[1][0] = Subtree::Leaf(JoinLevel(std::span(truth).first(4)).hash);
+  lies[2][1] = Subtree::Inner({});
+  for (const ShardRoots& lie : lies) EXPECT_TRUE(HasCode(check(lie), Code::kCorrupt));
+}
+
 TEST_F(StateTest, ASnapshotThatLacksOrAddsAKeyIsRefused) {
   Grow(5);
   List(*Seal(1, 5));
