@@ -49,7 +49,7 @@ It hashes every key in the shard's log to find the bucket's. After 64 such mends
 
 - **A lost file stays in the catalog,** and one change replaces it. Giving it up would have made a gap for every reader, and deleted the pieces that were still whole.
 - **The existing requests to peers were not enough,** though the plan said so. Records hold each version's 16 shard roots, which nothing else keeps, and two round trips a version would be slower than a distant ledger grows. So there is a request for roots, and batches of history can carry records.
-- **A root that is not an inner node is checked against its entries,** since no hash covers a shape.
+- **A root that is a leaf comes with the two hashes behind it,** since no hash covers a shape. Fetching its entry instead [stalled](../bugs/nearly-empty-shards-stalled-mending.md). An inner root is [believed only for its hash](../bugs/a-leaf-passed-off-as-an-inner-root.md).
 - **The host's thread fetches records, and the sealer only publishes them.** A silent peer would otherwise hold up sealing and rollbacks.
 - **The scrub of sealed files moved from the sealer to the main scrub.** A peer's read-back, which licenses a resync, would otherwise have vouched for the logs alone.
 

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "base/coding.h"
 #include "disk/files.h"
 #include "engine/marker.h"
 #include "engine/sealing/catalog_files.h"
@@ -151,6 +152,24 @@ bool ReadsBackWhole(CrashRig& rig) {
   return progress.stage == ReadBackProgress::Stage::kWhole;
 }
 
+// Each leaf among the roots becomes an inner node, wherever that gives the same state root.
+ByteList CallLeavesInner(const ByteList& reply, std::span<const Header> headers) {
+  std::vector<sealed::ShardRoots> all = *sealed::CheckShardRoots(reply, headers);
+  ByteList lies;
+  for (sealed::ShardRoots& roots : all) {
+    Reader reader(reply[lies.size()]);
+    sealed::OnlyEntries leaves;
+    for (std::size_t shard = 0; shard < kShardCount; ++shard) {
+      if (reader.ReadByte() != 0) leaves[shard].key_hash = reader.ReadHash();
+      if (roots[shard].shape != Subtree::Shape::kLeaf) continue;
+      leaves[shard].value_hash = reader.ReadHash();
+      if (!roots[shard ^ 1].empty()) roots[shard].shape = Subtree::Shape::kInner;
+    }
+    lies.Add(sealed::EncodeShardRoots(roots, leaves));
+  }
+  return lies;
+}
+
 // Another node, which starts only if it is asked for more than the genesis could give.
 class Peer final : public RepairSource {
  public:
@@ -168,11 +187,15 @@ class Peer final : public RepairSource {
   }
   Result<ByteList> FetchShardRoots(std::span<const Header> headers) override {
     TF_TRY(Follow(rig_, model_, model_.tip()));
-    return rig_.engine().ShardRoots(lies ? Version{0} : headers.front().version, headers.size());
+    TF_ASSIGN(
+        const ByteList reply,
+        rig_.engine().ShardRoots(lies ? Version{0} : headers.front().version, headers.size()));
+    return calls_leaves_inner ? CallLeavesInner(reply, headers) : reply;
   }
 
   Version floor{};
   bool lies = false;
+  bool calls_leaves_inner = false;
   std::size_t fetched = 0;
 
  private:
@@ -483,6 +506,24 @@ TEST(LostHistory, RootsOfShardsWithOneEntryComeInSeveralReplies) {
       EXPECT_LT(reply.size(), kVersions);
       rest = rest.subspan(reply.size());
     }
+  });
+}
+
+TEST(LostHistory, APeerThatCallsLeavesInnerHarmsNeitherReadsNorPruning) {
+  CrashRig::Run(Options(1, 40), [](CrashRig& rig) {
+    ASSERT_OK(Age(rig));
+    Removes(Kind::kRecords)(rig);
+    Peer peer(rig);
+    peer.calls_leaves_inner = true;
+    ASSERT_OK(Mend(rig, peer));
+    ExpectMended(rig);
+    rig.Stop();
+    rig.engine_options().retained_versions = Number(rig.model().tip()) - 8;
+    ASSERT_OK(rig.Open());
+    ASSERT_OK(rig.CommitBlocks(1));
+    ASSERT_OK(rig.engine().Compact());
+    EXPECT_EQ(rig.engine().floor(), Version{9});
+    ExpectMended(rig);
   });
 }
 

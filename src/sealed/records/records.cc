@@ -24,6 +24,14 @@ std::string PlaceOf(Version version, std::uint32_t index) {
   return place;
 }
 
+// Where two files were merged, their shard roots may differ in shapes that change no hash.
+bool Continues(const Boundary& end, const Boundary& start) {
+  return start == end ||
+         (start.header == end.header && start.frontier == end.frontier && start.MatchesHeader() &&
+          std::ranges::equal(start.shard_roots, end.shard_roots, {}, &Subtree::hash,
+                             &Subtree::hash));
+}
+
 std::string LabelOf(const Boundary& start) {
   std::string label = PlaceOf(start.version(), start.index());
   PutFixed64(label, start.frontier.size());
@@ -207,7 +215,7 @@ Status Records::Prove(const Hash& last_header, const std::function<Status(const 
     TF_TRY(TryEach(workers, parts.size(), pass));
     for (const Part& part : parts) {
       const Boundary& start = part.start;
-      if (at ? start != *at : start.version() != claim.first || !start.CanStartFile()) {
+      if (at ? !Continues(*at, start) : start.version() != claim.first || !start.CanStartFile()) {
         return wrong;
       }
       if (!at && (HeaderHash(start.header) != claim.parent_header ||

@@ -70,7 +70,7 @@ Status ProveSnapshot(const Table& snapshot, const Subtree& shard_root) {
     last = key_hash;
     TF_ASSIGN(found, cursor.Next());
   }
-  if (!found && hasher.Finish() == shard_root) return {};
+  if (!found && hasher.Finish().hash == shard_root.hash) return {};
   const std::string& path = snapshot.sectors().path();
   return Error(Code::kCorrupt, "{} does not give its shard's root", path).At({.file = path});
 }

@@ -216,6 +216,52 @@ TEST_F(StateTest, ShardRootsFromAPeerAreRefusedUnlessEachHashIsInItsPlace) {
   for (const ShardRoots& lie : lies) EXPECT_TRUE(HasCode(check(lie), Code::kCorrupt));
 }
 
+// The records of version 1 call a shard with one entry inner, as a peer may have.
+struct FalselyInnerRoot : StateTest {
+  void SetUp() override {
+    TestBlock block;
+    for (const std::size_t shard : {kShard - 1, kShard + 0, kShard + 1})
+      block.AddTransaction({{KeysOfShard(shard, 1)[0], "value"}});
+    model.Apply(block);
+    at = Version{1};
+    roots = After(1).shard_roots;
+    ASSERT_EQ(std::exchange(roots[kShard].shape, Subtree::Shape::kInner), Subtree::Shape::kLeaf);
+    RangeSealer sealer = *RangeSealer::Begin(workshop, After(0));
+    ASSERT_OK(sealer.Add(model.header(at), roots, model.block(at).records));
+    List(*sealer.Finish());
+  }
+
+  ShardRoots roots;
+};
+
+TEST_F(FalselyInnerRoot, GivesTheTrueProofsAndChunks) {
+  StateTree tree(roots, *this);
+  for (std::size_t shard = kShard - 1; shard <= kShard + 1; ++shard) {
+    for (const std::string& key : KeysOfShard(shard, 8)) {
+      const Result<StateProof> proof = tree.Prove(ModelSha256(key));
+      ASSERT_OK(proof);
+      EXPECT_TRUE(*proof == model.Prove(at, key));
+      for (const std::size_t length : {3, 4, 5, 256}) {
+        const Prefix prefix = Prefix::Of(ModelSha256(key), length);
+        EXPECT_TRUE(*tree.Export(prefix, SIZE_MAX) == model.Export(at, prefix));
+      }
+    }
+  }
+}
+
+TEST_F(FalselyInnerRoot, DoesNotCondemnAGoodSnapshot) {
+  EXPECT_OK(ProveSnapshot(*Open<Table>(*Snapshot(kShard, 1)), roots[kShard]));
+}
+
+TEST_F(FalselyInnerRoot, DoesNotStopMerging) {
+  // With a large version, pieces are copied as they are.
+  TestBlock block;
+  block.AddTransaction({{"large", std::string(kRecordsPieceBytes, 'v')}});
+  model.Apply(block);
+  List(*Seal(2, 2));
+  EXPECT_OK(MergeListed(workshop, catalog.Series(Kind::kRecords)));
+}
+
 TEST_F(StateTest, ASnapshotThatLacksOrAddsAKeyIsRefused) {
   Grow(5);
   List(*Seal(1, 5));

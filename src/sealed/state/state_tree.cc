@@ -86,7 +86,7 @@ Result<std::span<const Subtree>> StateTree::ChildrenAt(const Path& path) {
     parts_.splice(parts_.begin(), parts_, kept);
   } else {
     TF_ASSIGN(Part built, Build(path.end));
-    if (built.nodes[1] != path.node) return WrongAt(path.end);
+    if (built.nodes[1].hash != path.node.hash) return WrongAt(path.end);
     if (parts_.size() == kMostParts) parts_.pop_back();
     parts_.push_front(std::move(built));
   }
@@ -99,6 +99,11 @@ Result<StateTree::Path> StateTree::Descend(const Prefix& target, std::optional<b
     const bool has_arrived = path.end.length >= target.length;
     if (has_arrived && !then_right) break;
     TF_ASSIGN(const std::span<const Subtree> children, ChildrenAt(path));
+    if (!JoinIsInner(children[0].shape, children[1].shape)) {
+      // The records have the right hash for this shard, under a false shape.
+      path.node = Join(children[0], children[1]);
+      break;
+    }
     bool right = has_arrived ? *then_right : target.bits.Bit(path.end.length);
     if (has_arrived && children[right ? 1 : 0].empty()) right = !right;
     path.end = path.end.Child(right);

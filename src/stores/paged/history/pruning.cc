@@ -71,7 +71,7 @@ Status CheckReadsBack(const Shard& shard, const Base& fresh, std::string_view ou
   TF_ASSIGN(const std::vector<Place> places, PlacesOf(shard.place(), outline));
   const Result<Subtree> root = RootOnDisk(fresh, places, interrupted);
   if (root.status().code() != Code::kCorrupt) TF_TRY(root.status());
-  if (root.ok() && *root == wanted) return {};
+  if (root.ok() && root->hash == wanted.hash) return {};
   return Error(Code::kIo, "the new base of version {} does not read back as it was written",
                Number(fresh.version()));
 }
