@@ -10,11 +10,23 @@ namespace tallyfold {
 namespace {
 
 constexpr std::size_t kNumberedPlaces = 10;
+constexpr std::size_t kIbanPlaces = 22;
 constexpr std::size_t kDigitsPerWord = 16;
 
 // Writes `value` in the last places of the text.
 void FillFromEnd(char* text, std::size_t places, std::uint64_t value, std::uint64_t base) {
   for (; places > 0; --places, value /= base) text[places - 1] = "0123456789abcdef"[value % base];
+}
+
+// Each has a bank code of its own, so they pack worse than real ones.
+void AppendIban(std::string& out, std::uint64_t index) {
+  constexpr std::uint64_t kBankCodes = 100'000'000;
+  constexpr std::uint64_t kCountryAsDigits = 131'400;  // "DE00", by ISO 13616.
+  const std::uint64_t account = Mix(index + kGoldenGamma) % kBankCodes * kMaxGenerated + index;
+  std::array<char, kIbanPlaces> name{'D', 'E'};
+  FillFromEnd(&name[2], 2, 98 - (account % 97 * 1'000'000 + kCountryAsDigits) % 97, 10);
+  FillFromEnd(&name[4], kIbanPlaces - 4, account, 10);
+  out.append(name.data(), name.size());
 }
 
 }  // namespace
@@ -23,6 +35,7 @@ void GeneratedNames::Append(std::string& out, std::uint64_t index) const {
   if (!prefix.empty()) out += prefix;
   std::array<char, kMostNameDigits> name;
   if (digits == 0) {
+    if (ibans) return AppendIban(out, index);
     name[0] = 'n';
     FillFromEnd(&name[1], kNumberedPlaces, index, 10);
     out.append(name.data(), 1 + kNumberedPlaces);
@@ -44,8 +57,9 @@ std::string GeneratedNames::operator()(std::uint64_t index) const {
 }
 
 std::optional<std::uint64_t> GeneratedNames::IndexOf(std::string_view name) const {
+  const std::size_t lead = ibans ? kIbanPlaces - kNumberedPlaces : 1;
   const std::string_view number =
-      name.substr(std::min(prefix.size() + (digits == 0 ? 1 : 0), name.size()), kDigitsPerWord);
+      name.substr(std::min(prefix.size() + (digits == 0 ? lead : 0), name.size()), kDigitsPerWord);
   std::uint64_t index = 0;
   std::from_chars(number.data(), number.data() + number.size(), index, digits == 0 ? 10 : 16);
   if (digits != 0) index = Unmix(index) - kGoldenGamma;

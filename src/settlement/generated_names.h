@@ -20,6 +20,7 @@ inline constexpr std::size_t kMostNameDigits = 256;
 struct GeneratedNames {
   std::size_t digits = 0;
   std::string_view prefix;  // Goes before each. The text must outlive the names.
+  bool ibans = false;       // In place of numbered names, German IBANs that end with the index.
 
   // The index is below kMaxGenerated. No two indexes give the same name.
   void Append(std::string& out, std::uint64_t index) const;

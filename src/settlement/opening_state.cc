@@ -179,7 +179,8 @@ Status CheckLists(const OpeningState& lists, const OpeningState& opening) {
 }
 
 std::uint64_t OpeningState::GeneratedBalance(std::uint64_t index) const {
-  if (generated_names.digits == 0 || generated_balance < 2) return generated_balance;
+  const bool numbered = generated_names.digits == 0 && !generated_names.ibans;
+  if (numbered || generated_balance < 2) return generated_balance;
   return generated_balance - Mix(~index) % (generated_balance / 2);
 }
 

@@ -67,6 +67,23 @@ TEST(OpeningState, NamesOfHexDigitsAreDistinctAndGiveTheirIndexBack) {
   EXPECT_EQ(GeneratedNames{16}(0), "e220a8397b1dcdaf");
 }
 
+TEST(OpeningState, GeneratedIbansHaveTheirCheckDigitsAndGiveTheirIndexBack) {
+  const GeneratedNames names{.prefix = "bank/", .ibans = true};
+  for (const std::uint64_t index : {0UL, 1UL, 77UL, kMaxGenerated - 1}) {
+    std::string name = names(index);
+    ASSERT_EQ(name.size(), 27U);
+    ASSERT_TRUE(name.starts_with("bank/DE"));
+    int remainder = 0;
+    for (const char digit : name.substr(9) + "1314" + name.substr(7, 2)) {
+      remainder = (remainder * 10 + digit - '0') % 97;
+    }
+    EXPECT_EQ(remainder, 1) << name;
+    EXPECT_EQ(names.IndexOf(name), index);
+    name[10] ^= 1;
+    EXPECT_EQ(names.IndexOf(name), std::nullopt);
+  }
+}
+
 TEST(OpeningState, NamesOfHexDigitsComeWithScatteredBalances) {
   OpeningState opening{.generated_accounts = 500, .generated_names = {64}};
   const EntryList entries = *MakeGenesisState("test", opening)->read(Prefix());

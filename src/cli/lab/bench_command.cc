@@ -12,6 +12,7 @@
 #include "cli/program.h"
 #include "disk/batch_reader.h"
 #include "lab/bench/load.h"
+#include "merkle/sha256.h"
 #include "node/host/console.h"
 #include "node/host/process.h"
 #include "rpc/services/node_status.h"
@@ -22,10 +23,14 @@ namespace {
 
 using bench::Work;
 
+constexpr std::size_t kMostPrefixBytes = 128;
+
 struct BenchOptions {
   std::string directory;
   std::uint64_t accounts = 1'000'000;
   std::uint64_t name_digits = 0;
+  std::string name_prefix;
+  bool ibans = false;
   std::uint64_t memory_bytes = std::uint64_t{1} << 30;
   std::string skew = "zipf";
   std::uint64_t block_transactions = 2000;
@@ -156,6 +161,10 @@ class Benchmark {
     }
     if (options_.name_digits != 0)
       member.genesis.ledger_id += fmt::format("-hex{}", options_.name_digits);
+    if (options_.ibans) member.genesis.ledger_id += "-ibans";
+    if (!options_.name_prefix.empty()) {
+      member.genesis.ledger_id += "-" + ToHex(Sha256(options_.name_prefix)).substr(0, 8);
+    }
     opening.rules = traffic_options_.rules();
     if (opening.rules.number > 0) member.genesis.ledger_id += "-" + options_.work;
     TF_ASSIGN(member.genesis.state, MakeGenesisState(member.genesis.ledger_id, opening));
@@ -245,14 +254,22 @@ Status Bench(const BenchOptions& options, const ProgramContext& context) {
       {"deletes", Work::kDeletes},     {"signed", Work::kSigned}, {"groups", Work::kGroups}};
   bench::TrafficOptions traffic{.work = works.at(options.work),
                                 .keys = options.accounts,
-                                .names = {options.name_digits},
+                                .names = {options.name_digits, options.name_prefix, options.ibans},
                                 .skew = options.skew == "zipf" ? Skew::kZipf : Skew::kUniform,
                                 .drift_transactions = options.drift_transactions,
                                 .block_transactions = options.block_transactions,
                                 .seed = options.seed};
+  if (options.ibans && options.name_digits != 0) {
+    return Error(Code::kInvalid, "give either --ibans or --name-digits");
+  }
+  if (options.name_prefix.size() > (traffic.work == Work::kSigned ? 0 : kMostPrefixBytes)) {
+    return Error(Code::kInvalid, "--name-prefix takes up to {} bytes, and signed work takes none",
+                 kMostPrefixBytes);
+  }
   if (traffic.work == Work::kSigned) traffic.names.prefix = bench::kOwnedNames;
   if (traffic.uses_records()) traffic.record_bytes = options.record_bytes;
-  if (traffic.block_transactions * (32 + 2 * options.name_digits + traffic.record_bytes) >
+  if (traffic.block_transactions *
+          (32 + 2 * (options.name_digits + options.name_prefix.size()) + traffic.record_bytes) >
       kMaxBlockBytes) {
     return Error(Code::kInvalid,
                  "a block of that many transactions would be over the limit of 64 MiB");
@@ -289,6 +306,8 @@ void AddBenchCommand(Command program, const ProgramContext& context) {
       .Between(0, 1000);
   command.Add("--name-digits", options->name_digits, "Names are this many random hex digits")
       .Between(kLeastNameDigits, kMostNameDigits);
+  command.AddFlag("--ibans", options->ibans, "Names are IBANs");
+  command.Add("--name-prefix", options->name_prefix, "Every name starts with this").Named("TEXT");
   command.Add("--seed", options->seed, "Picks the traffic");
   command.AddFlag("--json", options->json, "Print JSON");
   command.Add("--work", options->work, "What each transaction does")
