@@ -16,6 +16,7 @@ each design decision, with the options that lost and their figures. Both record 
 - [Rebuilding the tree and the cache](decisions/rebuilt-tree.md)
 - [Following the large case to the disk's limit](decisions/disk-limit.md)
 - [Opening a ledger with a billion accounts](decisions/opening-a-billion.md)
+- [Running a billion accounts](decisions/running-a-billion.md)
 - [The commit's path outside the tree](decisions/commit-path.md)
 - [Hashing](decisions/hashing.md)
 - [Executing a block](decisions/execution.md)
