@@ -196,6 +196,27 @@ TEST(ColdTier, AnOlderImageChangesNothingThere) {
   });
 }
 
+TEST(ColdTier, ACloneThatTheNodeHasLeftBehindDeletesNothingThoughNoFileHasMovedSince) {
+  RunWithColdFiles([](CrashRig& rig) {
+    const DiskImage clone = rig.Image();
+    const Model model = rig.model();
+    const std::vector<std::string> files = PathsWith(rig, ".sealed", kCold);
+    rig.Stop();
+    rig.engine_options().hot_versions = 1000;
+    ASSERT_OK(rig.Recover());
+    ASSERT_OK(rig.CommitBlocks(1));
+    rig.runtime().Sleep(70s);
+
+    RestoreImage(rig, clone);
+    rig.Expect(model, model.tip(), /*acknowledged=*/true);
+    rig.engine_options().retained_versions = 1;
+    ASSERT_OK(rig.Recover());
+    ASSERT_OK(SealInRounds(rig, 4));
+    EXPECT_EQ(PathsWith(rig, ".sealed", kCold), files);
+    EXPECT_TRUE(HasCode(SealedOf(rig).cold_error, Code::kMismatch));
+  });
+}
+
 TEST(ColdTier, AnotherNodeWithACopyOfTheDataDeletesNothingThere) {
   for (const char* const directory : {kCold, ""}) {
     RunWithColdFiles([&](CrashRig& rig) {

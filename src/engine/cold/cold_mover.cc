@@ -44,7 +44,7 @@ Status ColdMover::Step() {
   if (now < retry_at_ || (!is_set && files_.catalog().Pin()->cold().moves == 0)) return {};
   Round round = Plan();
   round.only_looks = !is_set || (is_tidy_ && round.to_delete.empty() && round.to_confirm.empty() &&
-                                 round.to_copy.empty());
+                                 round.to_copy.empty() && !round.claims);
   if (round.only_looks && now < look_at_) return {};
   look_at_ = now + kLookInterval;
   round_ = std::move(round);
@@ -70,6 +70,8 @@ ColdMover::Round ColdMover::Plan() const {
     }
   }
   const std::shared_ptr<const OverallMarker> marker = gate_.marker();
+  round.claims = round.catalog.cold().moves > 0 && marker->version() != claimed_for_ &&
+                 site_.runtime.Now() >= claim_at_;
   const std::uint64_t newest = Number(marker->version());
   // Execution follows the logs' own horizons, which trail the marker's.
   Version horizon = marker->version();
@@ -84,6 +86,7 @@ ColdMover::Round ColdMover::Plan() const {
 }
 
 Status ColdMover::Work(Round& round) {
+  const bool claims = std::exchange(round.claims, false);
   if (round.only_looks) {
     if (std::ranges::none_of(round.catalog.listed(), &ListedFile::is_cold)) return {};
     const Status read =
@@ -96,6 +99,10 @@ Status ColdMover::Work(Round& round) {
   }
   TF_TRY(TidyColdFolder(*disk_, round.catalog, round.to_delete));
   round.released.assign(round.to_delete.begin(), round.to_delete.end());
+  if (claims) {
+    TF_ASSIGN(const std::uint64_t free_bytes, disk_->FreeBytes(round.catalog.cold().path));
+    round.claims = free_bytes >= kSpareBytes / 2;
+  }
 
   // One bad file holds no other back.
   Status damage;
@@ -182,7 +189,15 @@ Status ColdMover::Conclude(const Round& round) {
     change.cold = {cold.cold_folder, catalog->cold().moves + 1, cold.identity.low};
     compared_.insert(cold.identity);
   }
-  return change.cold ? publisher_.Publish(change) : Status();
+  if (round.claims && round.status.ok() && !change.cold) {
+    change.cold = {round.catalog.cold().path, round.catalog.cold().moves + 1,
+                   site_.runtime.Random()};
+    is_tidy_ = false;
+  }
+  if (!change.cold) return {};
+  claimed_for_ = gate_.marker()->version();
+  claim_at_ = site_.runtime.Now() + kLookInterval;
+  return publisher_.Publish(change);
 }
 
 }  // namespace tallyfold

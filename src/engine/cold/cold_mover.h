@@ -39,6 +39,8 @@ class ColdMover {
     std::vector<Move> to_confirm;  // Published, with the hot file still there.
     std::vector<sealed::ListedFile> to_copy;
     bool only_looks = false;  // So that an absent volume is reported before anyone needs it.
+    // A move of no files, which shuts out the copies of the data directory that lack its commits.
+    bool claims = false;
 
     std::optional<sealed::ColdFolder> new_folder;
     std::vector<sealed::Identity> released;  // For Publisher::Release.
@@ -64,6 +66,8 @@ class ColdMover {
   bool is_tidy_ = false;
   Time retry_at_{};
   Time look_at_{};
+  Time claim_at_{};
+  Version claimed_for_ = stores_.opened_at().version();
   std::set<sealed::Identity> compared_;  // The cold files that the last round copied.
 
   Round round_;  // The thread's, until it has ended.
