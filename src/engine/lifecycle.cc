@@ -71,7 +71,8 @@ Status Lifecycle::Abort() {
   if (session_ != nullptr && !HoldsReserves() && phase() == Phase::kLive &&
       session_->committer->error().ok() &&
       session_->committer->prepared() == gate_->marker()->commit_point()) {
-    return session_->committer->Latch(TakeReserve());
+    TF_TRY(session_->committer->Latch(TakeReserve()));
+    return HoldsReserves() ? Status() : KeepMakingRoom();
   }
   return Restart({});
 }
@@ -375,12 +376,30 @@ Status Lifecycle::AdmitBlock() {
   return disk_full_;
 }
 
+// A size prunes logs only if sealing cannot shrink them.
+Room Lifecycle::SealForRoom() {
+  if (!site_->options.retained_bytes || session_->sealer == nullptr) return Room::kFull;
+  const Result<bool> got_further = session_->sealer->SealForRoom();
+  return got_further.ok() && !*got_further ? Room::kFullBeyondSealing : Room::kFull;
+}
+
+Status Lifecycle::KeepMakingRoom() {
+  Upkeep& upkeep = *session_->upkeep;
+  if (!site_->options.retained_bytes || upkeep.retention().is_asked_for_logs()) return {};
+  const Room room = SealForRoom();
+  if (!upkeep.AwaitHorizons().ok()) return {};
+  TF_TRY(session_->committer->Latch(TakeReserve()));
+  if (room == Room::kFullBeyondSealing && !HoldsReserves()) upkeep.retention().CountLogs();
+  upkeep.Wake();
+  return {};
+}
+
 void Lifecycle::StartUpkeep() {
-  auto upkeep = std::make_unique<Upkeep>(
-      *site_, *session_->stores, *gate_, *session_->committer, scrub_counters_, read_backs_,
-      /*disk_full=*/was_full_ || !HoldsReserves(),
-      std::bind_front(&Lifecycle::KeepReserves, this, std::ref(*session_->stores)));
   session_->sealer = Sealer::Start(*session_->stores, *gate_, *session_->committer);
+  const Room room = was_full_ || !HoldsReserves() ? SealForRoom() : Room::kEnough;
+  auto upkeep = std::make_unique<Upkeep>(
+      *site_, *session_->stores, *gate_, *session_->committer, scrub_counters_, read_backs_, room,
+      std::bind_front(&Lifecycle::KeepReserves, this, std::ref(*session_->stores)));
   const std::lock_guard lock(mutex_);
   session_->upkeep.swap(upkeep);
 }

@@ -73,6 +73,8 @@ class Lifecycle {
   Result<Archives> WithNextArchive();
   Status GiveUpNextArchive();
   Status CheckSameDirectory() const;
+  Room SealForRoom();
+  Status KeepMakingRoom();
 
   // Any thread may call these.
   const Site& ArchiveSite(std::size_t depth);

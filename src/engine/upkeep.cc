@@ -59,7 +59,7 @@ Status RemoveArchiveUpTo(const Site& site, Version floor) {
 }  // namespace
 
 Upkeep::Upkeep(const Site& site, StoreSet& stores, Gate& gate, Committer& committer,
-               ScrubCounters& counters, ReadBacks& read_backs, bool disk_full,
+               ScrubCounters& counters, ReadBacks& read_backs, Room room,
                std::function<Status(bool)> keep_reserve)
     : site_(site),
       stores_(stores),
@@ -68,7 +68,8 @@ Upkeep::Upkeep(const Site& site, StoreSet& stores, Gate& gate, Committer& commit
       counters_(counters),
       read_backs_(read_backs),
       keep_reserve_(std::move(keep_reserve)),
-      in_a_hurry_(disk_full),
+      retention_(stores, room == Room::kFullBeyondSealing),
+      in_a_hurry_(room != Room::kEnough),
       files_to_drop_(stores.opened_at().floor > Version{0}),
       woken_(site.runtime.NewCondition()),
       thread_(site.runtime.Spawn("upkeep", [this] { Run(); })) {}

@@ -29,17 +29,20 @@ struct ScrubCounters {
   std::atomic<std::uint64_t> checked_bytes = 0;
 };
 
+enum class Room : std::uint8_t { kEnough, kFull, kFullBeyondSealing };
+
 // Any thread may call it.
 class Upkeep {
  public:
   // It calls `keep_reserve` with each look at the files.
   Upkeep(const Site& site, StoreSet& stores, Gate& gate, Committer& committer,
-         ScrubCounters& counters, ReadBacks& read_backs, bool disk_full,
+         ScrubCounters& counters, ReadBacks& read_backs, Room room,
          std::function<Status(bool is_pruning)> keep_reserve);
   // Cuts short the step that is under way, and waits for it.
   ~Upkeep();
 
   void OnCommitted();
+  Retention& retention() { return retention_; }
   // Waits, for a few seconds at most, until pruning has had its first step. For one thread.
   void AwaitFirstPrune();
   // Has it look for work now.
@@ -78,7 +81,7 @@ class Upkeep {
   const std::function<Status(bool)> keep_reserve_;
 
   // For the thread.
-  Retention retention_{stores_};
+  Retention retention_;
   bool in_a_hurry_;             // The disk was full, so even one version is worth pruning at once.
   bool freeing_space_ = false;  // Lack of space has raised the floor, so files go without a rest.
   bool files_to_drop_;

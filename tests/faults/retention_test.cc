@@ -117,6 +117,31 @@ TEST(Retention, ASizeSparesLogsThatWillFitOnceTheyAreSealed) {
   });
 }
 
+TEST(Retention, ASizeOnAFullDiskSparesThemToo) {
+  CrashRig::Run({.history = kSmallHistory}, [](CrashRig& rig) {
+    constexpr std::uint64_t kLimitBytes = 1 << 20;
+    EngineOptions& options = rig.engine_options();
+    options.memory_bytes = 256 << 20;
+    options.tuning.segment_bytes = 1 << 20;
+    options.tuning.seal_interval_ms = UINT32_MAX;
+    ASSERT_OK(SealInRounds(rig, 0));
+    while (rig.engine().statistics().disk_bytes < 6 * kLimitBytes) ASSERT_OK(rig.CommitBlocks(8));
+    rig.Stop();
+    const Quota full{.bytes = rig.disk().Usage()->bytes};
+    options.retained_bytes = kLimitBytes;
+    ASSERT_OK(rig.disk().SetQuota(full));
+    ASSERT_OK(rig.Recover());
+    ASSERT_TRUE(HasCode(rig.CommitBlocks(300), Code::kDiskFull));
+    for (int tries = 0; tries == 0 || !rig.CommitBlocks(1).ok(); ++tries) {
+      ASSERT_LT(tries, 4);
+      ASSERT_OK(rig.Recover());
+      rig.runtime().Sleep(20s);
+    }
+    EXPECT_EQ(rig.engine().floor(), Version{0});
+    rig.RecoverAndCheck();
+  });
+}
+
 TEST(Retention, ASizeLeavesOutTheSnapshotsOfTheCurrentState) {
   CrashRig::Run({.history = kSmallHistory}, [](CrashRig& rig) {
     ASSERT_OK(SealInRounds(rig, 0));

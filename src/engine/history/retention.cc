@@ -21,17 +21,19 @@ Version Retention::WantedFloor(const OverallMarker& marker, bool in_a_hurry) {
   const bool is_due = held > retained && held - retained >= stride;
   const Version floor{Number(marker.floor) + (is_due ? held - retained : 0)};
   if (!options.retained_bytes) return floor;
-  // Sealing shrinks logs up to a hundredfold, so their size says little of what will fit. They
-  // count only where nothing seals them, and once on a full disk, which may have no room for
-  // sealing.
-  const bool is_first_look = !std::exchange(has_looked_, true);
-  counts_logs_ = stores_.state().HistoryOf(0) == nullptr || (in_a_hurry && is_first_look);
-  return std::max(floor, FloorForSize(marker, *options.retained_bytes));
+  const bool makes_room = is_asked_for_logs_ && !std::exchange(has_counted_logs_, true);
+  counts_logs_ = makes_room || stores_.state().HistoryOf(0) == nullptr;
+  if (makes_room) measured_at_bytes_ = 0;
+  // Sealing shrinks the rest once it has room, and logs are freed by the segment.
+  const std::uint64_t most_bytes =
+      makes_room ? 2 * kStoreCount * options.tuning.segment_bytes : UINT64_MAX;
+  return std::max(floor, FloorForSize(marker, *options.retained_bytes, most_bytes));
 }
 
 // Only what lies above the floor counts. Files go some time after the floor has passed them, and
 // counting those would raise it again and again for the same bytes.
-Version Retention::FloorForSize(const OverallMarker& marker, std::uint64_t limit_bytes) {
+Version Retention::FloorForSize(const OverallMarker& marker, std::uint64_t limit_bytes,
+                                std::uint64_t most_pruned_bytes) {
   const std::shared_ptr<const sealed::Catalog> catalog = stores_.sealed().catalog().Pin();
   std::uint64_t total_bytes = sealed::BytesOf(catalog->listed());
   for (const Store* store : stores_.stores()) total_bytes += counts_logs_ ? store->disk_bytes() : 0;
@@ -41,10 +43,13 @@ Version Retention::FloorForSize(const OverallMarker& marker, std::uint64_t limit
   }
   measured_at_bytes_ = total_bytes;
   std::uint64_t low = Number(marker.floor);
-  if (HistoryBytesFrom(*catalog, marker.floor) > limit_bytes) {
+  if (const std::uint64_t held_bytes = HistoryBytesFrom(*catalog, marker.floor);
+      held_bytes > limit_bytes) {
+    const std::uint64_t kept_bytes =
+        held_bytes - std::min(held_bytes - limit_bytes / 5 * 4, most_pruned_bytes);
     for (std::uint64_t high = Number(marker.version()); low < high;) {
       const std::uint64_t middle = low + (high - low) / 2;
-      if (HistoryBytesFrom(*catalog, Version{middle}) <= limit_bytes / 5 * 4) {
+      if (HistoryBytesFrom(*catalog, Version{middle}) <= kept_bytes) {
         high = middle;
       } else {
         low = middle + 1;

@@ -118,6 +118,18 @@ Status Sealer::SealAll() {
   return horizons_.RaiseNow(committed);
 }
 
+Result<bool> Sealer::SealForRoom() {
+  const std::shared_ptr<const OverallMarker> before = gate_.marker();
+  const std::lock_guard lock(step_mutex_);
+  goal_ = before->version();
+  Status status = ShortenLogs();
+  if (status.ok()) status = horizons_.RaiseNow(before->version());
+  pace_.EndRest();
+  if (status.code() == Code::kIo) return status;
+  const std::shared_ptr<const OverallMarker> after = gate_.marker();
+  return after->horizons != before->horizons || after->catalog != before->catalog;
+}
+
 // Under load the other steps take long, and a lost folder may have held thousands of files.
 Status Sealer::Mend() {
   for (const Time until = site_.runtime.Now() + kTurnOfMending; site_.runtime.Now() < until;) {

@@ -25,6 +25,8 @@ class Sealer {
 
   // Seals what is committed and raises the horizons, on the caller's thread.
   Status SealAll();
+  // The same for one range, after which its own thread goes on. Says whether that got any further.
+  Result<bool> SealForRoom();
 
  private:
   Sealer(StoreSet& stores, Gate& gate, Committer& committer);
