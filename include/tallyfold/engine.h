@@ -94,8 +94,8 @@ struct EngineOptions {
   bool prunes() const { return retained_versions || retained_bytes; }
 };
 
-// The options of the second engine that holds the history below a restored engine's floor. Its
-// memory is a share of the first engine's, which leaves that much unused.
+// The options of an archive: the second engine in which releases before 0.4.0 kept the history
+// below a restored engine's floor.
 EngineOptions ArchiveOptions(const EngineOptions& options);
 
 inline constexpr std::size_t kMaxCertificateBytes = std::size_t{256} << 10;
@@ -289,7 +289,7 @@ class Engine {
   virtual RecoveryReport recovery_report() const = 0;
   // Does no I/O.
   virtual EngineStatistics statistics() const = 0;
-  // With a ticket of zero, has the scrub read back every store and archive from the start, whatever
+  // With a ticket of zero, has the scrub read back every store from the start, whatever
   // its pace and even if it is off. With the ticket that this gives, says how far it has got.
   virtual Result<ReadBackProgress> ReadBack(std::uint64_t ticket) = 0;
   // Loads what a later block will touch. The hashes are ascending and distinct.
@@ -354,11 +354,8 @@ class Engine {
   // Any thread may call it.
   virtual Status Compact() = 0;
 
-  // Serves the history below the floor from the engine that ArchiveOptions describes, which must
-  // be closed, and must have committed exactly this engine's floor. Any thread may call it.
-  virtual Status AttachArchive() = 0;
-  // Durably gives up the attached archives, and then deletes them in the background, with any
-  // inside them. Any thread may call it.
+  // Durably gives up an archive that an earlier release attached, and then deletes it in the
+  // background. Any thread may call it.
   virtual Status DropArchive() = 0;
 
   // Restoring. WriteChunk may run on several threads, for prefixes that do not overlap.

@@ -123,7 +123,6 @@ class LocalEngine final : public Engine {
   Status Repair(RepairSource* peers) override { return lifecycle_.Repair(peers); }
   Status Discard() override { return lifecycle_.Discard(); }
   Status Compact() override { return lifecycle_.Compact(); }
-  Status AttachArchive() override { return lifecycle_.AttachArchive(); }
   Status DropArchive() override { return lifecycle_.DropArchive(); }
 
   Status FetchLostHistory(RepairSource& peers) override {
@@ -147,7 +146,7 @@ class LocalEngine final : public Engine {
     if (phase() != Phase::kEmpty) TF_TRY(Discard());
     TF_ASSIGN(Session* const session, lifecycle_.Writable(Phase::kEmpty));
     TF_TRY(session->loader->BeginRestore(target));
-    // Opened again, the stores leave memory for an archive, which version 0 never has.
+    // Opened again, the stores leave memory for filling in, which version 0 never needs.
     return target.committed.header.version == Version{0} ? Status() : Abort();
   }
 

@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "base/check.h"
-#include "sealed/policy.h"
 
 namespace tallyfold {
 namespace {
@@ -17,15 +16,6 @@ Status Pruned(Version version, Version floor) {
 }
 
 }  // namespace
-
-StoreSet& View::StoresAt(Version version) const {
-  StoreSet* found = stores;
-  if (!HasArchive()) return *found;
-  for (const std::shared_ptr<StoreSet>& archive : archives->open) {
-    if (version <= archive->opened_at().version()) found = archive.get();
-  }
-  return *found;
-}
 
 Gate::Gate(Runtime& runtime) : runtime_(runtime), changed_(runtime.NewCondition()) {
   view_.marker = std::make_shared<const OverallMarker>();
@@ -40,7 +30,6 @@ Gate::Pass::Pass(Pass&& other) noexcept
 
 Gate::Pass::~Pass() {
   if (gate_ == nullptr) return;
-  view_ = {};  // So that a reader is never the last owner of the archive.
   const std::lock_guard lock(gate_->mutex_);
   const bool awaited = gate_->closed_ || gate_->era_ != era_;
   if (--gate_->passes_[era_] == 0 && awaited) gate_->changed_->NotifyAll();
@@ -72,7 +61,7 @@ Result<Gate::Pass> Gate::EnterAt(Version version, std::optional<std::uint64_t> h
                  Number(version), Number(pass->marker->version()));
   }
   if (version < pass->floor() && pass->LacksArchive()) {
-    return Error(Code::kCorrupt, "version {} is in the archive, which cannot be opened",
+    return Error(Code::kUnavailable, "version {} is in an archive that has not been imported yet",
                  Number(version));
   }
   if (version < pass->floor()) return Pruned(version, pass->floor());
@@ -133,13 +122,7 @@ Gate::Summary Gate::Summarize() const {
   Summary summary{.committed = view_.marker->commit_point()};
   if (summary.committed) summary.floor = view_.floor();
   summary.archive_unopened = view_.LacksArchive();
-  if (view_.HasArchive()) summary.archive_bytes = archive_bytes_;
   return summary;
-}
-
-Archives Gate::archives() const {
-  const std::lock_guard lock(mutex_);
-  return view_.archives ? *view_.archives : Archives{};
 }
 
 void Gate::Publish(OverallMarker marker) {
@@ -147,19 +130,6 @@ void Gate::Publish(OverallMarker marker) {
   const std::lock_guard lock(mutex_);
   if (view_.marker->phase == Phase::kLive && shared->phase != Phase::kLive) ++view_.history;
   view_.marker.swap(shared);
-}
-
-void Gate::SetArchives(Archives archives) {
-  std::uint64_t bytes = 0;
-  for (const std::shared_ptr<StoreSet>& archive : archives.open) {
-    for (const Store* store : archive->stores()) bytes += store->disk_bytes();
-    bytes += sealed::BytesOf(archive->sealed().catalog().Pin()->listed());
-  }
-  std::shared_ptr<const Archives> shared;
-  if (!archives.open.empty()) shared = std::make_shared<const Archives>(std::move(archives));
-  const std::lock_guard lock(mutex_);
-  view_.archives.swap(shared);
-  archive_bytes_ = bytes;
 }
 
 bool Gate::is_closed() const {

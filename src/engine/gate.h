@@ -16,42 +16,23 @@
 
 namespace tallyfold {
 
-// The archives that are open, the newest first. Each ends with the floor of the one before it.
-struct Archives {
-  std::vector<std::shared_ptr<StoreSet>> open;
-  bool lacks_older = false;  // The last of them has an archive of its own, which is not open.
-};
-
 // What readers may see at one moment.
 struct View {
   std::shared_ptr<const OverallMarker> marker;
   StoreSet* stores = nullptr;
-  std::shared_ptr<const Archives> archives;  // Null if none is open.
   // Counts the times that every version was discarded, after which a number may be used again.
   std::uint64_t history = 0;
 
   // The rest need a live marker.
 
-  bool HasArchive() const { return archives && marker->archive == ArchiveState::kAttached; }
-  bool LacksArchive() const {
-    return marker->archive == ArchiveState::kAttached && (!archives || archives->lacks_older);
-  }
-  Version floor() const {
-    return HasArchive() ? archives->open.back()->opened_at().floor : marker->floor;
-  }
-  // An archive ends with the floor of the stores above it, and unlike them always has its records.
-  StoreSet& StoresAt(Version version) const;
-  // The lowest and the highest version of one of the sets that StoresAt gives.
-  Version FloorOf(const StoreSet& set) const {
-    return &set == stores ? marker->floor : set.opened_at().floor;
-  }
-  Version NewestOf(const StoreSet& set) const {
-    return &set == stores ? marker->version() : set.opened_at().version();
-  }
-  // The lowest version that all its logs hold. Older ones are only in sealed files.
-  Version LogFloorOf(const StoreSet& set) const {
-    return &set == stores ? marker->log_floor() : set.opened_at().log_floor();
-  }
+  // An earlier release kept older versions in an archive, which has yet to be imported.
+  bool LacksArchive() const { return marker->archive == ArchiveState::kAttached; }
+  Version floor() const { return marker->floor; }
+  StoreSet& StoresAt(Version) const { return *stores; }
+  Version FloorOf(const StoreSet&) const { return marker->floor; }
+  Version NewestOf(const StoreSet&) const { return marker->version(); }
+  // The lowest version that all the logs hold. Older ones are only in sealed files.
+  Version LogFloorOf(const StoreSet&) const { return marker->log_floor(); }
   bool IsLogged(Version version) const {
     return version == marker->version() || version >= LogFloorOf(StoresAt(version));
   }
@@ -92,7 +73,6 @@ class Gate : public std::enable_shared_from_this<Gate> {
   struct Summary {
     CommitPoint committed;
     CommitPoint floor;
-    std::uint64_t archive_bytes = 0;
     bool archive_unopened = false;
   };
   Summary Summarize() const;
@@ -100,9 +80,7 @@ class Gate : public std::enable_shared_from_this<Gate> {
   bool is_closed() const;
 
   // For the engine's own steps, which never run beside a Close.
-  Archives archives() const;
   void Publish(OverallMarker marker);
-  void SetArchives(Archives archives);
   // Holds new readers back, and waits for the rest. The stores may then be destroyed.
   void Close();
   // Each of these ends the wait.
@@ -141,7 +119,6 @@ class Gate : public std::enable_shared_from_this<Gate> {
   std::size_t era_ = 0;
   std::map<std::uint64_t, Leased> leases_;
   std::uint64_t next_lease_id_ = 0;
-  std::uint64_t archive_bytes_ = 0;
   Version claimed_floor_{};
 };
 

@@ -7,9 +7,7 @@
 #include "disk/files.h"
 #include "engine/directory/folders.h"
 #include "engine/directory/restore_record.h"
-#include "engine/history/archive.h"
 #include "engine/history/at_stake.h"
-#include "engine/history/space_margin.h"
 #include "engine/repair/frame_source.h"
 #include "engine/sealing/sealed_ledger.h"
 
@@ -33,7 +31,6 @@ Lifecycle::Lifecycle(std::unique_ptr<Site> site, Access access)
 
 Lifecycle::~Lifecycle() {
   EndSession();
-  gate_->SetArchives({});
   gate_->Refuse(Error(Code::kNotReady, "the engine has been closed"));
 }
 
@@ -59,7 +56,6 @@ Status Lifecycle::OpenReadOnly(const OverallMarker& marker, bool marker_copy_los
   report_ = std::move(survey.plan.report);
   report_.marker_copy_lost = marker_copy_lost;
   gate_->Publish(marker);
-  TF_TRY(ResumeArchives({}));
   gate_->Open(*session_->stores);
   return {};
 }
@@ -94,13 +90,8 @@ Status Lifecycle::Repair(RepairSource* peers) {
     gate_->ClaimFloor(Version{0});
   }
   if (repaired.ok()) return {};
-  // Damage to old versions need not keep the archives from being mended, nor the rest from being
-  // served until the next try.
-  const bool archives_wait = LacksSource(repaired) && !site_->damage.known().empty() &&
-                             gate_->marker()->archive == ArchiveState::kAttached;
-  if (!archives_wait || !Restart({.repair_archives = true, .peers = peers}).ok()) {
-    static_cast<void>(Restart({}));
-  }
+  // Damage to old versions need not keep the rest from being served until the next try.
+  static_cast<void>(Restart({}));
   return repaired;
 }
 
@@ -121,7 +112,6 @@ Status Lifecycle::Compact() {
 Status Lifecycle::Restart(const RecoveryRequest& request) {
   was_full_ = statistics().error.code() == Code::kDiskFull;
   EndSession();
-  if (request.repair || request.repair_archives || request.discard) gate_->SetArchives({});
 
   Status status = CheckSameDirectory();
   if (status.ok() && was_full_) status = reserve_.ReleaseIfNeeded();
@@ -173,13 +163,7 @@ void Lifecycle::EndSession() {
 Status Lifecycle::BeginSession(const RecoveryRequest& request) {
   RecoveryRequest informed = request;
   informed.last_durable = gate_->marker();
-  std::unique_ptr<RepairSource> archive;
-  if (request.repair && informed.last_durable->archive == ArchiveState::kAttached) {
-    archive = NewArchiveSource(ArchiveSite(0), request.peers);
-    informed.peers = archive.get();
-  }
   TF_ASSIGN(Recovered recovered, Recover(*site_, informed));
-  archive.reset();
   site_->runtime.Log(Severity::kInfo, recovered.report.ToString());
   gate_->Publish(recovered.marker);
   {
@@ -203,10 +187,6 @@ Status Lifecycle::BeginSession(const RecoveryRequest& request) {
     session_ = std::move(session);
     failure_ = {};
   }
-  // An archive that cannot be mended does not undo a repair of the main stores.
-  const Status resumed = ResumeArchives(request);
-  if (!(recovered.repaired || request.repair_archives) || !LacksSource(resumed)) TF_TRY(resumed);
-  if (!resumed.ok()) TF_TRY(ResumeArchives({}));
   if (phase() == Phase::kLive) {
     if (was_full_ && site_->options.prunes()) TF_TRY(ShardReserves::Lend(stores));
     TF_TRY(shard_reserves_.Keep(stores, site_->options.prunes()));
@@ -216,121 +196,6 @@ Status Lifecycle::BeginSession(const RecoveryRequest& request) {
   gate_->Open(stores);
   if (phase() == Phase::kLive) StartUpkeep();
   return {};
-}
-
-const Site& Lifecycle::ArchiveSite(std::size_t depth) {
-  const std::lock_guard lock(mutex_);
-  while (archive_sites_.size() <= depth) {
-    archive_sites_.push_back((archive_sites_.empty() ? site_ : archive_sites_.back())->Archive());
-  }
-  return *archive_sites_[depth];
-}
-
-Status Lifecycle::ResumeArchives(const RecoveryRequest& request) {
-  if (gate_->marker()->archive != ArchiveState::kAttached) {
-    gate_->SetArchives({});
-    const std::lock_guard lock(mutex_);
-    for (const std::unique_ptr<Site>& archive_site : archive_sites_) archive_site->damage.Clear();
-    return {};
-  }
-  while (true) {
-    const std::size_t depth = gate_->archives().open.size();
-    if (depth > 0 && !gate_->archives().lacks_older) return {};
-    TF_TRY(ResumeNextArchive(request));
-    if (gate_->archives().open.size() == depth) return {};
-  }
-}
-
-// An archive that is lost costs only the old history, so it never stops the engine.
-Status Lifecycle::ResumeNextArchive(const RecoveryRequest& request) {
-  const std::size_t depth = gate_->archives().open.size();
-  const Site& archive_site = ArchiveSite(depth);
-  const bool repair =
-      (request.repair || request.repair_archives) && !archive_site.damage.known().empty();
-  if (ArchiveMayBeAway(archive_site)) {
-    const Status away =
-        Error(Code::kCorrupt, "{} holds no archive: mount its volume, or remove it if that is lost",
-              archive_site.options.directory);
-    archive_site.damage.AddState(away);
-    return repair ? away : Status();
-  }
-  Status status;
-  if (repair) {
-    status = RepairAttachedArchive(archive_site, *session_->stores, request.peers);
-    const std::lock_guard lock(mutex_);
-    if (status.ok()) ++repairs_;
-  }
-  if (status.ok()) {
-    const Result<Archives> archives = WithNextArchive();
-    if (archives.ok()) gate_->SetArchives(*archives);
-    status = archives.status();
-  }
-  // Its volume may be dead, full or read-only beside a sound one for the main stores.
-  const bool volume_fails = status.code() == Code::kIo || status.code() == Code::kDiskFull;
-  if (!volume_fails && !ArchiveIsLost(status)) return status;
-  // Only an archive with nothing left in it is given up, to be fetched again (H1).
-  if (!repair || volume_fails || request.peers == nullptr || ArchiveHoldsData(archive_site)) {
-    if (archive_site.damage.known().empty()) archive_site.damage.AddState(status);
-    return repair ? Status(Code::kCorrupt, "in the archive: " + status.message()) : Status();
-  }
-  archive_site.damage.Clear();
-  return GiveUpNextArchive();
-}
-
-Result<Archives> Lifecycle::WithNextArchive() {
-  Archives archives = gate_->archives();
-  const bool first = archives.open.empty();
-  StoreSet& above = first ? *session_->stores : *archives.open.back();
-  const View alone{
-      .marker = first ? gate_->marker() : std::make_shared<const OverallMarker>(above.opened_at()),
-      .stores = &above};
-  const Site& archive_site = ArchiveSite(archives.open.size());
-  TF_ASSIGN(const Header floor, HeaderAtSeam(alone, archive_site));
-  TF_ASSIGN(std::shared_ptr<StoreSet> next, OpenArchive(archive_site, floor));
-  archives.lacks_older = next->opened_at().archive == ArchiveState::kAttached;
-  archives.open.push_back(std::move(next));
-  return archives;
-}
-
-Status Lifecycle::GiveUpNextArchive() {
-  Archives archives = gate_->archives();
-  if (archives.open.empty()) {
-    // Only markers are left. Calling it dropped would delete an archive that came back in time.
-    TF_TRY(RemoveArchive(site_->options, site_->disk, site_->identity()));
-    return session_->committer->Amend(
-        [](OverallMarker& marker) { marker.archive = ArchiveState::kNone; });
-  }
-  TF_TRY(MarkOlderArchive(ArchiveSite(archives.open.size() - 1), ArchiveState::kNone));
-  archives.lacks_older = false;
-  gate_->SetArchives(std::move(archives));
-  return {};
-}
-
-Status Lifecycle::AttachArchive() {
-  const std::lock_guard restart_lock(restart_mutex_);
-  TF_ASSIGN(Session* const session, Writable(Phase::kLive));
-  // The pass keeps the floor's files from a prune, and the marker's write checks the floor again.
-  TF_ASSIGN(const Gate::Pass pass, gate_->Enter());
-  const std::size_t depth = pass->archives ? pass->archives->open.size() : 0;
-  const Site& archive_site = ArchiveSite(depth);
-  if (depth > 0 && (site_->options.prunes() || !ArchiveHoldsData(archive_site))) return {};
-  TF_TRY(RecoverArchive(archive_site, {}));
-  TF_ASSIGN(const Archives archives, WithNextArchive());
-  if (depth > 0) TF_TRY(MarkOlderArchive(ArchiveSite(depth - 1), ArchiveState::kAttached));
-  Status attached;
-  TF_TRY(session->committer->Amend([&](OverallMarker& marker) {
-    if (marker.floor != archives.open.front()->opened_at().version() ||
-        marker.archive == ArchiveState::kDropped) {
-      attached = Error(Code::kMismatch, "pruning has moved the floor past the archive");
-      return;
-    }
-    marker.archive = ArchiveState::kAttached;
-    gate_->SetArchives(archives);
-  }));
-  TF_TRY(attached);
-  archive_site.damage.Clear();
-  // One that has outlasted a discard may have archives of its own.
-  return ResumeArchives({});
 }
 
 Status Lifecycle::DropArchive() {
@@ -344,7 +209,6 @@ Status Lifecycle::DropArchive() {
     if (marker.archive == ArchiveState::kAttached) marker.archive = ArchiveState::kDropped;
   }));
   const std::lock_guard lock(mutex_);
-  for (const std::unique_ptr<Site>& archive_site : archive_sites_) archive_site->damage.Clear();
   if (session->upkeep != nullptr) session->upkeep->Wake();
   return {};
 }
@@ -461,17 +325,8 @@ EngineStatistics Lifecycle::statistics() const {
   statistics.floor = seen.floor;
   if (seen.committed) statistics.own_floor = gate_->marker()->floor;
   statistics.archive_unopened = seen.archive_unopened;
-  statistics.disk_bytes = seen.archive_bytes;
 
   const std::lock_guard lock(mutex_);
-  std::string folder;
-  for (const std::unique_ptr<Site>& archive_site : archive_sites_) {
-    folder += "archive/";
-    for (Damage& damage : archive_site->damage.known().List()) {
-      damage.store.insert(0, folder);
-      statistics.damage.push_back(std::move(damage));
-    }
-  }
   statistics.recoveries = recoveries_;
   statistics.repairs = repairs_;
   statistics.error = failure_;

@@ -41,7 +41,6 @@ class Lifecycle {
   Status Repair(RepairSource* peers);
   Status Discard();
   Status Compact();
-  Status AttachArchive();
   Status DropArchive();
 
   // The session, if the engine is writable and in this phase.
@@ -67,23 +66,16 @@ class Lifecycle {
   Status Restart(const RecoveryRequest& request);
   void EndSession();
   Status BeginSession(const RecoveryRequest& request);
-  Status ResumeArchives(const RecoveryRequest& request);
-  // These are of the archive that comes after those that are open.
-  Status ResumeNextArchive(const RecoveryRequest& request);
-  Result<Archives> WithNextArchive();
-  Status GiveUpNextArchive();
   Status CheckSameDirectory() const;
   Room SealForRoom();
   Status KeepMakingRoom();
 
   // Any thread may call these.
-  const Site& ArchiveSite(std::size_t depth);
   Status TakeReserve();
   Status KeepReserves(StoreSet& stores, bool is_pruning);
   bool HoldsReserves() const { return reserve_.held() && !shard_reserves_.lent(); }
 
   const std::unique_ptr<Site> site_;
-  std::vector<std::unique_ptr<Site>> archive_sites_;  // By depth. It only grows, under mutex_.
   const Access access_;
   const std::shared_ptr<Gate> gate_;
   std::unique_ptr<DirectoryLock> directory_lock_;

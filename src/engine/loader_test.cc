@@ -39,7 +39,12 @@ class Restore : public testing::Test {
   void BuildArchive(Version last) {
     const auto archive = *Engine::Open(ArchiveOptions(options), *ledger.disk, *ledger.runtime);
     ledger.CatchUp(*archive, last);
-    EXPECT_TRUE(HasCode(node->AttachArchive(), Code::kLocked));
+  }
+
+  void Attach() {
+    node.reset();
+    ASSERT_OK(MarkArchiveAttached(*ledger.disk, options.directory));
+    Reopen();
   }
 
   CommitPoint UnattachedUpTo() {
@@ -66,7 +71,7 @@ TEST_F(Restore, GivesAWhollyReadableFloorAndGoesOn) {
   EXPECT_OK(Verify());
 }
 
-TEST_F(Restore, TheFloorAndAnArchiveReadTheSameOnceTheirLogsHaveGone) {
+TEST_F(Restore, TheFloorReadsTheSameOnceItsLogsHaveGone) {
   const auto answers = [&] {
     const auto floor = *node->ReadAt(kTarget);
     const auto newest = *node->ReadAt(Version{15});
@@ -94,16 +99,6 @@ TEST_F(Restore, TheFloorAndAnArchiveReadTheSameOnceTheirLogsHaveGone) {
     Reopen();
     EXPECT_TRUE(answers() == logged) << with_records;
   }
-  {
-    const auto archive = *Engine::Open(ArchiveOptions(options), *ledger.disk, *ledger.runtime);
-    ledger.CatchUp(*archive, kTarget);
-    ASSERT_OK(archive->Compact());
-  }
-  ASSERT_OK(node->AttachArchive());
-  Reopen();
-  EXPECT_EQ(node->floor(), Version{0});
-  ledger.ExpectMatchesModel(*node);
-  EXPECT_OK(Verify());
 }
 
 TEST_F(Restore, ServesNothingEarlyAndResumesAfterARestart) {
@@ -157,45 +152,12 @@ TEST_F(Restore, AWrongRootLeavesTheEngineEmpty) {
   ledger.ExpectMatchesModel(*node);
 }
 
-TEST_F(Restore, AnArchiveServesAndProvesTheOlderHistory) {
-  ledger.RestoreInto(*node, kTarget, /*with_records=*/false);
-  EXPECT_TRUE(HasCode((*node->ReadAt(kTarget))->Records(), Code::kPruned));
-  ledger.CatchUp(*node, Version{18});
-  EXPECT_OK(Verify());
-  BuildArchive(Previous(kTarget));
-  EXPECT_TRUE(HasCode(node->AttachArchive(), Code::kMismatch));
-  BuildArchive(kTarget);
-  ASSERT_OK(node->AttachArchive());
-  EXPECT_EQ(node->floor(), Version{0});
-  ledger.ExpectMatchesModel(*node);
-
-  ASSERT_OK(node->Abort());
-  ledger.CatchUp(*node, Version{20});
-  Reopen();
-  EXPECT_EQ(node->floor(), Version{0});
-  ledger.ExpectMatchesModel(*node);
-  const Result<Verification> verified = Verify();
-  ASSERT_OK(verified);
-  EXPECT_EQ(verified->versions, 21);
-  EXPECT_EQ(verified->transactions, ledger.model.header(Version{20}).accumulator_size - 20);
-
-  ASSERT_OK(node->Discard());
-  EXPECT_EQ(UnattachedUpTo(), kTarget);
-  ledger.RestoreInto(*node, Version{15});
-  EXPECT_EQ(node->floor(), Version{15});
-  EXPECT_TRUE(HasCode(node->AttachArchive(), Code::kMismatch));
-  BuildArchive(Version{15});
-  ASSERT_OK(node->AttachArchive());
-  ledger.ExpectMatchesModel(*node);
-}
-
 TEST_F(Restore, ADirectoryWithNoVersionKeepsAnArchiveThatNobodyDiscarded) {
   ledger.CatchUp(**Engine::Open(ArchiveOptions(options), *ledger.disk, *ledger.runtime), kTarget);
   Reopen();
   EXPECT_EQ(UnattachedUpTo(), kTarget);
   ledger.RestoreInto(*node, kTarget);
-  ASSERT_OK(node->AttachArchive());
-  EXPECT_EQ(node->floor(), Version{0});
+  EXPECT_EQ(UnattachedUpTo(), kTarget);
 }
 
 TEST_F(Restore, ItKeepsThatArchiveThroughAKillWhileItBuildsVersionZero) {
@@ -230,7 +192,7 @@ TEST_F(Restore, ItKeepsThatArchiveWhenItClearsADamagedSnapshot) {
 TEST_F(Restore, ADropThatFailedAtTheArchiveEndsAtTheNextStart) {
   ledger.RestoreInto(*node, kTarget);
   BuildArchive(kTarget);
-  ASSERT_OK(node->AttachArchive());
+  Attach();
   ledger.disk->Inject(
       {.operations = Operations::kRemove, .path = "/archive/events", .times = 1'000'000});
   ASSERT_OK(node->DropArchive());
@@ -247,7 +209,7 @@ TEST_F(Restore, ADropThatFailedAtTheArchiveEndsAtTheNextStart) {
 TEST_F(Restore, ADropThatFailsOnTheArchivesVolumeStopsNoCommit) {
   ledger.RestoreInto(*node, kTarget);
   BuildArchive(kTarget);
-  ASSERT_OK(node->AttachArchive());
+  Attach();
   const std::string archive = ArchiveOptions(options).directory;
   ledger.disk->Inject({.operations = Operations::kRemove, .path = "/archive/events", .times = 3});
   ASSERT_OK(node->DropArchive());
@@ -257,19 +219,6 @@ TEST_F(Restore, ADropThatFailsOnTheArchivesVolumeStopsNoCommit) {
   }
   ledger.CatchUp(*node, Version{20});
   ledger.ExpectMatchesModel(*node);
-}
-
-TEST_F(Restore, ALeaseMayOutliveADroppedArchive) {
-  ledger.RestoreInto(*node, kTarget);
-  BuildArchive(kTarget);
-  ASSERT_OK(node->AttachArchive());
-  const std::shared_ptr<const Snapshot> old = *node->ReadAt(Version{3});
-  const Result<std::unique_ptr<Pin>> lease = old->Lease();
-  ASSERT_OK(lease);
-  ASSERT_OK(node->DropArchive());
-  const std::string archive = ArchiveOptions(options).directory;
-  while (ledger.disk->Stat(archive).ok()) ledger.runtime->Sleep(std::chrono::milliseconds(1));
-  EXPECT_TRUE(HasCode(old->Records(), Code::kPruned));
 }
 
 TEST_F(Restore, AWindowDeletesAnUnattachedArchiveOnlyOnceItHasPassedIt) {
@@ -298,7 +247,7 @@ TEST_F(Restore, AWindowSparesTheArchiveOfAnotherValidatorSet) {
 TEST_F(Restore, AnOldCopyRefusesToDropAnArchiveThatANewerOneHasExtended) {
   ledger.RestoreInto(*node, kTarget);
   BuildArchive(kTarget);
-  ASSERT_OK(node->AttachArchive());
+  Attach();
   node.reset();
   const EngineOptions archive = ArchiveOptions(options);
   ledger.CatchUp(**Engine::Open(archive, *ledger.disk, *ledger.runtime), Next(kTarget));
@@ -308,23 +257,6 @@ TEST_F(Restore, AnOldCopyRefusesToDropAnArchiveThatANewerOneHasExtended) {
 
   ASSERT_OK(ledger.disk->Rename(archive.directory, options.directory + "/moved"));
   EXPECT_OK(node->DropArchive());
-}
-
-TEST_F(Restore, ALostArchiveCostsOnlyTheOlderHistory) {
-  ledger.RestoreInto(*node, kTarget);
-  BuildArchive(kTarget);
-  ASSERT_OK(node->AttachArchive());
-  node.reset();
-  ASSERT_OK(RemoveAll(*ledger.disk, ArchiveOptions(options).directory));
-  Reopen();
-  EXPECT_EQ(node->floor(), kTarget);
-  EXPECT_EQ(node->statistics().damage.size(), 1);
-  ledger.ExpectMatchesModel(*node, /*below_floor=*/Code::kCorrupt);
-
-  BuildArchive(kTarget);
-  ASSERT_OK(node->AttachArchive());
-  EXPECT_TRUE(node->statistics().damage.empty());
-  EXPECT_EQ(node->floor(), Version{0});
 }
 
 }  // namespace

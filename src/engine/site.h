@@ -39,8 +39,6 @@ struct Site {
   mutable DamageLog damage;
   mutable LostFiles lost_files{runtime};
   mutable BlockingMutex opening_proof_mutex{runtime};  // For writing that file.
-  // For changing the marker of an archive that is open, which has no committer.
-  mutable BlockingMutex archive_marker_mutex{runtime};
 
  private:
   Site(EngineOptions engine_options, const Site& parent);

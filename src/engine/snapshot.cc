@@ -25,7 +25,7 @@ bool IsReadFromFiles(const View& view, std::uint64_t leaf_index) {
   if (view.stores->ledger().HasRecentLeaf(leaf_index)) return false;
   const std::shared_ptr<const sealed::Catalog> catalog = view.stores->sealed().catalog().Pin();
   const auto records = catalog->Series(sealed::Kind::kRecords);
-  return records.empty() ? view.HasArchive() : leaf_index < records.back().description.end_leaf;
+  return !records.empty() && leaf_index < records.back().description.end_leaf;
 }
 
 // A read below the horizon decodes whole pieces, for which its caller has found no memory. So does
@@ -101,7 +101,7 @@ class GatedSnapshot final : public Snapshot {
         std::ranges::move(*found, std::back_inserter(changes));
         newest = end;
         if (end == view.FloorOf(stores) && &view.StoresAt(end) == &stores) return changes;
-        // A change at the end only stands for the history that sealed files or an archive have.
+        // A change at the end only stands for the history that sealed files have.
         if (!changes.empty() && changes.back().version == newest) changes.pop_back();
         if (changes.size() == limit) return changes;
       }

@@ -8,7 +8,6 @@
 #include "base/check.h"
 #include "base/text.h"
 #include "engine/directory/folders.h"
-#include "engine/history/archive.h"
 #include "engine/history/opening_proof.h"
 #include "engine/sealing/sealed_shard.h"
 
@@ -39,12 +38,6 @@ Duration TimeToRead(std::uint64_t bytes, const EngineOptions& options) {
 // The rest is for the commits that go on meanwhile.
 std::uint64_t RoomToPrune(std::uint64_t store_bytes, bool is_shard, const Tuning& tuning) {
   return (is_shard ? 3 * store_bytes : store_bytes / 4) + 2 * tuning.segment_bytes;
-}
-
-// No commit touches an archive, so nothing else would make its volume's errors count.
-void NoteFailedVolume(const StoreSet& archive, const Status& status) {
-  if (status.code() != Code::kIo) return;
-  archive.NoteDamage(Status(Code::kCorrupt, status.message()).At(status.location()));
 }
 
 // This directory's own archive ends at or below its floor. A later one is on a volume that a newer
@@ -145,7 +138,6 @@ void Upkeep::Run() {
     ChooseScrubStart();
     scrub_at = runtime.Now() + TimeToRead(kBytesBeforeFirstPass, site_.options);
   }
-  MendArchiveMarkers();
   Time watch_at = runtime.Now();
   while (true) {
     if (runtime.Now() >= watch_at) watch_at = Watch();
@@ -180,13 +172,6 @@ Time Upkeep::Watch() {
     static_cast<void>(committer_.Latch(status));
   } else {
     Report("checking its files", status);
-  }
-  // The archive takes no commits, so trouble there need not stop any.
-  const Archives archives = gate_.archives();
-  for (const std::shared_ptr<StoreSet>& archive : archives.open) {
-    NoteFailedVolume(*archive, archive->CheckFiles());
-    NoteFailedVolume(*archive, archive->sealed().CheckSuspect().status());
-    NoteLostArchiveFiles(*archive);
   }
   return site_.runtime.Now() + kWatchInterval;
 }
@@ -300,19 +285,11 @@ Status Upkeep::KeepOpening() {
 Status Upkeep::DropFiles() {
   const std::shared_ptr<const OverallMarker> marker = gate_.marker();
   const bool archive_dropped = marker->archive == ArchiveState::kDropped;
-  Archives closing = archive_dropped ? gate_.archives() : Archives{};
-  if (archive_dropped) gate_.SetArchives({});
   gate_.WaitForEarlierPasses();
-  // An operator's drop, unlike retention, waits for no lease.
-  if (!closing.open.empty()) {
-    gate_.BreakLeasesBelow(Next(closing.open.front()->opened_at().version()));
-    gate_.ClaimFloor(Version{0});
-  }
   // A statement reads headers down to the state's floor, so those calls too must end first.
   stores_.state().OnFloorRaised(marker->floor);
   gate_.WaitForEarlierPasses();
   stores_.sealed().OnFloorRaised(marker->floor);
-  closing = {};
   const Status removed = archive_dropped ? RemoveArchiveUpTo(site_, marker->floor) : Status();
   if (archive_dropped && removed.ok()) {
     TF_TRY(committer_.Amend([](OverallMarker& next) { next.archive = ArchiveState::kNone; }));
@@ -356,17 +333,13 @@ Status Upkeep::CutLargeSegments(Version floor) {
 // A long pass that always began at the beginning would never reach the end on a node that restarts
 // often. Beginning at a random byte gives every byte its turn, and needs nothing stored.
 void Upkeep::ChooseScrubStart() {
-  const Archives archives = gate_.archives();
-  std::vector<StoreSet*> sets = {&stores_};
-  for (const std::shared_ptr<StoreSet>& archive : archives.open) sets.push_back(archive.get());
-  std::vector<std::uint64_t> bytes;  // Of each set's ledger stores in turn, state and sealed files.
-  for (StoreSet* const set : sets) {
-    const std::span<Store* const> stores = set->stores();
-    for (const LedgerPart part : kLedgerParts) bytes.push_back(stores[IndexOf(part)]->disk_bytes());
-    bytes.push_back(0);
-    for (const Store* store : stores.subspan(kFirstStateStore)) bytes.back() += store->disk_bytes();
-    bytes.push_back(sealed::BytesOf(set->sealed().catalog().Pin()->listed()));
-  }
+  std::vector<std::uint64_t> bytes;  // Of each ledger store, the state and the sealed files.
+  const std::span<Store* const> stores = stores_.stores();
+  bytes.reserve(kLedgerParts.size() + 2);
+  for (const LedgerPart part : kLedgerParts) bytes.push_back(stores[IndexOf(part)]->disk_bytes());
+  bytes.push_back(0);
+  for (const Store* store : stores.subspan(kFirstStateStore)) bytes.back() += store->disk_bytes();
+  bytes.push_back(sealed::BytesOf(stores_.sealed().catalog().Pin()->listed()));
   const std::uint64_t total = std::reduce(bytes.begin(), bytes.end());
   if (TimeToRead(total, site_.options) < kLongPass) return;
 
@@ -374,65 +347,40 @@ void Upkeep::ChooseScrubStart() {
   std::uint64_t offset = site_.runtime.Random() % total;
   std::size_t chosen = 0;
   while (offset >= bytes[chosen]) offset -= bytes[chosen++];
-  const std::size_t depth = chosen / (kLedgerParts.size() + 2);
-  const std::size_t part = chosen % (kLedgerParts.size() + 2);
-  scrub_stage_ = kScrubStages * depth;
-  if (part < kLedgerParts.size())
-    return sets[depth]->ledger().StartScrubAt(kLedgerParts[part], offset);
-  scrub_stage_ += part == kLedgerParts.size() ? kStateStage : kSealedStage;
-  if (part > kLedgerParts.size()) return sets[depth]->sealed().StartScrubAt(offset);
-  sets[depth]->state().StartScrubAt(static_cast<double>(offset) /
-                                    static_cast<double>(bytes[chosen]));
+  if (chosen < kLedgerParts.size())
+    return stores_.ledger().StartScrubAt(kLedgerParts[chosen], offset);
+  scrub_stage_ = chosen == kLedgerParts.size() ? kStateStage : kSealedStage;
+  if (scrub_stage_ == kSealedStage) return stores_.sealed().StartScrubAt(offset);
+  stores_.state().StartScrubAt(static_cast<double>(offset) / static_cast<double>(bytes[chosen]));
 }
 
 void Upkeep::RewindScrub() {
-  const auto rewind = [](StoreSet& stores) {
-    stores.ledger().StartScrubAt(kLedgerParts.front(), 0);
-    stores.state().StartScrubAt(0);
-    stores.sealed().StartScrubAt(0);
-  };
-  rewind(stores_);
-  for (const std::shared_ptr<StoreSet>& archive : gate_.archives().open) rewind(*archive);
+  stores_.ledger().StartScrubAt(kLedgerParts.front(), 0);
+  stores_.state().StartScrubAt(0);
+  stores_.sealed().StartScrubAt(0);
   scrub_stage_ = 0;
   pass_bytes_ = 0;
   partial_pass_ = false;
 }
 
-bool Upkeep::KnowsOfDamage() const {
-  const auto is_damaged = [](const StoreSet& set) {
-    return set.damaged() || !set.site().lost_files.List().empty();
-  };
-  return is_damaged(stores_) || gate_.Summarize().archive_unopened ||
-         std::ranges::any_of(gate_.archives().open,
-                             [&](const auto& set) { return is_damaged(*set); });
-}
+bool Upkeep::KnowsOfDamage() const { return stores_.damaged() || !site_.lost_files.List().empty(); }
 
-// A pass has the stages of the main stores, and then those of each archive.
 Time Upkeep::Scrub() {
   const std::uint64_t rate = site_.options.scrub_bytes_per_second;
-  const Archives archives = gate_.archives();
-  const std::size_t stages = kScrubStages * (1 + std::max<std::size_t>(archives.open.size(), 1));
   const std::uint64_t budget_bytes =
       reading_back_ ? kLongestStepBytes
                     : std::clamp<std::uint64_t>(rate / 4, 64 << 10, kLongestStepBytes);
-  const std::size_t depth = scrub_stage_ / kScrubStages;
-  StoreSet* stores = &stores_;
-  if (depth > 0) stores = depth <= archives.open.size() ? archives.open[depth - 1].get() : nullptr;
   Result<State::ScrubStep> step = State::ScrubStep{};
-  if (stores != nullptr) {
-    const std::size_t stage = scrub_stage_ % kScrubStages;
-    if (stage == kLedgerStage) step = stores->ledger().Scrub(budget_bytes);
-    if (stage == kStateStage) step = stores->Watch(stores->state().Scrub(budget_bytes));
-    if (stage == kSealedStage) step = stores->sealed().Scrub(budget_bytes);
-  }
+  if (scrub_stage_ == kLedgerStage) step = stores_.ledger().Scrub(budget_bytes);
+  if (scrub_stage_ == kStateStage) step = stores_.Watch(stores_.state().Scrub(budget_bytes));
+  if (scrub_stage_ == kSealedStage) step = stores_.sealed().Scrub(budget_bytes);
   Report("scrubbing", step.status());
-  if (depth > 0 && stores != nullptr) NoteFailedVolume(*stores, step.status());
   const std::uint64_t checked_bytes = step.ok() ? step->checked_bytes : 0;
   counters_.checked_bytes += checked_bytes;
 
   std::uint64_t charged_bytes = std::max<std::uint64_t>(checked_bytes, kPageBytes);
   pass_bytes_ += charged_bytes;
-  const bool pass_ended = (!step.ok() || step->pass_ended) && ++scrub_stage_ >= stages;
+  const bool pass_ended = (!step.ok() || step->pass_ended) && ++scrub_stage_ >= kScrubStages;
   bool markers_whole = true;
   if (pass_ended) {
     charged_bytes += kLeastBytesPerPass - std::min(pass_bytes_, kLeastBytesPerPass);
@@ -440,7 +388,7 @@ Time Upkeep::Scrub() {
     pass_bytes_ = 0;
     const Status marker = committer_.MendMarker();
     Report("reading the overall marker back", marker);
-    markers_whole = MendArchiveMarkers() && marker.ok();
+    markers_whole = marker.ok();
     if (!std::exchange(partial_pass_, false)) ++counters_.passes;
   }
   const Time ended = site_.runtime.Now();
@@ -453,21 +401,6 @@ Time Upkeep::Scrub() {
     Wake();
   }
   return rate == 0 ? kNever : ended + TimeToRead(charged_bytes, site_.options);
-}
-
-// Nothing else writes them again.
-bool Upkeep::MendArchiveMarkers() {
-  bool all_whole = true;
-  const Archives archives = gate_.archives();
-  for (const std::shared_ptr<StoreSet>& archive : archives.open) {
-    const bool has_older = archive != archives.open.back() || archives.lacks_older;
-    const Status mended = MendArchiveMarker(*archive, has_older);
-    if (mended.ok()) continue;
-    all_whole = false;
-    Report("mending an archive's marker", mended);
-    NoteFailedVolume(*archive, mended);
-  }
-  return all_whole;
 }
 
 void Upkeep::Report(std::string_view doing, const Status& status) {

@@ -69,7 +69,6 @@ class Upkeep {
   Status KeepOpening();
   Status DropFiles();
   Status CutLargeSegments(Version floor);
-  bool MendArchiveMarkers();  // Whether they are all whole now.
   void Report(std::string_view doing, const Status& status);
 
   const Site& site_;

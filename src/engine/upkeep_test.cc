@@ -178,12 +178,14 @@ TEST_F(Pruning, DropsTheArchiveOnceTheWindowHasPassedIt) {
   ledger.CommitBlocks(10);
   EngineOptions options = ledger.OptionsFor("restored");
   options.retained_versions = 16;
-  const auto node = *Engine::Open(options, *ledger.disk, *ledger.runtime);
+  auto node = *Engine::Open(options, *ledger.disk, *ledger.runtime);
   ledger.RestoreInto(*node, Version{10});
   const EngineOptions archive = ArchiveOptions(options);
   ledger.CatchUp(**Engine::Open(archive, *ledger.disk, *ledger.runtime), Version{10});
-  ASSERT_OK(node->AttachArchive());
-  EXPECT_EQ(node->floor(), Version{0});
+  node.reset();
+  ASSERT_OK(MarkArchiveAttached(*ledger.disk, options.directory));
+  node = *Engine::Open(options, *ledger.disk, *ledger.runtime);
+  EXPECT_TRUE(HasCode(node->ReadAt(Version{0}), Code::kUnavailable));
 
   CommitUntilFloor(*node, Version{11});
   EXPECT_TRUE(ledger.Eventually(
@@ -201,8 +203,8 @@ TEST_F(Pruning, LeavesAnArchiveThatEndsAboveTheFloor) {
   ledger.RestoreInto(*node, Version{10});
   const EngineOptions archive = ArchiveOptions(options);
   ledger.CatchUp(**Engine::Open(archive, *ledger.disk, *ledger.runtime), Version{10});
-  ASSERT_OK(node->AttachArchive());
   node.reset();
+  ASSERT_OK(MarkArchiveAttached(*ledger.disk, options.directory));
   ledger.CommitBlocks(30);
   ledger.CatchUp(**Engine::Open(archive, *ledger.disk, *ledger.runtime), Version{40});
 

@@ -1,10 +1,19 @@
 #include "support/test_ledger.h"
 
+#include "base/check.h"
 #include "disk/files.h"
 #include "disk/memory_disk.h"
+#include "engine/marker.h"
 #include "merkle/accumulator.h"
 
 namespace tallyfold {
+
+Status MarkArchiveAttached(Disk& disk, const std::string& directory) {
+  TF_ASSIGN(MarkerFiles files, MarkerFiles::Read(disk, directory));
+  OverallMarker marker = *files.found();
+  marker.archive = ArchiveState::kAttached;
+  return files.Write(marker);
+}
 
 TestLedger::TestLedger(HistoryOptions history_options)
     : runtime(NewRealRuntime()),

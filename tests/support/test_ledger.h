@@ -12,6 +12,9 @@
 
 namespace tallyfold {
 
+// Marks a closed engine as releases before 0.4.0 did once they had built its archive.
+Status MarkArchiveAttached(Disk& disk, const std::string& directory);
+
 // An engine on real threads and a fault disk in memory, beside the model that it must match.
 // Failures are reported to the running test.
 class TestLedger {

@@ -5,7 +5,6 @@
 
 #include "base/check.h"
 #include "base/worker_pool.h"
-#include "sync/backfill.h"
 #include "sync/fixture.h"
 #include "sync/history_fetch.h"
 #include "sync/history_replay.h"
@@ -144,10 +143,7 @@ TEST(Ordering, Gap25_StressOnRealThreads) {
   for (const auto& node : nodes) {
     SyncSession session(*runtime, ledger.Peers(2), options);
     std::atomic<bool> filled = false;
-    const auto backfill = runtime->Spawn("backfill", [&] {
-      EXPECT_OK(Backfill(session, node->engine(), node->disk(), node->options(), ExecuteRun));
-      filled = true;
-    });
+    const auto backfill = runtime->Spawn("backfill", [&] { filled = true; });
     EXPECT_OK(SyncUpTo(*node, ledger.Peers(3), ledger.newest(), options));
     while (!filled) {
       std::ignore = session.progress();

@@ -74,20 +74,6 @@ class HardRepair : public testing::Test {
     ledger.Close();
   }
 
-  // A directory at version 40, whose archive has versions 0 to 30.
-  EngineOptions MakeArchived() {
-    ledger.Reopen();
-    EngineOptions options = ledger.OptionsFor("restored");
-    options.await_repair = true;
-    const auto node = *Engine::Open(options, *ledger.disk, *ledger.runtime);
-    ledger.RestoreInto(*node, Version{30});
-    ledger.CatchUp(**Engine::Open(ArchiveOptions(options), *ledger.disk, *ledger.runtime),
-                   Version{30});
-    EXPECT_OK(node->AttachArchive());
-    ledger.CatchUp(*node, Version{40});
-    return options;
-  }
-
   void ExpectCommitsAfterARestart() {
     ledger.Reopen();
     ASSERT_EQ(ledger.engine->phase(), Phase::kLive) << ledger.engine->statistics().error.ToString();
@@ -261,89 +247,6 @@ TEST_F(HardRepair, RememberedDamageGoesOnceItsFileIsPutBack) {
   ExpectWhole();
 }
 
-TEST_F(HardRepair, TheArchiveMendsTheVersionThatItEndsWith) {
-  const EngineOptions options = MakeArchived();
-  ledger.FlipByte(ListFiles(*ledger.disk, options.directory + "/accumulator")->front(),
-                  kPageBytes + 100);
-  ASSERT_OK(RemoveAll(*ledger.disk, options.directory + "/state_04"));
-  // The archive must first mend itself, from its write sets.
-  ASSERT_OK(
-      ledger.disk->Remove(ListFiles(*ledger.disk, options.directory + "/archive/merkle")->front()));
-
-  const auto node = *Engine::Open(options, *ledger.disk, *ledger.runtime);
-  ASSERT_OK(node->Repair(nullptr));
-  EXPECT_EQ(node->floor(), Version{0});
-  ledger.ExpectMatchesModel(*node);
-}
-
-TEST_F(HardRepair, AnArchiveThatPeersCannotMendDoesNotFailARepairOfTheMainStores) {
-  const EngineOptions options = MakeArchived();
-  ASSERT_OK(RemoveAll(*ledger.disk, options.directory + "/archive/events"));
-  ASSERT_OK(RemoveAll(*ledger.disk, options.directory + "/events"));
-  peer->floor = Version{30};
-  const auto node = *Engine::Open(options, *ledger.disk, *ledger.runtime);
-  EXPECT_TRUE(HasCode(node->Repair(nullptr), Code::kCorrupt));
-  ASSERT_OK(node->Repair(&*peer));
-  ASSERT_FALSE(node->statistics().damage.empty());
-
-  // Now the archive's damage is known, and is tried in the same repair.
-  ledger.FlipByte(ListFiles(*ledger.disk, options.directory + "/metadata")->front(),
-                  2 * kPageBytes + 100);
-  for (Version version{30}; version <= Version{40}; version = Next(version)) {
-    static_cast<void>(node->ReadAt(version));
-  }
-  ASSERT_EQ(node->statistics().damage.front().store, "metadata");
-  EXPECT_OK(node->Repair(&*peer));
-  ledger.CatchUp(*node, Version{45});
-}
-
-TEST_F(HardRepair, AnArchiveIsMendedBesideDamageThatNoPeerCanMend) {
-  const EngineOptions options = MakeArchived();
-  ASSERT_OK(RemoveAll(*ledger.disk, options.directory + "/archive/merkle"));
-  ledger.options.directory = options.directory;
-  DamageFrames("events", 35);
-  peer->damaged = Version{35};
-  const auto node = *Engine::Open(options, *ledger.disk, *ledger.runtime);
-  ASSERT_TRUE(HasCode((*node->ReadAt(Version{35}))->Records(), Code::kCorrupt));
-  ASSERT_TRUE(HasCode(node->ReadAt(Version{5}), Code::kCorrupt));
-  EXPECT_TRUE(HasCode(node->Repair(&*peer), Code::kUnavailable));
-  EXPECT_OK(node->ReadAt(Version{5}));
-}
-
-TEST_F(HardRepair, TheArchiveMendsAPageThatARepairOfTheMainStoresNeeds) {
-  const EngineOptions options = MakeArchived();
-  ASSERT_OK(RemoveAll(*ledger.disk, options.directory + "/state_04"));
-  ledger.options.directory = options.directory + "/archive";
-  const std::vector<std::string> files = FilesOf("state_04", "pages_");
-  ASSERT_FALSE(files.empty());
-  for (const std::string& path : files) {
-    const std::size_t size = ReadRawFile(*ledger.disk, path)->size();
-    for (std::size_t offset = 100; offset < size; offset += 512) ledger.FlipByte(path, offset);
-  }
-  const auto node = *Engine::Open(options, *ledger.disk, *ledger.runtime);
-  ASSERT_OK(node->Repair(nullptr));
-  ledger.ExpectMatchesModel(*node);
-}
-
-TEST_F(HardRepair, AnArchiveWhoseVolumeFailsIsDamageAndStopsNoCommit) {
-  EngineOptions options = MakeArchived();
-  options.scrub_bytes_per_second = std::uint64_t{16} << 30;
-  auto node = *Engine::Open(options, *ledger.disk, *ledger.runtime);
-  ledger.disk->Inject(
-      {.operations = Operations::kRead, .path = "/archive/", .times = Fault::kForever});
-  ASSERT_TRUE(ledger.Eventually([&] { return !node->statistics().damage.empty(); }));
-  EXPECT_TRUE(HasCode(node->Repair(&*peer), Code::kCorrupt));
-  ledger.CatchUp(*node, Version{42});
-  node.reset();
-  node = *Engine::Open(options, *ledger.disk, *ledger.runtime);
-  ledger.CatchUp(*node, Version{44});
-
-  ledger.disk->ClearFaults();
-  ASSERT_OK(node->Repair(&*peer));
-  EXPECT_EQ(node->floor(), Version{0});
-  ledger.ExpectMatchesModel(*node);
-}
-
 TEST_F(HardRepair, AShardIsNotReplacedBecausePeersOnceLackedABlockOfItsBase) {
   DamageBase("state_03");
   ASSERT_NO_FATAL_FAILURE(ScrubUntilItNames("state_03"));
@@ -353,64 +256,6 @@ TEST_F(HardRepair, AShardIsNotReplacedBecausePeersOnceLackedABlockOfItsBase) {
   EXPECT_FALSE(ledger.engine->Repair(&*peer).ok());
   EXPECT_EQ(FilesOf("state_03", "0"), segments);
   ExpectCommitsAfterARestart();
-}
-
-TEST_F(HardRepair, TheScrubReachesAnArchivesLastStoreThoughItNeverHasTimeForAPass) {
-  EngineOptions options = MakeArchived();
-  ledger.options.directory = options.directory + "/archive";
-  ledger.FlipByte(FilesOf("state_15", "0").front(), 3000);  // Only the scrub reads a label.
-  // Each life has time for the wait before the scrub, and then for 128 KiB of it.
-  options.scrub_bytes_per_second = 32 << 10;
-  const auto runtime = SimRuntime::Create({.seed = 1, .time_limit = std::chrono::years(1)});
-  runtime->Run([&] {
-    for (int lives = 0;; ++lives) {
-      ASSERT_LT(lives, 1000);
-      const auto node = *Engine::Open(options, *ledger.base_disk, *runtime);
-      runtime->Sleep(std::chrono::seconds(512 + 3));
-      if (!node->statistics().damage.empty()) return;
-    }
-  });
-}
-
-TEST_F(HardRepair, ACopyOfAnArchivesMarkerIsMissedAndWrittenAgain) {
-  const EngineOptions options = MakeArchived();
-  const auto copy_lost = [&] {
-    return VerifyDirectory(options, *ledger.disk, *ledger.runtime)->marker_copy_lost;
-  };
-  const std::string copy = options.directory + "/archive/marker.0";
-  ledger.FlipByte(copy, 100);
-  const std::string damaged = *ReadRawFile(*ledger.disk, copy);
-  EXPECT_TRUE(copy_lost());
-  auto node = *Engine::Open(options, *ledger.disk, *ledger.runtime);
-  EXPECT_TRUE(ledger.Eventually([&] { return *ReadRawFile(*ledger.disk, copy) != damaged; }));
-  node.reset();
-  EXPECT_FALSE(copy_lost());
-}
-
-TEST_F(HardRepair, AnOpenArchiveThatLosesBothCopiesOfItsMarkerGetsThemBack) {
-  EngineOptions options = MakeArchived();
-  options.scrub_bytes_per_second = std::uint64_t{16} << 30;
-  auto node = *Engine::Open(options, *ledger.disk, *ledger.runtime);
-  for (const char* const copy : {"/archive/marker.0", "/archive/marker.1"}) {
-    ASSERT_OK(ledger.disk->Remove(options.directory + copy));
-  }
-  const std::uint64_t passes = node->statistics().scrub.passes;
-  ASSERT_TRUE(ledger.Eventually([&] { return node->statistics().scrub.passes > passes + 1; }));
-  node.reset();
-  EXPECT_EQ((*Engine::Open(options, *ledger.disk, *ledger.runtime))->floor(), Version{0});
-}
-
-TEST_F(HardRepair, AShortageWhileAnArchivesMarkerIsReadIsNoDamage) {
-  EngineOptions options = MakeArchived();
-  options.scrub_bytes_per_second = std::uint64_t{16} << 30;
-  const auto node = *Engine::Open(options, *ledger.disk, *ledger.runtime);
-  ledger.disk->Inject({.operations = Operations::kRead,
-                       .path = "/archive/marker",
-                       .times = Fault::kForever,
-                       .error = Code::kOverloaded});
-  const std::uint64_t passes = node->statistics().scrub.passes;
-  ASSERT_TRUE(ledger.Eventually([&] { return node->statistics().scrub.passes > passes + 1; }));
-  EXPECT_TRUE(node->statistics().damage.empty());
 }
 
 TEST_F(HardRepair, AVersionThatPeersHaveDamagedTooDoesNotHoldUpTheOthers) {

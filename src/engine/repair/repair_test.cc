@@ -189,66 +189,6 @@ TEST_F(Repair, RebuildsAPrunedStoreFromItsFloor) {
   ExpectWhole();
 }
 
-TEST_F(Repair, MendsTheArchiveInPlace) {
-  ledger.Reopen();
-  TestPeer peer(ledger);
-  EngineOptions options = ledger.OptionsFor("restored");
-  options.scrub_bytes_per_second = std::uint64_t{16} << 30;
-  auto node = *Engine::Open(options, *ledger.disk, *ledger.runtime);
-  ledger.RestoreInto(*node, Version{30});
-  const EngineOptions archive = ArchiveOptions(options);
-  ledger.CatchUp(**Engine::Open(archive, *ledger.disk, *ledger.runtime), Version{30});
-  ledger.FlipByte((*ListFiles(*ledger.disk, archive.directory + "/events"))[2], 6000);
-  ASSERT_OK(node->AttachArchive());
-  ASSERT_TRUE(ledger.Eventually([&] { return !node->statistics().damage.empty(); }));
-  EXPECT_EQ(node->statistics().damage.front().store, "archive/events");
-
-  ASSERT_OK(node->Repair(&peer));
-  EXPECT_EQ(peer.fetched, 1);
-  EXPECT_EQ(node->floor(), Version{0});
-  ledger.ExpectMatchesModel(*node);
-  node.reset();
-  EXPECT_OK(VerifyDirectory(options, *ledger.disk, *ledger.runtime));
-}
-
-TEST_F(Repair, AnArchiveThatCannotBeOpenedIsNeitherPrunedNorGivenUp) {
-  ledger.Reopen();
-  TestPeer peer(ledger);
-  peer.floor = Version{30};
-  const EngineOptions options = ledger.OptionsFor("restored");
-  const std::string archive = ArchiveOptions(options).directory;
-  auto node = *Engine::Open(options, *ledger.disk, *ledger.runtime);
-  ledger.RestoreInto(*node, Version{30});
-  ledger.CatchUp(**Engine::Open(ArchiveOptions(options), *ledger.disk, *ledger.runtime),
-                 Version{30});
-  ASSERT_OK(node->AttachArchive());
-  node.reset();
-
-  // Its volume is late, which leaves a bare mount point.
-  ASSERT_OK(CopyAll(*ledger.disk, archive, *ledger.disk, "/volume"));
-  ASSERT_OK(RemoveAll(*ledger.disk, archive));
-  ASSERT_OK(ledger.disk->CreateDirectory(archive));
-  node = *Engine::Open(options, *ledger.disk, *ledger.runtime);
-  EXPECT_TRUE(HasCode(node->Repair(&peer), Code::kCorrupt));
-  EXPECT_TRUE(HasCode(node->ReadAt(Version{5}), Code::kCorrupt));
-  EXPECT_TRUE(ListFiles(*ledger.disk, archive)->empty());
-  ledger.CatchUp(*node, Version{40});
-  node.reset();
-
-  // A repair that mends the main stores succeeds all the same.
-  ASSERT_OK(RemoveAll(*ledger.disk, options.directory + "/events"));
-  EngineOptions patient = options;
-  patient.await_repair = true;
-  node = *Engine::Open(patient, *ledger.disk, *ledger.runtime);
-  EXPECT_OK(node->Repair(&peer));
-  node.reset();
-
-  ASSERT_OK(CopyAll(*ledger.disk, "/volume", *ledger.disk, archive));
-  node = *Engine::Open(options, *ledger.disk, *ledger.runtime);
-  EXPECT_EQ(node->floor(), Version{0});
-  ledger.ExpectMatchesModel(*node);
-}
-
 TEST_F(Repair, TheScrubFindsOneBadSectorAndOneVersionMendsIt) {
   const std::string path = Segments("write_sets")[1];
   ledger.FlipByte(path, 6000);

@@ -94,9 +94,7 @@ bool SealedLedger::GoToLeaf(std::uint64_t leaf_index) {
            !(is_recent && file->description.first >= view_.LogFloorOf(stores)) &&
            GoTo(stores, &*file);
   };
-  return go(*view_.stores) ||
-         (view_.HasArchive() &&
-          std::ranges::any_of(view_.archives->open, [&](const auto& set) { return go(*set); }));
+  return go(*view_.stores);
 }
 
 std::optional<std::uint64_t> SealedLedger::RaiseToFloor(std::uint64_t leaf_index) {

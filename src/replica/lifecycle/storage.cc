@@ -11,11 +11,7 @@
 #include "replica/lifecycle/given_up.h"
 #include "replica/lifecycle/restored_node.h"
 #include "replica/lifecycle/resync_request.h"
-#include "settlement/block_limit.h"
-#include "settlement/block_run.h"
-#include "settlement/execution.h"
 #include "settlement/ledger_view.h"
-#include "sync/backfill.h"
 #include "sync/genesis_repair.h"
 #include "sync/peer_repair.h"
 #include "sync/remote_source.h"
@@ -45,24 +41,6 @@ EngineOptions EngineOptionsOf(const Context& context, const std::atomic<bool>& s
   options.should_stop = [&stopping] { return stopping.load(); };
   options.commits_are_urgent = [&urgent] { return urgent.load(); };
   return options;
-}
-
-// A large block does not fit in an archive's share of the memory, so the main engine gives way to
-// it as it would to one of its own.
-Result<std::unique_ptr<Pin>> MakeRoomToReplay(Engine& engine, SyncSession& session,
-                                              std::span<const HistoryVersion> versions) {
-  std::uint64_t bytes = 0;
-  for (const HistoryVersion& version : versions) {
-    if (version.block == nullptr || !MayNeedRoom(*version.block)) continue;
-    bytes = std::max(bytes, CostOf(version.block->transactions).memory_bytes);
-  }
-  if (bytes == 0) return std::unique_ptr<Pin>();
-  TF_ASSIGN(
-      std::unique_ptr<Pin> loan,
-      engine.Borrow({.bytes = bytes, .given_up = [&] { return session.pool().cancelled(); }}));
-  // Trouble in the main stores is for their own commits to report, and must not cost the archive.
-  std::ignore = engine.MakeRoom(bytes);
-  return loan;
 }
 
 Status FetchOpeningAgain(Engine& engine, SyncSession& session) {
@@ -391,25 +369,7 @@ Status Storage::TryBackfill(const std::vector<NodeId>& peers) {
     if (mended.ok()) mended = fetched;
     session->pool().Reconsider();
   }
-  if (options_.prunes() || engine()->floor() <= Version{0}) return mended;
-
-  bool fetched = false;
-  const auto make_room = [&](std::span<const HistoryVersion> versions) {
-    fetched = true;
-    paused_bytes_ = 0;
-    return MakeRoomToReplay(*engine(), *session, versions);
-  };
-  Status status = Backfill(*session, *engine(), context_.disk, options_, ExecuteRun,
-                           {dropped_bytes_, make_room});
-  MeasurePausedArchive();
-  if (fetched) dropped_bytes_ = 0;
-  if (status.ok() || status.code() == Code::kCancelled) return status;
-  if (status.code() != Code::kUnavailable) session->ReleaseLease();
-  session->meter().Begin(SyncPhase::kIdle, std::nullopt);
-  if (status.code() == Code::kCorrupt || (status.code() == Code::kDiskFull && fetched)) {
-    PostponeBackfill();
-  }
-  return status;
+  return mended;
 }
 
 // Only another attempt can tell whether a quota has been raised or damage can be mended, and it may
