@@ -275,7 +275,11 @@ class Engine {
 
   virtual Phase phase() const = 0;
   virtual std::optional<Committed> committed() const = 0;
+  // The lowest version from which it holds every one.
   virtual CommitPoint floor() const = 0;
+  // Every version that can be read, oldest first. The last span starts at the floor. A version in a
+  // gap between two is kPruned, and no answer about the versions above a gap reaches below it.
+  virtual std::vector<VersionSpan> held() const = 0;
   // The `validators` of version 0.
   virtual Hash founders() const = 0;
   virtual Result<std::shared_ptr<const Snapshot>> ReadAt(Version version) const = 0;
@@ -353,6 +357,9 @@ class Engine {
   // the logs that this replaces. It may be kNotReady while a version is prepared and not committed.
   // Any thread may call it.
   virtual Status Compact() = 0;
+  // Durably gives up the history below its own floor, whose files then go in the background. Any
+  // thread may call it.
+  virtual Status DropOlder() = 0;
 
   // Durably gives up an archive that an earlier release attached, and then deletes it in the
   // background. Any thread may call it.

@@ -89,6 +89,8 @@ struct LostHistory {
   Version last{};
   std::string cause;
 
+  // Records do, and so does a snapshot if it is the first of history below the floor.
+  bool MayNeedPeers() const { return what == kRecords || what.starts_with("snapshot"); }
   std::string ToString() const;
 };
 
@@ -104,10 +106,19 @@ struct ReadBackProgress {
   std::uint64_t checked_bytes = 0;  // It grows for as long as the engine is working on any request.
 };
 
+// Consecutive versions, both ends included.
+struct VersionSpan {
+  Version first{};
+  Version last{};
+
+  friend bool operator==(const VersionSpan&, const VersionSpan&) = default;
+};
+
 struct EngineStatistics {
   Phase phase = Phase::kEmpty;
   CommitPoint committed;
   CommitPoint prepared;
+  std::vector<VersionSpan> held;  // As Engine::held.
   CommitPoint floor;
   // It has an archive that it cannot open, which may hold any of the versions below `floor`.
   bool archive_unopened = false;

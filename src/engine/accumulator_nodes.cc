@@ -20,6 +20,9 @@ Status AccumulatorNodes::StartAt(std::uint64_t leaf_index) {
 }
 
 Status AccumulatorNodes::OpenLogged(std::uint64_t leaf_index) {
+  if (const Version floor = sealed_.FloorOf(leaf_index); floor < view_.floor()) {
+    return sealed_.Trouble(floor);
+  }
   TF_ASSIGN(const Version version, VersionOf(leaf_index));
   if (frames_.contains(version)) return {};
   TF_ASSIGN(Ledger* const ledger, sealed_.Logs(version));
@@ -65,6 +68,9 @@ Result<Hash> AccumulatorNodes::Read(AccumulatorNode node) {
   const auto holds = [&](const auto& open) { return open.second.Holds(node); };
   if (std::ranges::none_of(frames_, holds)) {
     if (const std::optional<Hash> sealed = sealed_.Node(node)) return *sealed;
+    for (const OlderRange& range : view_.marker->older) {
+      if (const std::optional<Hash> bridged = range.BridgeNode(node)) return *bridged;
+    }
     const std::uint64_t last_leaf = ((node.index + 1) << node.level) - 1;
     // Of older nodes, only the peaks that the floor's version started from are left.
     TF_TRY(sealed_.IsBelowFloor(last_leaf) ? StartAt(last_leaf) : OpenLogged(last_leaf));
@@ -106,7 +112,7 @@ Result<Version> AccumulatorNodes::VersionOf(std::uint64_t leaf_index) {
 }
 
 Status AccumulatorNodes::Probe(Version version) {
-  Ledger& ledger = view_.StoresAt(version).ledger();
+  Ledger& ledger = view_.stores->ledger();
   TF_ASSIGN(const VersionSummary summary,
             view_.IsLogged(version) ? ledger.UncheckedSummary(version) : SummaryAt(view_, version));
   return Learn(version, summary.header.accumulator_size);

@@ -27,6 +27,7 @@ class LocalEngine final : public Engine {
   EngineStatistics statistics() const override { return lifecycle_.statistics(); }
   WorkerPool& workers() override { return *lifecycle_.site().workers; }
   CommitPoint floor() const override { return gate().Summarize().floor; }
+  std::vector<VersionSpan> held() const override { return gate().marker()->held(); }
   Hash founders() const override { return lifecycle_.site().options.validators; }
 
   std::optional<Committed> committed() const override {
@@ -122,14 +123,13 @@ class LocalEngine final : public Engine {
   Status Abort() override { return lifecycle_.Abort(); }
   Status Repair(RepairSource* peers) override { return lifecycle_.Repair(peers); }
   Status Discard() override { return lifecycle_.Discard(); }
+  Status DropOlder() override { return lifecycle_.DropOlder(); }
   Status Compact() override { return lifecycle_.Compact(); }
   Status DropArchive() override { return lifecycle_.DropArchive(); }
 
   Status FetchLostHistory(RepairSource& peers) override {
     TF_TRY(lifecycle_.CheckWritable());
-    return FetchLostRecords(
-        lifecycle_.site(), [this] { return gate().marker()->floor; },
-        MarginBytes(0, statistics().stores), peers);
+    return FetchLostFiles(lifecycle_.site(), gate(), MarginBytes(0, statistics().stores), peers);
   }
 
   Status BeginRestore(const RestoreTarget& target) override {

@@ -1,6 +1,7 @@
 #include "engine/gate.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "base/check.h"
@@ -16,6 +17,38 @@ Status Pruned(Version version, Version floor) {
 }
 
 }  // namespace
+
+std::vector<Part> PartsOf(const OverallMarker& marker) {
+  std::vector<Part> parts = {{sealed::kLiveRange, marker.floor, marker.version()}};
+  for (const OlderRange& range : marker.older | std::views::reverse) {
+    parts.push_back({range.id, range.first, range.last, range.last < parts.back().first});
+  }
+  return parts;
+}
+
+Version View::FloorAt(Version version) const {
+  Version floor = marker->floor;
+  for (const OlderRange& range : marker->older | std::views::reverse) {
+    if (range.last < std::min(floor, version)) break;
+    floor = range.first;
+  }
+  return floor;
+}
+
+Part View::PartAt(Version version) const {
+  if (version < marker->floor) {
+    for (const Part& part : PartsOf(*marker)) {
+      if (part.first <= version) return part;
+    }
+  }
+  return {sealed::kLiveRange, marker->floor, marker->version()};
+}
+
+std::optional<Part> View::PartBelow(const Part& part) const {
+  const std::vector<Part> parts = PartsOf(*marker);
+  const auto below = std::next(std::ranges::find(parts, part.id, &Part::id));
+  return below == parts.end() || below->may_grow ? std::nullopt : std::optional(*below);
+}
 
 Gate::Gate(Runtime& runtime) : runtime_(runtime), changed_(runtime.NewCondition()) {
   view_.marker = std::make_shared<const OverallMarker>();
@@ -60,12 +93,15 @@ Result<Gate::Pass> Gate::EnterAt(Version version, std::optional<std::uint64_t> h
     return Error(Code::kNotYetCommitted, "version {} is above the commit point, which is {}",
                  Number(version), Number(pass->marker->version()));
   }
-  if (version < pass->floor() && pass->LacksArchive()) {
+  if (pass->Holds(version)) return pass;
+  if (pass->LacksArchive()) {
     return Error(Code::kUnavailable, "version {} is in an archive that has not been imported yet",
                  Number(version));
   }
-  if (version < pass->floor()) return Pruned(version, pass->floor());
-  return pass;
+  if (version < pass->marker->oldest()) return Pruned(version, pass->marker->oldest());
+  return Error(Code::kPruned,
+               "version {} is in a gap in this node's history, which goes on at version {}",
+               Number(version), Number(pass->FloorAt(version)));
 }
 
 class Gate::LeasePin final : public Pin {
@@ -82,7 +118,7 @@ Result<std::unique_ptr<Pin>> Gate::Lease(const View& view, Version version) {
   std::uint64_t id = 0;
   {
     const std::lock_guard lock(mutex_);
-    const Version floor = std::max(claimed_floor_, view_.floor());
+    const Version floor = std::max(claimed_floor_, view_.FloorAt(version));
     if (version < floor) return Pruned(version, floor);
     id = next_lease_id_++;
     leases_[id] = {.version = version, .history = view.history};
@@ -93,7 +129,8 @@ Result<std::unique_ptr<Pin>> Gate::Lease(const View& view, Version version) {
 }
 
 Status Gate::PinInState(const View& view, std::uint64_t id, Version version) {
-  StoreSet& stores = view.StoresAt(version);
+  if (version < view.marker->floor) return {};
+  StoreSet& stores = *view.stores;
   TF_ASSIGN(std::unique_ptr<Pin> state_pin, stores.Watch(stores.state().Lease(version)));
   const std::lock_guard lock(mutex_);
   if (const auto lease = leases_.find(id); lease != leases_.end()) {
@@ -186,9 +223,16 @@ Version Gate::ClaimFloor(Version wanted) {
 }
 
 void Gate::BreakLeasesBelow(Version floor) {
+  {
+    const std::lock_guard lock(mutex_);
+    claimed_floor_ = floor;
+  }
+  EndLeasesBelow(floor);
+}
+
+void Gate::EndLeasesBelow(Version floor) {
   std::vector<std::unique_ptr<Pin>> state_pins;  // Released outside the lock.
   const std::lock_guard lock(mutex_);
-  claimed_floor_ = floor;
   for (auto& [id, lease] : leases_) {
     if (lease.version < floor) state_pins.push_back(std::move(lease.state_pin));
   }

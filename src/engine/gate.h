@@ -16,6 +16,18 @@
 
 namespace tallyfold {
 
+// The versions of one part of the catalog.
+struct Part {
+  std::uint64_t id = sealed::kLiveRange;
+  Version first{};
+  Version last{};
+  bool may_grow = true;  // It is live, or a gap follows it.
+
+  bool is_live() const { return id == sealed::kLiveRange; }
+};
+// Of a live marker, the newest first.
+std::vector<Part> PartsOf(const OverallMarker& marker);
+
 // What readers may see at one moment.
 struct View {
   std::shared_ptr<const OverallMarker> marker;
@@ -27,14 +39,21 @@ struct View {
 
   // An earlier release kept older versions in an archive, which has yet to be imported.
   bool LacksArchive() const { return marker->archive == ArchiveState::kAttached; }
-  Version floor() const { return marker->floor; }
-  StoreSet& StoresAt(Version) const { return *stores; }
-  Version FloorOf(const StoreSet&) const { return marker->floor; }
-  Version NewestOf(const StoreSet&) const { return marker->version(); }
-  // The lowest version that all the logs hold. Older ones are only in sealed files.
-  Version LogFloorOf(const StoreSet&) const { return marker->log_floor(); }
+  // The lowest version from which none is lacking.
+  Version floor() const { return FloorAt(marker->version()); }
+  // The first of the versions that are joined to this one, or of those above its gap.
+  Version FloorAt(Version version) const;
+  bool Holds(Version version) const {
+    return version <= marker->version() &&
+           (version >= marker->floor || FloorAt(version) <= version);
+  }
+  // The part with the state of a version that is held. Of two that are joined there, the newer.
+  Part PartAt(Version version) const;
+  // The part that is joined to this one's first version.
+  std::optional<Part> PartBelow(const Part& part) const;
+  // Otherwise it is only in sealed files.
   bool IsLogged(Version version) const {
-    return version == marker->version() || version >= LogFloorOf(StoresAt(version));
+    return version == marker->version() || version >= marker->log_floor();
   }
 };
 
@@ -94,6 +113,8 @@ class Gate : public std::enable_shared_from_this<Gate> {
   Version ClaimFloor(Version wanted);
   // Claims `floor` itself, and ends the leases below it. Their pins then hold nothing.
   void BreakLeasesBelow(Version floor);
+  // The same with no claim, for versions that are gone already. Any thread may call it.
+  void EndLeasesBelow(Version floor);
   // Waits for the passes that were given before the call.
   void WaitForEarlierPasses();
 

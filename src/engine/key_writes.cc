@@ -48,12 +48,14 @@ class Walk {
       const auto [version, index] = *query_.before;
       unread_end_ = index == 0 ? version : Next(version);
     }
+    // A gap ends the history as the floor does.
+    floor_ = view_.FloorAt(Previous(std::max(unread_end_, Version{1})));
     // Version 0 has no transactions.
     const Version oldest = std::max(query_.since, Version{1});
     while (!full_ && !page_.first) {
       if (unread_end_ <= oldest) {
         page_.first = query_.since;
-      } else if (unread_end_ > view_.floor() && !lacks_records_) {
+      } else if (unread_end_ > floor_ && !lacks_records_) {
         TF_TRY(ReadLogged(Previous(unread_end_), oldest));
       } else if (ReachedFloor()) {
         page_.first = unread_end_;
@@ -69,14 +71,14 @@ class Walk {
  private:
   // Whether the query began within the history that has now run out.
   bool ReachedFloor() const {
-    return unread_end_ >= view_.floor() && unread_end_ <= newest_.version &&
+    return unread_end_ >= floor_ && unread_end_ <= newest_.version &&
            (!query_.before || unread_end_ <= query_.before->version);
   }
 
   // Takes a lot of changes from the chain.
   Status ReadLogged(Version from, Version oldest) {
-    StoreSet& stores = view_.StoresAt(from);
-    Version floor = view_.FloorOf(stores);
+    StoreSet& stores = *view_.stores;
+    Version floor = view_.PartAt(from).first;
     // The state knows what the key held at its floor, but not whether that version wrote it.
     if (from == floor) return ReadVersion(floor, nullptr);
     const std::size_t lot =
@@ -330,7 +332,7 @@ class Walk {
     // A repair needs to know which version is at fault, and these reads report it.
     for (const Snapshot::VersionWrites& each : page_.versions) {
       if (!view_.IsLogged(each.header.version)) continue;
-      Ledger& ledger = view_.StoresAt(each.header.version).ledger();
+      Ledger& ledger = view_.stores->ledger();
       for (const Snapshot::KeyWrite& write : each.writes) {
         TF_TRY(ledger.RecordsOf(each.header.version, write.index).status());
       }
@@ -356,6 +358,7 @@ class Walk {
   // The proof has all from this leaf on. A part's proof starts only at its own first leaf.
   std::optional<std::uint64_t> covered_from_ = newest_.accumulator_size;
   Version unread_end_ = Next(newest_.version);  // Only versions below it are left to read.
+  Version floor_{};
   std::size_t count_ = 0;
   std::size_t bytes_ = 0;
   bool started_ = false;

@@ -109,6 +109,26 @@ Status Lifecycle::Compact() {
   return session->upkeep->AwaitHorizons();
 }
 
+Status Lifecycle::AddOlder(OlderBatch batch) {
+  TF_TRY(CheckWritable());
+  const std::lock_guard adding_lock(adding_mutex_);
+  std::unique_lock lock(mutex_);
+  Sealer* const sealer = session_ == nullptr ? nullptr : session_->sealer.get();
+  lock.unlock();
+  if (sealer == nullptr) return Error(Code::kNotReady, "the engine is not sealing");
+  return sealer->AddOlder(std::move(batch));
+}
+
+Status Lifecycle::DropOlder() {
+  const std::lock_guard restart_lock(restart_mutex_);
+  TF_ASSIGN(Session* const session, Writable(Phase::kLive));
+  TF_TRY(session->committer->Amend([](OverallMarker& marker) { marker.older.clear(); }));
+  // An operator's drop, unlike retention, waits for no lease.
+  gate_->EndLeasesBelow(gate_->marker()->floor);
+  if (session->upkeep != nullptr) session->upkeep->Wake();
+  return {};
+}
+
 Status Lifecycle::Restart(const RecoveryRequest& request) {
   was_full_ = statistics().error.code() == Code::kDiskFull;
   EndSession();
@@ -150,6 +170,8 @@ void Lifecycle::EndSession() {
     session.swap(session_);
   }
   if (session != nullptr) {
+    if (session->sealer != nullptr) session->sealer->Stop();
+    const std::lock_guard adding_lock(adding_mutex_);
     session->sealer.reset();
     session->upkeep.reset();
     session->loader.reset();
@@ -323,6 +345,7 @@ EngineStatistics Lifecycle::statistics() const {
   const Gate::Summary seen = gate_->Summarize();
   statistics.committed = statistics.prepared = seen.committed;
   statistics.floor = seen.floor;
+  statistics.held = gate_->marker()->held();
   if (seen.committed) statistics.own_floor = gate_->marker()->floor;
   statistics.archive_unopened = seen.archive_unopened;
 

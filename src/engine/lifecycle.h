@@ -41,6 +41,10 @@ class Lifecycle {
   Status Repair(RepairSource* peers);
   Status Discard();
   Status Compact();
+  // Lists the files, and makes their versions readable (history/older.h). Any thread may call it,
+  // and may have to wait for a long merge. A rollback ends that wait.
+  Status AddOlder(OlderBatch batch);
+  Status DropOlder();
   Status DropArchive();
 
   // The session, if the engine is writable and in this phase.
@@ -85,6 +89,7 @@ class Lifecycle {
   ScrubCounters scrub_counters_;
   ReadBacks read_backs_{site_->runtime};
 
+  BlockingMutex adding_mutex_{site_->runtime};  // Keeps the sealer for AddOlder.
   BlockingMutex restart_mutex_;
   bool was_full_ = false;  // The latest restart followed a full disk.
 

@@ -131,7 +131,7 @@ Result<std::uint64_t> ReadFeatures(std::uint32_t format, Reader& contents) {
 
 bool AreAlike(const OverallMarker& one, const OverallMarker& other) {
   return one.catalog == other.catalog && one.horizons == other.horizons && one.cold == other.cold &&
-         EncodeBody(one) == EncodeBody(other);
+         one.older == other.older && EncodeBody(one) == EncodeBody(other);
 }
 
 Result<MarkerCopy> ReadCopy(Disk& disk, const std::string& path) {
@@ -152,6 +152,11 @@ Status WriteAndSync(File& file, std::string_view pages) {
 
 }  // namespace
 
+const OlderRange* OverallMarker::RangeOf(std::uint64_t id) const {
+  const auto range = std::ranges::find(older, id, &OlderRange::id);
+  return range == older.end() ? nullptr : &*range;
+}
+
 Horizon OverallMarker::HorizonOf(std::string_view store_name) const {
   return horizons.at(std::ranges::find(StoreNames(), store_name) - StoreNames().begin());
 }
@@ -170,6 +175,7 @@ std::string EncodeMarkerCopy(const OverallMarker& marker, std::uint64_t sequence
   PutBytes(contents, marker.cold.path);
   PutVarint(contents, marker.cold.moves);
   PutVarint(contents, marker.cold.last_move);
+  PutRanges(contents, marker.older);
   const std::size_t length = RoundUp(kLeadBytes + contents.size() + kChecksumBytes, kPageBytes);
 
   std::string out(kMagic);
@@ -206,6 +212,7 @@ Result<MarkerCopy> DecodeMarkerCopy(std::string_view bytes) {
     copy.marker.cold = {std::string(contents.ReadBytes()), contents.ReadVarint(),
                         contents.ReadVarint()};
   }
+  if ((features & kRangesFeature) != 0) copy.marker.older = ReadRanges(contents);
   if (!contents.ok() || copy.marker.horizon() > copy.marker.commit_point().value_or(Version{0})) {
     return Error(Code::kCorrupt, "the overall marker's horizons are malformed");
   }

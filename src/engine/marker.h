@@ -24,6 +24,7 @@
 #include <string_view>
 #include <vector>
 
+#include "engine/history/older_range.h"
 #include "log/progress.h"
 #include "sealed/catalog.h"
 #include "tallyfold/directory.h"
@@ -45,9 +46,11 @@ inline constexpr std::uint64_t kMarksFeature = 32;
 // The logs' horizons follow the catalog's hash.
 inline constexpr std::uint64_t kHorizonFeature = 2;
 inline constexpr std::uint64_t kColdFeature = 64;  // The cold folder follows the horizons.
-inline constexpr std::uint64_t kKnownFeatures = kColdFeature | kCatalogFeature | kHorizonFeature |
-                                                kMarksFeature | kRulesFeature | kSeatsFeature |
-                                                kMembersFeature;
+// The older ranges follow the cold folder, and the catalog may have parts.
+inline constexpr std::uint64_t kRangesFeature = 128;
+inline constexpr std::uint64_t kKnownFeatures = kRangesFeature | kColdFeature | kCatalogFeature |
+                                                kHorizonFeature | kMarksFeature | kRulesFeature |
+                                                kSeatsFeature | kMembersFeature;
 
 enum class ArchiveState : std::uint8_t {
   kNone,  // Whatever is in the archive's directory belongs to whoever is building it.
@@ -94,6 +97,7 @@ struct OverallMarker {
 
   // Only when live.
   Version floor{};
+  std::vector<OlderRange> older;
   ArchiveState archive = ArchiveState::kNone;
   // By store. A note on the Merkle store stands for the whole state, and says no more than that.
   std::map<std::size_t, RepairNote> repairs;
@@ -105,6 +109,12 @@ struct OverallMarker {
   CommitPoint commit_point() const {
     return phase == Phase::kLive ? CommitPoint(version()) : std::nullopt;
   }
+  std::vector<VersionSpan> held() const {
+    return commit_point() ? JoinRanges(older, {floor, version()}) : std::vector<VersionSpan>();
+  }
+  Version oldest() const { return older.empty() ? floor : older.front().first; }
+  // Null for the live range, and for one that is gone.
+  const OlderRange* RangeOf(std::uint64_t id) const;
   // The highest of the horizons. Sealed files hold every retained version up to this one.
   Version horizon() const { return std::ranges::max(horizons, {}, &Horizon::version).version; }
   // The oldest retained version that every log holds, and that one store's does.
@@ -119,6 +129,7 @@ struct OverallMarker {
   // An archive ends with the old floor, so it goes too.
   void RaiseFloor(Version raised) {
     floor = raised;
+    older.clear();
     if (archive == ArchiveState::kAttached) archive = ArchiveState::kDropped;
   }
 };

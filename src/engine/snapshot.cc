@@ -25,7 +25,9 @@ bool IsReadFromFiles(const View& view, std::uint64_t leaf_index) {
   if (view.stores->ledger().HasRecentLeaf(leaf_index)) return false;
   const std::shared_ptr<const sealed::Catalog> catalog = view.stores->sealed().catalog().Pin();
   const auto records = catalog->Series(sealed::Kind::kRecords);
-  return !records.empty() && leaf_index < records.back().description.end_leaf;
+  const std::vector<OlderRange>& older = view.marker->older;
+  return (!records.empty() && leaf_index < records.back().description.end_leaf) ||
+         (!older.empty() && leaf_index < older.back().end_leaf);
 }
 
 // A read below the horizon decodes whole pieces, for which its caller has found no memory. So does
@@ -70,7 +72,7 @@ class GatedSnapshot final : public Snapshot {
   Result<std::vector<EntrySize>> Sizes(std::span<const std::string_view> keys) const override {
     return Read([&](const View& view) {
       if (!view.IsLogged(version())) return SealedReads(view, version()).Sizes(keys);
-      StoreSet& stores = view.StoresAt(version());
+      StoreSet& stores = *view.stores;
       return stores.Watch(stores.state().Sizes(version(), HashesOf(keys)));
     });
   }
@@ -87,12 +89,13 @@ class GatedSnapshot final : public Snapshot {
     return Read([&](const View& view) -> Result<std::vector<Change>> {
       const Hash key_hash = Sha256(key);
       std::vector<Change> changes;
+      StoreSet& stores = *view.stores;
+      std::optional<Part> part = view.PartAt(version());
       for (Version newest = version();;) {
-        StoreSet& stores = view.StoresAt(newest);
         const std::size_t wanted = limit - changes.size();
-        SealedReads files(view, newest);
+        SealedReads files(view, newest, *part);
         auto found = files.Changes(key_hash, wanted);
-        Version end = view.FloorOf(stores);
+        Version end = part->first;
         if (!found) {
           TF_ASSIGN(end, files.EndOfChains(key_hash));
           TF_ASSIGN(found,
@@ -100,7 +103,8 @@ class GatedSnapshot final : public Snapshot {
         }
         std::ranges::move(*found, std::back_inserter(changes));
         newest = end;
-        if (end == view.FloorOf(stores) && &view.StoresAt(end) == &stores) return changes;
+        if (end == part->first) part = view.PartBelow(*part);
+        if (!part) return changes;
         // A change at the end only stands for the history that sealed files have.
         if (!changes.empty() && changes.back().version == newest) changes.pop_back();
         if (changes.size() == limit) return changes;
@@ -131,7 +135,7 @@ class GatedSnapshot final : public Snapshot {
   Result<ByteList> Transactions() const override {
     return Read([&](const View& view) -> Result<ByteList> {
       const std::shared_ptr<const LedgerVersion> recent = LedgerIn(view).Recent(version());
-      if (recent != nullptr && summary_.has_records) return recent->records.transactions;
+      if (recent != nullptr && recent->summary.has_records) return recent->records.transactions;
       TF_ASSIGN(VersionRecords stored, RecordsIn(view));
       return std::move(stored.records.transactions);
     });
@@ -154,7 +158,9 @@ class GatedSnapshot final : public Snapshot {
   Result<std::vector<VersionRecords>> RecordsOnward(Version last, std::size_t limit_bytes,
                                                     std::uint64_t most_bytes) const override {
     return Read([&](const View& view) -> Result<std::vector<VersionRecords>> {
-      last = std::clamp(last, version(), view.NewestOf(view.StoresAt(version())));
+      last = std::clamp(last, version(), view.PartAt(version()).last);
+      // Only the range below may have the floor's records, and only the logs those that follow.
+      if (version() == view.marker->floor && view.floor() < version()) last = version();
       SealedLedger files(view);
       if (auto run = files.RecordsOfRun(version(), last, limit_bytes, most_bytes)) {
         return *std::move(run);
@@ -226,7 +232,7 @@ class GatedSnapshot final : public Snapshot {
   TreeHead head() const { return {header().accumulator_size, header().accumulator_root}; }
 
   Result<Gate::Pass> Enter() const { return gate_->EnterAt(version(), history_); }
-  Ledger& LedgerIn(const View& view) const { return view.StoresAt(version()).ledger(); }
+  Ledger& LedgerIn(const View& view) const { return view.stores->ledger(); }
 
   template <typename Query>
   std::invoke_result_t<Query, const View&> Read(const Query& query) const {
@@ -257,7 +263,7 @@ class GatedSnapshot final : public Snapshot {
       return query(sealed);
     };
     if (!pass->IsLogged(version())) return from_files();
-    StoreSet& stores = pass->StoresAt(version());
+    StoreSet& stores = *pass->stores;
     auto logged = stores.Watch(query(stores.state()));
     const Code code = logged.status().code();
     if (code != Code::kCorrupt && code != Code::kIo) return logged;
@@ -269,7 +275,7 @@ class GatedSnapshot final : public Snapshot {
   Result<std::vector<Value>> ReadValues(std::span<const Hash> key_hashes,
                                         decltype(&State::Get) from_state) const {
     return Read([&](const View& view) {
-      StoreSet& stores = view.StoresAt(version());
+      StoreSet& stores = *view.stores;
       return SealedReads(view, version()).Values(key_hashes, [&](std::span<const Hash> rest) {
         return stores.Watch((stores.state().*from_state)(version(), rest));
       });

@@ -45,6 +45,7 @@ StoreSet::StoreSet(const Site& site, const OverallMarker& marker)
                .segment_bytes = site.options.tuning.segment_bytes,
                .cache_bytes = LedgerCacheBytes(site.options),
                .on_damage = std::bind_front(&DamageLog::AddLedger, &site.damage)}) {
+  sealed_.OnOnlyRangesRead(marker.older);
   if (!marker.commit_point()) return;
   for (std::atomic<std::uint64_t>& synced : synced_) synced = Number(marker.version()) + 1;
 }

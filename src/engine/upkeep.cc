@@ -117,6 +117,13 @@ void Upkeep::FollowHorizons() {
   woken_->NotifyAll();
 }
 
+void Upkeep::FollowRanges() {
+  const std::shared_ptr<const OverallMarker> marker = gate_.marker();
+  if (stores_.sealed().AreOnlyRangesRead(marker->older)) return;
+  gate_.WaitForEarlierPasses();
+  stores_.sealed().OnOnlyRangesRead(marker->older);
+}
+
 // The gate shows a marker only once both its copies are durable.
 Status Upkeep::DropBelowHorizons() {
   TF_TRY(committer_.error());
@@ -143,6 +150,7 @@ void Upkeep::Run() {
     if (runtime.Now() >= watch_at) watch_at = Watch();
     FollowHorizons();
     const Time prune_at = Prune();
+    FollowRanges();
     if (!reading_back_ && read_backs_.BeginPass()) {
       reading_back_ = true;
       RewindScrub();
@@ -186,7 +194,7 @@ Time Upkeep::Prune() {
 
   const std::shared_ptr<const OverallMarker> marker = gate_.marker();
   const Version wanted = retention_.WantedFloor(*marker, in_a_hurry_);
-  const bool due = wanted > marker->floor;
+  const bool due = wanted > marker->oldest();
   if (marker->archive == ArchiveState::kDropped) files_to_drop_ = true;
   if (began >= look_at_bases_at_) {
     look_at_bases_at_ = began + std::chrono::milliseconds(site_.options.tuning.seal_interval_ms);
@@ -218,8 +226,12 @@ Time Upkeep::Prune() {
 Status Upkeep::RaiseFloor(Version wanted) {
   const Version old_floor = gate_.marker()->floor;
   const auto raise = [&](Version claimed) -> Status {
-    if (claimed <= old_floor) return {};
+    if (claimed <= gate_.marker()->oldest()) return {};
     TF_TRY(KeepOpening());
+    if (!gate_.marker()->older.empty()) {
+      TF_TRY(committer_.Amend([&](OverallMarker& marker) { TrimRanges(marker.older, claimed); }));
+    }
+    if (claimed <= old_floor) return {};
     TF_ASSIGN(const Version floor, stores_.Watch(stores_.state().PrepareFloor(claimed)));
     TF_CHECK(floor <= claimed);
     if (floor <= old_floor) return {};

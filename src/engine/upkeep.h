@@ -53,6 +53,7 @@ class Upkeep {
  private:
   void Run();
   void FollowHorizons();
+  void FollowRanges();
   Status DropBelowHorizons();
   // Each of these takes a step, and says when the next is due. Time::max() is never.
   Time Prune();

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 #include <set>
+#include <tuple>
 #include <utility>
 
 #include "base/check.h"
@@ -15,9 +16,12 @@ constexpr std::uint32_t kFormat = 1;
 constexpr std::uint64_t kEndOfNotes = 0;
 constexpr std::uint64_t kLogSpanNote = 1;
 constexpr std::uint64_t kColdNote = 2;
+constexpr std::uint64_t kRangeNote = 3;
 
-std::pair<Kind, std::size_t> SeriesOf(const ListedFile& file) {
-  return {file.description.kind, file.description.shard};
+using SeriesName = std::tuple<std::uint64_t, Kind, std::size_t>;
+
+SeriesName SeriesOf(const ListedFile& file) {
+  return {file.range, file.description.kind, file.description.shard};
 }
 
 auto OrderOf(const ListedFile& file) { return std::pair(SeriesOf(file), file.description.first); }
@@ -32,13 +36,16 @@ std::optional<ListedFile> Take(std::vector<ListedFile>& files, const Identity& i
 }
 
 bool NamesOneHistory(std::span<const ListedFile> some, std::span<const ListedFile> others) {
-  std::map<Version, Hash> headers;
+  std::map<std::pair<std::uint64_t, Version>, Hash> headers;
   for (const auto files : {some, others}) {
     for (const ListedFile& file : files) {
       const Description& one = file.description;
       for (const auto& [version, header] : {std::pair(Previous(one.first), one.parent_header),
                                             std::pair(one.last, one.last_header)}) {
-        if (headers.emplace(version, header).first->second != header) return false;
+        // A file that was lost together with the catalog may have an end that nothing names.
+        if (header == Hash{}) continue;
+        if (headers.emplace(std::pair(file.range, version), header).first->second != header)
+          return false;
       }
     }
   }
@@ -63,6 +70,12 @@ Status ReadNotes(Reader& reader, ColdFolder& cold, ListedFile* file = nullptr) {
       cold = {std::string(note.ReadBytes()), note.ReadVarint(), note.ReadVarint()};
     }
     if (!note.ok() || !note.done() || cold.path.empty()) reader.Fail();
+    tag = reader.ReadVarint();
+  }
+  if (tag == kRangeNote && file != nullptr) {
+    Reader note(reader.ReadBytes());
+    file->range = note.ReadVarint();
+    if (!note.ok() || !note.done() || file->range == kLiveRange) reader.Fail();
     tag = reader.ReadVarint();
   }
   if (tag == kEndOfNotes) return {};
@@ -91,6 +104,12 @@ std::string Catalog::Encode() const {
       if (file.is_cold()) {
         PutVarint(out, kColdNote);
         PutBytes(out, "");
+      }
+      if (file.range != kLiveRange) {
+        std::string note;
+        PutVarint(note, file.range);
+        PutVarint(out, kRangeNote);
+        PutBytes(out, note);
       }
       PutVarint(out, kEndOfNotes);
     }
@@ -131,7 +150,46 @@ Result<Catalog> Catalog::Decode(std::string_view bytes) {
   if (const auto rule = catalog.BrokenRule()) {
     return Error(Code::kCorrupt, "the catalog has {}", *rule);
   }
+  catalog.MakeParts();
   return catalog;
+}
+
+bool Catalog::operator==(const Catalog& other) const {
+  return std::tie(sequence_, cold_, listed_, retired_) ==
+         std::tie(other.sequence_, other.cold_, other.listed_, other.retired_);
+}
+
+void Catalog::MakeParts() {
+  parts_.clear();
+  std::shared_ptr<Catalog> part;
+  for (const ListedFile& file : listed().subspan(files().size())) {
+    if (part == nullptr || part->range_ != file.range) {
+      parts_[file.range] = part = std::make_shared<Catalog>();
+      part->range_ = file.range;
+    }
+    part->listed_.push_back(file);
+  }
+}
+
+const Catalog& Catalog::Part(std::uint64_t range) const {
+  static const Catalog kEmpty;
+  if (range == range_) return *this;
+  const auto part = parts_.find(range);
+  return part == parts_.end() ? kEmpty : *part->second;
+}
+
+const ListedFile* Catalog::CoverOf(const ListedFile& file) const {
+  const Description& held = file.description;
+  return Part(file.range).Find(held.kind, held.shard, held.last);
+}
+
+bool Catalog::Lists(const ListedFile& file) const {
+  const ListedFile* const cover = CoverOf(file);
+  return cover != nullptr && cover->identity == file.identity;
+}
+
+std::span<const ListedFile> Catalog::files() const {
+  return std::ranges::equal_range(listed_, range_, {}, &ListedFile::range);
 }
 
 void Catalog::SetColdFolder(const ColdFolder& cold) {
@@ -164,10 +222,12 @@ std::optional<std::string_view> Catalog::BrokenRule() const {
 }
 
 bool Catalog::Covers(const Description& file, Version expired_through) const {
-  for (Version done = std::max(Previous(file.first), expired_through); done < file.last;) {
-    const ListedFile* const cover = Find(file.kind, file.shard, Next(done));
+  // Version 0 has only snapshots, which no licence means to pass until it passes a later version.
+  const Version kept_from = expired_through == Version{0} ? Version{0} : Next(expired_through);
+  for (Version next = std::max(file.first, kept_from); next <= file.last;) {
+    const ListedFile* const cover = Find(file.kind, file.shard, next);
     if (cover == nullptr) return false;
-    done = cover->description.last;
+    next = Next(cover->description.last);
   }
   return true;
 }
@@ -193,8 +253,9 @@ Result<Catalog> Catalog::With(const CatalogChange& change) const {
   std::ranges::sort(next.listed_, {}, OrderOf);
   if (const auto rule = next.BrokenRule()) return refuse(*rule);
   if (!NamesOneHistory(listed_, change.added)) return refuse("files of two histories");
+  next.MakeParts();
   for (const ListedFile& file : next.retired().last(change.retired.size())) {
-    if (!next.Covers(file.description, change.expired_through)) {
+    if (!next.Part(file.range).Covers(file.description, change.expired_through)) {
       return refuse("retired a file that nothing replaces");
     }
   }
@@ -202,7 +263,8 @@ Result<Catalog> Catalog::With(const CatalogChange& change) const {
 }
 
 std::span<const ListedFile> Catalog::Series(Kind kind, std::size_t shard) const {
-  const auto series = std::ranges::equal_range(listed_, std::pair(kind, shard), {}, SeriesOf);
+  const auto series =
+      std::ranges::equal_range(listed_, SeriesName(range_, kind, shard), {}, SeriesOf);
   return {series.begin(), series.end()};
 }
 

@@ -9,17 +9,21 @@
 //   notes   = for each a tag (varint, not zero) and its bytes; then a zero
 //
 // Notes hold what only this node knows. A file's tag 1 is its span of the log, as two varints, and
-// its empty tag 2 says that it is cold. The catalog's tag 2 is the cold folder: its path, and its
-// moves and the last of them as varints. An unknown tag is kNewerFormat.
+// its empty tag 2 says that it is cold. Its tag 3 is its range, as a varint. The catalog's tag 2 is
+// the cold folder: its path, and its moves and the last of them as varints. An unknown tag is
+// kNewerFormat.
 //
-// The files of one kind and shard form a series. These rules hold in every catalog:
+// The catalog has one part for the live range, and one for each older range, which stands alone.
+// A part's files of one kind and shard form a series. These rules hold in every catalog:
 //
 //   - No two listed files of a series share a version. A range between two of them is a gap.
-//   - All files are of one ledger, and listed files that meet or end at one version name one
-//   header.
+//   - All files are of one ledger, and a part's files that meet or end at one version name one
+//     header.
 //   - No identity appears twice.
 
 #include <cstdint>
+#include <map>
+#include <memory>
 #include <optional>
 #include <span>
 #include <string>
@@ -31,12 +35,15 @@
 
 namespace tallyfold::sealed {
 
+inline constexpr std::uint64_t kLiveRange = 0;
+
 struct ListedFile {
   Identity identity;
   Description description;
   std::uint64_t file_bytes = 0;
   LogSpan log_span;         // Only for a table.
   std::string cold_folder;  // The catalog's, if the file lies there and not with its store.
+  std::uint64_t range = kLiveRange;
 
   bool is_cold() const { return !cold_folder.empty(); }
   friend bool operator==(const ListedFile&, const ListedFile&) = default;
@@ -78,11 +85,21 @@ class Catalog {
 
   std::uint64_t sequence() const { return sequence_; }
   const ColdFolder& cold() const { return cold_; }
-  // In order of kind, shard and version.
+  // In order of range, kind, shard and version.
   std::span<const ListedFile> listed() const { return listed_; }
   // The only files that may be deleted, once this catalog is durable. In order of retirement.
   std::span<const ListedFile> retired() const { return retired_; }
 
+  // One older range's files as a catalog of their own, which may be empty. The live range's part
+  // is the catalog itself. The result lasts as long as this does.
+  const Catalog& Part(std::uint64_t range) const;
+  // The listed file of the same range and series that holds this one's last version, or null.
+  const ListedFile* CoverOf(const ListedFile& file) const;
+  bool Lists(const ListedFile& file) const;
+
+  // The rest are of one part.
+
+  std::span<const ListedFile> files() const;
   // Oldest first.
   std::span<const ListedFile> Series(Kind kind, std::size_t shard = 0) const;
   // Null in a gap, and beyond either end.
@@ -92,18 +109,21 @@ class Catalog {
   // The newest version that the records and every shard's tables have all reached.
   std::optional<Version> sealed_point() const;
 
-  friend bool operator==(const Catalog&, const Catalog&) = default;
+  bool operator==(const Catalog& other) const;
 
  private:
   // The rule that is broken, or nothing.
   std::optional<std::string_view> BrokenRule() const;
   void SetColdFolder(const ColdFolder& cold);
+  void MakeParts();
   bool Covers(const Description& file, Version expired_through) const;
 
   std::uint64_t sequence_ = 0;
   ColdFolder cold_;
   std::vector<ListedFile> listed_;
   std::vector<ListedFile> retired_;
+  std::uint64_t range_ = kLiveRange;
+  std::map<std::uint64_t, std::shared_ptr<const Catalog>> parts_;
 };
 
 }  // namespace tallyfold::sealed

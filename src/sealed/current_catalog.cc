@@ -27,11 +27,7 @@ std::vector<ListedFile> CurrentCatalog::Deletable() const {
   for (const std::weak_ptr<const Catalog>& earlier : earlier_) {
     const std::shared_ptr<const Catalog> pinned = earlier.lock();
     if (pinned == nullptr) continue;
-    std::erase_if(files, [&](const ListedFile& file) {
-      const Description& range = file.description;
-      const ListedFile* const listed = pinned->Find(range.kind, range.shard, range.first);
-      return listed != nullptr && listed->identity == file.identity;
-    });
+    std::erase_if(files, [&](const ListedFile& file) { return pinned->Lists(file); });
   }
   return files;
 }

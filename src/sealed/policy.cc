@@ -132,8 +132,8 @@ std::uint64_t BytesFrom(const Catalog& catalog, Version version, Estimate estima
   double bytes = 0;
   for (const ListedFile& file : catalog.listed()) {
     const Description& range = file.description;
-    const bool is_state =
-        range.kind == Kind::kSnapshot && &file == &catalog.Series(range.kind, range.shard).back();
+    const bool is_state = file.range == kLiveRange && range.kind == Kind::kSnapshot &&
+                          &file == &catalog.Series(range.kind, range.shard).back();
     if ((estimate == Estimate::kLeast ? range.first : range.last) < version || is_state) continue;
     const auto count_from = [&](Version first) {
       return static_cast<double>(Number(range.last) - Number(first) + 1);
@@ -157,13 +157,54 @@ std::vector<ListedFile> NextCold(const Catalog& catalog, const ColdLimits& limit
     return snapshot != nullptr && snapshot != &file && range.last <= snapshot->description.last;
   };
   std::vector<ListedFile> files;
-  std::ranges::copy_if(catalog.listed(), std::back_inserter(files), should_move);
+  std::ranges::copy_if(catalog.files(), std::back_inserter(files), should_move);
+  return files;
+}
+
+std::vector<ListedFile> NextColdOfOlder(const Catalog& part, Version old_through, bool may_grow,
+                                        MergeLimits limits) {
+  std::vector<ListedFile> files;
+  for (Files rest = part.files(); !rest.empty();) {
+    const Kind kind = rest.front().description.kind;
+    const std::size_t shard = rest.front().description.shard;
+    Files series = part.Series(kind, shard);
+    rest = rest.subspan(series.size());
+    const Files snapshots = part.Series(Kind::kSnapshot, shard);
+    limits.snapshots = kind == Kind::kTable ? snapshots : Files();
+    limits.records = kind == Kind::kMarks ? part.Series(Kind::kRecords) : Files();
+    const Files merging = kind == Kind::kSnapshot ? Files() : NextMerge(series, limits);
+    if (!merging.empty()) series = {series.data(), merging.data()};
+    for (const ListedFile& file : series) {
+      const Version last = file.description.last;
+      const bool is_finished = FormOf(kind) == Kind::kTable
+                                   ? !snapshots.empty() && last <= snapshots.back().description.last
+                                   : file.file_bytes >= kLargestRecordsBytes / kMostInputs;
+      if (!file.is_cold() && last <= old_through &&
+          (is_finished || (!may_grow && merging.empty()))) {
+        files.push_back(file);
+      }
+    }
+  }
+  return files;
+}
+
+std::vector<ListedFile> Outside(const Catalog& part, Version first, Version last) {
+  const auto is_outside = [&](const ListedFile& file) {
+    const Description& held = file.description;
+    if (held.first > last) return true;
+    if (FormOf(held.kind) != Kind::kTable) return held.last < first;
+    const ListedFile* const start = part.SnapshotAt(held.shard, first);
+    // A statement of the first version reads the table that holds it.
+    return start != nullptr && start != &file && held.last < first &&
+           held.last <= start->description.last;
+  };
+  std::vector<ListedFile> files;
+  std::ranges::copy_if(part.files(), std::back_inserter(files), is_outside);
   return files;
 }
 
 const ListedFile* ColdCopyOf(const Catalog& catalog, const ListedFile& retired) {
-  const Description& range = retired.description;
-  const ListedFile* const cover = catalog.Find(range.kind, range.shard, range.last);
+  const ListedFile* const cover = catalog.CoverOf(retired);
   return cover != nullptr && cover->is_cold() ? cover : nullptr;
 }
 

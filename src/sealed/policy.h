@@ -58,6 +58,9 @@ Version ReplacedThrough(const Catalog& catalog, Version floor,
 std::span<const ListedFile> Expired(std::span<const ListedFile> series, Version floor,
                                     std::optional<Version> base);
 
+// The files of an older range's part that no read of these versions can use.
+std::vector<ListedFile> Outside(const Catalog& part, Version first, Version last);
+
 // What the versions from this one on take. A shard's newest snapshot is state, and is left out.
 enum class Estimate : std::uint8_t {
   kLeast,  // A file that starts earlier counts as nothing.
@@ -103,5 +106,9 @@ std::uint64_t MergingBytes(std::span<const ListedFile> files);
 // it in time. No merge reads a cold file.
 std::span<const ListedFile> NextMerge(std::span<const ListedFile> series,
                                       const MergeLimits& limits);
+
+// As NextCold, for an older range's part. Cold files never merge, so those that still may stay.
+std::vector<ListedFile> NextColdOfOlder(const Catalog& part, Version old_through, bool may_grow,
+                                        MergeLimits limits);
 
 }  // namespace tallyfold::sealed

@@ -33,7 +33,7 @@ ColdMover::~ColdMover() {
   thread_.reset();
 }
 
-Status ColdMover::Step() {
+Status ColdMover::Step(const sealed::MergeLimits& limits) {
   if (thread_ != nullptr) {
     if (!has_ended_.exchange(false)) return {};
     thread_.reset();
@@ -42,7 +42,7 @@ Status ColdMover::Step() {
   const Time now = site_.runtime.Now();
   const bool is_set = !site_.options.cold_directory.empty();
   if (now < retry_at_ || (!is_set && files_.catalog().Pin()->cold().moves == 0)) return {};
-  Round round = Plan();
+  Round round = Plan(limits);
   round.only_looks = !is_set || (is_tidy_ && round.to_delete.empty() && round.to_confirm.empty() &&
                                  round.to_copy.empty() && !round.claims);
   if (round.only_looks && now < look_at_) return {};
@@ -59,7 +59,7 @@ bool ColdMover::NeedsFolder(const sealed::Catalog& catalog) const {
   return catalog.cold().path != OwnColdPath(site_.options, catalog.cold().path);
 }
 
-ColdMover::Round ColdMover::Plan() const {
+ColdMover::Round ColdMover::Plan(sealed::MergeLimits limits) const {
   Round round{.catalog = *files_.catalog().Pin()};
   for (const ListedFile& file : files_.catalog().Deletable()) {
     if (publisher_.IsReleased(file.identity)) continue;
@@ -77,11 +77,15 @@ ColdMover::Round ColdMover::Plan() const {
   Version horizon = marker->version();
   for (Store* store : stores_.stores())
     horizon = std::min(horizon, store->commit_log()->horizon().version);
-  round.to_copy = sealed::NextCold(
-      round.catalog,
-      {.floor = marker->floor,
-       .horizon = horizon,
-       .old_through = Version{newest - std::min(newest, site_.options.hot_versions)}});
+  const Version old_through{newest - std::min(newest, site_.options.hot_versions)};
+  round.to_copy = sealed::NextCold(round.catalog, {marker->floor, horizon, old_through});
+  for (const Part& part : PartsOf(*marker)) {
+    if (part.is_live()) continue;
+    limits.floor = part.first;
+    std::ranges::copy(
+        sealed::NextColdOfOlder(round.catalog.Part(part.id), old_through, part.may_grow, limits),
+        std::back_inserter(round.to_copy));
+  }
   return round;
 }
 
@@ -181,8 +185,7 @@ Status ColdMover::Conclude(const Round& round) {
   for (const auto& [hot, cold] : round.copied) {
     // A merge or pruning may have retired it meanwhile.
     const std::shared_ptr<const sealed::Catalog> catalog = files_.catalog().Pin();
-    const sealed::Description& range = hot.description;
-    const ListedFile* const listed = catalog->Find(range.kind, range.shard, range.last);
+    const ListedFile* const listed = catalog->CoverOf(hot);
     if (listed == nullptr || *listed != hot) continue;
     change.retired.push_back(hot.identity);
     change.added.push_back(cold);

@@ -26,7 +26,7 @@ class ColdMover {
   ~ColdMover();
 
   // Publishes a round that has ended, and starts another if there is work for it.
-  Status Step();
+  Status Step(const sealed::MergeLimits& limits);
 
  private:
   struct Move {
@@ -49,7 +49,7 @@ class ColdMover {
   };
 
   bool NeedsFolder(const sealed::Catalog& catalog) const;
-  Round Plan() const;
+  Round Plan(sealed::MergeLimits limits) const;
   Status Conclude(const Round& round);
   // These run on the round's thread.
   Status Work(Round& round);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <tuple>
+#include <utility>
 
 #include "base/check.h"
 
@@ -60,11 +61,7 @@ void LostFiles::Forget(const sealed::Identity& identity) {
 
 void LostFiles::KeepListed(const sealed::Catalog& catalog) {
   const std::lock_guard lock(mutex_);
-  std::erase_if(lost_, [&](const auto& entry) {
-    const sealed::Description& file = entry.second.file.description;
-    const sealed::ListedFile* const listed = catalog.Find(file.kind, file.shard, file.last);
-    return listed == nullptr || listed->identity != entry.first;
-  });
+  std::erase_if(lost_, [&](const auto& entry) { return !catalog.Lists(entry.second.file); });
 }
 
 bool LostFiles::Has(const sealed::Identity& identity) const {
@@ -79,25 +76,33 @@ std::span<const sealed::ListedFile> LostFiles::AfterLast(
   return series.last(std::find_if(series.rbegin(), series.rend(), is_lost) - series.rbegin());
 }
 
-void LostFiles::SetDraft(const sealed::Identity& lost, std::optional<sealed::Identity> draft) {
-  const std::lock_guard lock(mutex_);
-  if (const auto found = lost_.find(lost); found != lost_.end()) {
-    found->second.draft = draft;
-    found->second.replacement.reset();
-  }
-}
-
 bool LostFiles::IsDraft(const sealed::Identity& identity) const {
   const std::lock_guard lock(mutex_);
-  return std::ranges::any_of(lost_, [&](const auto& one) { return one.second.draft == identity; });
+  return drafts_.contains(identity) || std::ranges::any_of(lost_, [&](const auto& one) {
+           return one.second.replacement && one.second.replacement->identity == identity;
+         });
+}
+
+void LostFiles::AddDraft(const void* owner, const sealed::Identity& draft) {
+  const std::lock_guard lock(mutex_);
+  drafts_[draft] = owner;
+}
+
+void LostFiles::EndDrafts(const void* owner) {
+  const std::lock_guard lock(mutex_);
+  const auto is_own = [&](const auto& draft) { return draft.second == owner; };
+  if (std::erase_if(drafts_, is_own) > 0) have_drafts_ended_ = true;
+}
+
+bool LostFiles::TakeEndedDrafts() {
+  const std::lock_guard lock(mutex_);
+  return std::exchange(have_drafts_ended_, false);
 }
 
 void LostFiles::Offer(const sealed::Identity& lost, const sealed::ListedFile& replacement) {
   const std::lock_guard lock(mutex_);
   const auto found = lost_.find(lost);
-  if (found != lost_.end() && found->second.draft == replacement.identity) {
-    found->second.replacement = replacement;
-  }
+  if (found != lost_.end()) found->second.replacement = replacement;
 }
 
 std::vector<LostFiles::Lost> LostFiles::List() const {

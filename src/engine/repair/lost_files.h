@@ -32,16 +32,19 @@ class LostFiles {
   // The files of a series that follow the last lost one.
   std::span<const sealed::ListedFile> AfterLast(std::span<const sealed::ListedFile> series) const;
 
-  // Only the sealer publishes. Another thread that makes a replacement names its draft before it
-  // writes that, so that the sealer spares it, and offers it once it is proved.
-  void SetDraft(const sealed::Identity& lost, std::optional<sealed::Identity> draft);
+  // Only the sealer publishes. Another thread names each draft before it writes that, so that the
+  // sealer spares it, and offers a replacement once it is proved. `owner` tells the writers apart.
   bool IsDraft(const sealed::Identity& identity) const;
   void Offer(const sealed::Identity& lost, const sealed::ListedFile& replacement);
+  void AddDraft(const void* owner, const sealed::Identity& draft);
+  void EndDrafts(const void* owner);
+  // Whether any have ended since the last call, and so may be left for the sealer to delete.
+  bool TakeEndedDrafts();
 
   struct Lost {
     sealed::ListedFile file;
     std::string cause;
-    std::optional<sealed::Identity> draft;
+
     std::optional<sealed::ListedFile> replacement;
   };
   // By kind, shard and version, so a file comes after all those that it can be made from.
@@ -53,6 +56,8 @@ class LostFiles {
   Runtime& runtime_;
   mutable std::mutex mutex_;  // Guards the rest.
   std::set<sealed::Identity> suspects_;
+  std::map<sealed::Identity, const void*> drafts_;
+  bool have_drafts_ended_ = false;
   std::map<sealed::Identity, Lost> lost_;
 };
 

@@ -20,7 +20,7 @@ constexpr std::size_t kMostLeafReads = 32;
 Result<sealed::OnlyEntry> OnlyEntryOf(const Gate& gate, const View& view, Version version,
                                       std::size_t shard) {
   const Prefix prefix = Prefix::Nth(shard, kShardBits);
-  StoreSet& stores = view.StoresAt(version);
+  StoreSet& stores = *view.stores;
   TF_ASSIGN(const std::optional<Chunk> chunk,
             view.IsLogged(version) ? stores.Watch(stores.state().Export(version, prefix, 0))
                                    : SealedState(gate, view).Export(version, prefix, 0));
@@ -151,7 +151,7 @@ Result<ByteList> ReadShardRoots(const Gate& gate, const View& view, Version firs
     const Result<sealed::Boundary> end = files.EndOf(version);
     if (!view.IsLogged(version)) TF_TRY(end.status());
     sealed::ShardRoots roots = end.ok() ? end->shard_roots : sealed::ShardRoots();
-    StoreSet& stores = view.StoresAt(version);
+    StoreSet& stores = *view.stores;
     for (std::size_t shard = 0; shard < kShardCount && !end.ok(); ++shard) {
       const std::unique_ptr<ShardHistory> history = stores.state().HistoryOf(shard);
       if (history == nullptr)

@@ -5,10 +5,12 @@
 
 #include "base/check.h"
 #include "disk/files.h"
-#include "disk/stoppable_disk.h"
+#include "engine/history/older.h"
 #include "engine/history/space_margin.h"
 #include "engine/repair/frame_source.h"
+#include "engine/sealing/sealed_ledger.h"
 #include "sealed/table/write_sum.h"
+#include "stores/paged/repair/refetch.h"
 
 namespace tallyfold {
 namespace {
@@ -125,6 +127,21 @@ class Runs {
   std::vector<int> merges_;
 };
 
+Result<ListedFile> FetchSnapshot(const sealed::Workshop& workshop, Gate& gate,
+                                 const ListedFile& lost, RepairSource& peers) {
+  const sealed::Description& wanted = lost.description;
+  const auto find_end = [&]() -> Result<sealed::Boundary> {
+    TF_ASSIGN(const Gate::Pass pass, gate.EnterAt(wanted.last));
+    return SealedLedger(*pass).EndOf(wanted.last);
+  };
+  TF_ASSIGN(const sealed::Boundary end, find_end());
+  StateRepair source;
+  source.fetch = [&](Version, const Prefix& part) { return peers.FetchEntries(end.header, part); };
+  const auto shard = paged::Place::Of(Prefix::Nth(wanted.shard, kShardBits).bits.top(), kShardBits);
+  return sealed::WriteSnapshot(workshop, wanted.shard, nullptr,
+                               paged::FetchInOrder(shard, wanted.last, source), end);
+}
+
 }  // namespace
 
 bool NeedsPrunedRecords(const sealed::Catalog& catalog, const sealed::Description& lost,
@@ -157,13 +174,16 @@ Result<ListedFile> RemakeTable(const sealed::Workshop& workshop, const ListedFil
 }
 
 Result<sealed::StackFiles> StackBelow(const sealed::Catalog& catalog, std::size_t shard,
-                                      Version version, Version base) {
+                                      Version version, std::optional<Version> base) {
   sealed::StackFiles stack{catalog.SnapshotAt(shard, Previous(version)),
                            sealed::TablesThrough(catalog, shard, version)};
   if (stack.snapshot != nullptr && stack.snapshot->description.last <= base) {
     stack.snapshot = nullptr;
   }
-  const Version start = stack.snapshot == nullptr ? base : stack.snapshot->description.last;
+  if (stack.snapshot == nullptr && !base) {
+    return Error(Code::kCorrupt, "no snapshot comes before version {}", Number(version));
+  }
+  const Version start = stack.snapshot == nullptr ? *base : stack.snapshot->description.last;
   if (!stack.Reaches(start) || start > version) {
     return Error(Code::kCorrupt, "no tables lead from version {} to version {}", Number(start),
                  Number(version));
@@ -218,6 +238,7 @@ sealed::CatalogChange GivingUp(std::span<const LostFiles::Lost> lost, const Over
   sealed::CatalogChange change;
   for (const LostFiles::Lost& one : lost) {
     const sealed::Description& range = one.file.description;
+    if (one.file.range != sealed::kLiveRange && range.kind != sealed::Kind::kMarks) continue;
     const Horizon& shard = marker.horizons[kStoreCount - kShardCount + range.shard];
     // Pruning alone has cut these logs.
     const bool are_logs_whole =
@@ -235,31 +256,43 @@ sealed::CatalogChange GivingUp(std::span<const LostFiles::Lost> lost, const Over
 
 sealed::CatalogChange Replacing(const ListedFile& lost, ListedFile remade) {
   remade.log_span = lost.log_span;
+  remade.range = lost.range;
   return {.added = {remade},
           .retired = {lost.identity},
-          .expired_through = Previous(remade.description.first)};
+          .expired_through = Previous(std::max(remade.description.first, Version{1}))};
 }
 
-Status FetchLostRecords(const Site& site, const std::function<Version()>& floor,
-                        std::uint64_t margin_bytes, RepairSource& peers) {
+bool StartsRange(const ListedFile& file, const OverallMarker& marker) {
+  const OlderRange* const range = marker.RangeOf(file.range);
+  return file.description.kind == sealed::Kind::kSnapshot && range != nullptr &&
+         file.description.last <= range->first;
+}
+
+Status FetchLostFiles(const Site& site, Gate& gate, std::uint64_t margin_bytes,
+                      RepairSource& peers) {
   const auto stopped = [&] { return peers.stopped(); };
-  StoppableDisk disk(site.disk, stopped);
-  SealedFiles files(site);
-  const sealed::Workshop workshop = files.WorkshopOn(disk);
   Status obstacle;
   for (const LostFiles::Lost& lost : site.lost_files.List()) {
     const ListedFile& file = lost.file;
-    if (file.description.kind != sealed::Kind::kRecords || lost.replacement) continue;
-    TF_TRY(CheckMargin(disk, workshop.records_folder, margin_bytes + file.file_bytes));
+    const std::shared_ptr<const OverallMarker> marker = gate.marker();
+    const bool is_snapshot = StartsRange(file, *marker);
+    if ((file.description.kind != sealed::Kind::kRecords && !is_snapshot) || lost.replacement)
+      continue;
+    Drafts drafts(site, stopped);
+    const sealed::Workshop& workshop = drafts.workshop();
+    const std::string folder = workshop.AddressOf({file.identity, file.description}).folder;
+    TF_TRY(CheckMargin(workshop.disk, folder, margin_bytes + file.file_bytes));
+    const OlderRange* const range = marker->RangeOf(file.range);
     const sealed::Identity draft = sealed::Identity::Random(site.runtime);
-    site.lost_files.SetDraft(file.identity, draft);
     OldVersions versions(site, workshop, {&file, 1}, &peers, stopped);
-    const Result<ListedFile> remade = RemakeRecords(workshop, file, floor(), draft, versions);
+    const Result<ListedFile> remade =
+        is_snapshot ? FetchSnapshot(workshop, gate, file, peers)
+                    : RemakeRecords(workshop, file, range != nullptr ? range->first : marker->floor,
+                                    draft, versions);
     if (remade.ok()) site.lost_files.Offer(file.identity, *remade);
     if (remade.ok()) continue;
-    site.lost_files.SetDraft(file.identity, std::nullopt);
     // The sealer removes it in time if this cannot.
-    static_cast<void>(disk.Remove(DraftOf(sealed::Address{workshop.records_folder, draft}.path())));
+    static_cast<void>(workshop.disk.Remove(DraftOf(sealed::Address{folder, draft}.path())));
     obstacle = remade.status();
     // Peers that lack these versions may have those of the next file.
     if (!LacksSource(obstacle) && !IsSealedDamage(obstacle)) break;

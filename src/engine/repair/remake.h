@@ -4,7 +4,7 @@
 //
 //   lost        comes back from
 //   a table     the write sets in the records
-//   a snapshot  the snapshot or the base before it, and the tables in between
+//   a snapshot  the snapshot or the base before it, and the tables in between, or else peers
 //   records     what is left of the file, and peers
 //   marks       nowhere, since proofs are only slower without them
 //
@@ -29,9 +29,10 @@ Result<sealed::ListedFile> RemakeTable(const sealed::Workshop& workshop,
                                        const sealed::ListedFile& lost, Version base,
                                        OldVersions& versions, std::uint64_t memory_bytes);
 
-// What a shard's snapshot at this version is made from. kCorrupt if the tables have a gap.
+// What a shard's snapshot at this version is made from. kCorrupt if the tables have a gap. An older
+// range has no base.
 Result<sealed::StackFiles> StackBelow(const sealed::Catalog& catalog, std::size_t shard,
-                                      Version version, Version base);
+                                      Version version, std::optional<Version> base);
 Result<sealed::ListedFile> RemakeSnapshot(const sealed::Workshop& workshop,
                                           const sealed::ListedFile& lost,
                                           const sealed::StackFiles& below,
@@ -47,8 +48,11 @@ sealed::CatalogChange GivingUp(std::span<const LostFiles::Lost> lost, const Over
                                StoreSet& stores);
 sealed::CatalogChange Replacing(const sealed::ListedFile& lost, sealed::ListedFile remade);
 
+// Whether it is a snapshot that an older range starts from, which only peers can replace.
+bool StartsRange(const sealed::ListedFile& file, const OverallMarker& marker);
+
 // Engine::FetchLostHistory. It uses no store, so a rollback may run beside it.
-Status FetchLostRecords(const Site& site, const std::function<Version()>& floor,
-                        std::uint64_t margin_bytes, RepairSource& peers);
+Status FetchLostFiles(const Site& site, Gate& gate, std::uint64_t margin_bytes,
+                      RepairSource& peers);
 
 }  // namespace tallyfold

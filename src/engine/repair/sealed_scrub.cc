@@ -57,13 +57,15 @@ Result<State::ScrubStep> SealedScrubber::Step(const Site& site, const sealed::Wo
                                               const sealed::Catalog& catalog,
                                               std::uint64_t budget_bytes) {
   const auto end_of = [](const ListedFile& file) {
-    return std::tuple(file.description.kind, file.description.shard, file.description.last);
+    return std::tuple(file.range, file.description.kind, file.description.shard,
+                      file.description.last);
   };
   sealed::Description& reached = file_.description;
   State::ScrubStep step{.pass_ended = false};
   while (step.checked_bytes < budget_bytes) {
     const auto next = std::ranges::lower_bound(
-        catalog.listed(), std::tuple(reached.kind, reached.shard, reached.first), {}, end_of);
+        catalog.listed(), std::tuple(file_.range, reached.kind, reached.shard, reached.first), {},
+        end_of);
     if (next == catalog.listed().end()) {
       TF_TRY(std::exchange(*this, {}).error_);
       step.pass_ended = true;

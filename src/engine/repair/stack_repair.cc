@@ -84,7 +84,8 @@ Status StackRepair::Mend(const StackNeed& need) {
   }
   const auto is_pruned = [&](const LostFiles::Lost& one) {
     const sealed::Description& range = one.file.description;
-    return range.shard == need.shard && NeedsPrunedRecords(catalog, range, base.version);
+    return one.file.range == sealed::kLiveRange && range.shard == need.shard &&
+           NeedsPrunedRecords(catalog, range, base.version);
   };
   if (peers_ != nullptr && base.version < floor_ &&
       (std::ranges::any_of(site_.lost_files.List(), is_pruned) ||
@@ -135,6 +136,8 @@ Status StackRepair::MendAllLost(StoreSet& stores, const OverallMarker& marker) {
   if (!spare.given_up.empty()) TF_TRY(Publish(spare));
   Status obstacle;
   for (const LostFiles::Lost& lost : site_.lost_files.List()) {
+    // No commit needs an older range, so the sealer mends that beside them.
+    if (lost.file.range != sealed::kLiveRange) continue;
     // A snapshot may have had it made already.
     if (!site_.lost_files.Has(lost.file.identity)) continue;
     const std::size_t shard = lost.file.description.shard;

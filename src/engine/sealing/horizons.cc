@@ -131,7 +131,7 @@ Status HorizonRaiser::SealFloor() {
 
 Status HorizonRaiser::ReadBack(Version first, Version last) {
   const sealed::Catalog catalog = *stores_.sealed().catalog().Pin();
-  for (const ListedFile& file : catalog.listed()) {
+  for (const ListedFile& file : catalog.files()) {
     const sealed::Description& range = file.description;
     // A shard's log may reach below the floor, as far as its base.
     const Version oldest =

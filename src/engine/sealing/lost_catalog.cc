@@ -7,6 +7,7 @@
 #include "base/check.h"
 #include "engine/cold/cold_folder.h"
 #include "engine/repair/frame_source.h"
+#include "engine/sealing/lost_range.h"
 #include "sealed/policy.h"
 
 namespace tallyfold {
@@ -29,8 +30,13 @@ class CatalogRebuilder {
     for (const std::string& folder : workshop_.table_folders) TF_TRY(Search(folder));
     TF_ASSIGN(cold_, FindColdFolder(*workshop_.cold_disk, options_, marker_.cold));
     if (cold_.moves > 0) TF_TRY(Search(cold_.path, /*is_cold=*/true));
+    for (const OlderRange& range : marker_.older) TakeOlder(range);
+    std::map<std::pair<Kind, std::size_t>, std::vector<ListedFile>> live;
+    for (const ListedFile& file : found_) {
+      live[{file.description.kind, file.description.shard}].push_back(file);
+    }
     // The records come first, and vouch for the rest.
-    for (auto& [series, files] : found_) {
+    for (auto& [series, files] : live) {
       TF_ASSIGN(std::vector<ListedFile> own, KeepOwn(std::move(files)));
       std::ranges::copy(Choose(std::move(own)), std::back_inserter(taken_));
     }
@@ -47,7 +53,9 @@ class CatalogRebuilder {
   }
 
   Result<sealed::Catalog> Finish() const {
-    return sealed::Catalog().With({.added = taken_, .cold = cold_});
+    sealed::CatalogChange all{.added = taken_, .cold = cold_};
+    all.added.insert(all.added.end(), older_.begin(), older_.end());
+    return sealed::Catalog().With(all);
   }
 
  private:
@@ -55,6 +63,25 @@ class CatalogRebuilder {
     Header parent;
     Header own;
   };
+
+  // The records of the next range's first version lack their parent's roots, so only it can use
+  // them.
+  void TakeOlder(const OlderRange& range) {
+    const auto is_usable = [&](const ListedFile& file) {
+      if (file.description.kind != Kind::kRecords || file.description.first != range.last)
+        return true;
+      const auto records = workshop_.Open<sealed::Records>(file);
+      if (!records.ok()) return true;
+      const Result<sealed::Boundary> start = sealed::RecordsCursor(**records).Start();
+      return !start.ok() || start->MatchesHeader();
+    };
+    const auto rest = std::ranges::stable_partition(found_, is_usable);
+    const std::vector<ListedFile> of_next(rest.begin(), rest.end());
+    found_.erase(rest.begin(), rest.end());
+    std::ranges::move(TakeFilesOf(range, marker_.identity.ledger, found_, workshop_.runtime),
+                      std::back_inserter(older_));
+    found_.insert(found_.end(), of_next.begin(), of_next.end());
+  }
 
   Status ListGapsIn(const sealed::Catalog& found, Kind kind, std::uint8_t shard) {
     for (Version done = marker_.floor;;) {
@@ -96,7 +123,7 @@ class CatalogRebuilder {
       if (is_cold) file.cold_folder = folder;
       if (file.description.ledger == marker_.identity.ledger &&
           workshop_.AddressOf(file).folder == folder) {
-        found_[{file.description.kind, file.description.shard}].push_back(file);
+        found_.push_back(file);
       }
     }
     return {};
@@ -182,7 +209,8 @@ class CatalogRebuilder {
   const EngineOptions& options_ = stores_.site().options;
   const OverallMarker& marker_ = stores_.opened_at();
   const sealed::Workshop workshop_ = stores_.sealed().WorkshopOn(stores_.site().disk);
-  std::map<std::pair<Kind, std::size_t>, std::vector<ListedFile>> found_;
+  std::vector<ListedFile> found_;
+  std::vector<ListedFile> older_;
   std::map<Version, Hash> headers_;
   std::map<Version, Headers> fetched_;
   sealed::ColdFolder cold_;

@@ -70,7 +70,7 @@ Result<bool> Mender::Mend() {
   const sealed::Catalog catalog = Current();
   for (const LostFiles::Lost& lost : all) {
     const sealed::Description& range = lost.file.description;
-    const ListedFile* const file = catalog.Find(range.kind, range.shard, range.last);
+    const ListedFile* const file = catalog.CoverOf(lost.file);
     if (file == nullptr || file->identity != lost.file.identity) continue;
     if (lost.replacement) return Publish(Replacing(*file, *lost.replacement));
     const Time began = site_.runtime.Now();
@@ -84,11 +84,12 @@ Result<bool> Mender::Mend() {
     TF_ASSIGN(const bool is_back, CheckSealedFile(site_, workshop_, *file));
     postpone();
     if (is_back) stores_.sealed().Close(file->identity);
-    if (is_back || range.kind == Kind::kRecords) continue;
+    if (is_back || range.kind == Kind::kRecords || StartsRange(*file, *gate_.marker())) continue;
     TF_ASSIGN(const bool has_room, has_room_(2 * file->file_bytes));
     if (!has_room) continue;
 
-    const Result<ListedFile> remade = run_([&] { return Remake(catalog, *file); });
+    const Result<ListedFile> remade =
+        run_([&] { return Remake(catalog.Part(file->range), *file); });
     if (remade.ok()) return Publish(Replacing(*file, *remade));
     postpone();
     if (!IsSealedDamage(remade.status())) return remade.status();
@@ -105,6 +106,12 @@ Result<ListedFile> Mender::Remake(const sealed::Catalog& catalog, const ListedFi
       stores_.state().HistoryOf(range.shard)->ScanBase(Prefix::Nth(range.shard, kShardBits));
   OldVersions versions(site_, workshop_, catalog.Series(Kind::kRecords), nullptr,
                        [this] { return pace_.stopping(); });
+  const bool is_live = file.range == sealed::kLiveRange;
+  if (range.kind == Kind::kTable && !is_live) {
+    const std::span<const ListedFile> snapshots = catalog.Series(Kind::kSnapshot, range.shard);
+    const Version start = snapshots.empty() ? Version{0} : snapshots.front().description.last;
+    return RemakeTable(workshop_, file, start, versions, SealerBytes(site_.options));
+  }
   if (range.kind == Kind::kTable) {
     if (base.version >= gate_.marker()->floor ||
         !NeedsPrunedRecords(catalog, range, base.version)) {
@@ -112,7 +119,8 @@ Result<ListedFile> Mender::Remake(const sealed::Catalog& catalog, const ListedFi
     }
     return AskForBase(range.shard);
   }
-  TF_ASSIGN(const auto below, StackBelow(catalog, range.shard, range.last, base.version));
+  TF_ASSIGN(const auto below, StackBelow(catalog, range.shard, range.last,
+                                         is_live ? std::optional(base.version) : std::nullopt));
   Result<ListedFile> remade =
       RemakeSnapshot(workshop_, file, below, [&] { return stores_.Watch(base.next()); }, versions);
   if (IsSealedDamage(remade.status())) {

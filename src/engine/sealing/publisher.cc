@@ -15,12 +15,6 @@ std::set<sealed::Identity> IdentitiesOf(std::span<const sealed::ListedFile> file
   return identities;
 }
 
-const sealed::ListedFile* CoverOf(const sealed::Catalog& catalog,
-                                  const sealed::ListedFile& retired) {
-  const sealed::Description& range = retired.description;
-  return catalog.Find(range.kind, range.shard, range.last);
-}
-
 }  // namespace
 
 Publisher::Publisher(StoreSet& stores, Committer& committer, const sealed::Workshop& workshop)
@@ -36,6 +30,7 @@ Status Publisher::Settle() {
   TF_TRY(committer_.error());
   if (!has_resumed_) TF_TRY(Resume());
   has_resumed_ = true;
+  if (site_.lost_files.TakeEndedDrafts()) ExpectDrafts();
   return is_tidy_ ? Status() : Tidy();
 }
 
@@ -72,7 +67,7 @@ Status Publisher::Resume() {
                          Error(Code::kCorrupt, "{} is missing", workshop_.AddressOf(file).path()));
   }
   for (const sealed::ListedFile& file : catalog.retired()) {
-    const sealed::ListedFile* const cover = CoverOf(catalog, file);
+    const sealed::ListedFile* const cover = catalog.CoverOf(file);
     if (cover != nullptr && present.contains(file.identity) && present.erase(cover->identity) > 0) {
       TF_TRY(CheckSealedFile(site_, workshop_, *cover).status());
     }
@@ -88,7 +83,7 @@ Status Publisher::TakeBackInputsOf(const sealed::ListedFile& lost) {
   sealed::CatalogChange change{.retired = {lost.identity}};
   std::vector<std::pair<sealed::ListedFile, Status>> damaged;
   for (const sealed::ListedFile& input : catalog.retired()) {
-    const sealed::ListedFile* const cover = CoverOf(catalog, input);
+    const sealed::ListedFile* const cover = catalog.CoverOf(input);
     if (cover == nullptr || cover->identity != lost.identity) continue;
     const Status whole = ReadBack(input);
     if (whole.code() == Code::kUnavailable) continue;
@@ -107,14 +102,18 @@ Status Publisher::TakeBackInputsOf(const sealed::ListedFile& lost) {
   return {};
 }
 
-Status Publisher::Publish(sealed::CatalogChange change) {
+Status Publisher::Publish(sealed::CatalogChange change,
+                          const std::function<void(OverallMarker&)>& amend) {
   is_tidy_ = false;
   change.deleted.insert(change.deleted.end(), deleted_.begin(), deleted_.end());
   TF_ASSIGN(sealed::Catalog next, files_.catalog().Pin()->With(change));
   TF_ASSIGN(const Hash hash, WriteCatalog(site_.disk, site_.options.directory, next));
+  // A reader that sees the new marker must find its files.
+  if (amend) files_.catalog().Publish(next);
   TF_TRY(committer_.Amend([&](OverallMarker& marker) {
     marker.catalog = hash;
     marker.cold = next.cold();
+    if (amend) amend(marker);
   }));
   published_ = hash;
   for (const sealed::Identity& identity : std::exchange(deleted_, {})) {
@@ -122,7 +121,7 @@ Status Publisher::Publish(sealed::CatalogChange change) {
     released_.erase(identity);
   }
   read_back_.merge(IdentitiesOf(change.added));
-  files_.catalog().Publish(std::move(next));
+  if (!amend) files_.catalog().Publish(std::move(next));
   site_.lost_files.KeepListed(*files_.catalog().Pin());
   return has_resumed_ ? Tidy() : Status();
 }
@@ -177,7 +176,7 @@ Status Publisher::Tidy() {
 
   std::vector<sealed::ListedFile> unpinned = files_.catalog().Deletable();
   const std::size_t kept = std::erase_if(unpinned, [&](const sealed::ListedFile& file) {
-    const sealed::ListedFile* const cover = CoverOf(*catalog, file);
+    const sealed::ListedFile* const cover = catalog->CoverOf(file);
     if (cover != nullptr && site_.lost_files.Has(cover->identity)) return true;
     return (file.is_cold() || sealed::ColdCopyOf(*catalog, file) != nullptr) &&
            !IsReleased(file.identity);

@@ -37,7 +37,9 @@ class Publisher {
     spares_drafts_ = spares;
     ExpectDrafts();
   }
-  Status Publish(sealed::CatalogChange change);
+  // `amend` makes added files readable in the same write of the marker. Nothing is then retired.
+  Status Publish(sealed::CatalogChange change,
+                 const std::function<void(OverallMarker&)>& amend = {});
   // The same for files that retention has passed, and that no read needs. If the disk is too full
   // for a catalog, the records among them are deleted first.
   Status Expire(const sealed::CatalogChange& change);

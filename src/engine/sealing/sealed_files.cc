@@ -116,6 +116,16 @@ Status SealedFiles::FindLogged(Version version, std::span<const LoggedWrite> wri
   });
 }
 
+void SealedFiles::OnOnlyRangesRead(std::vector<OlderRange> ranges) {
+  const std::lock_guard lock(mutex_);
+  read_ranges_ = std::move(ranges);
+}
+
+bool SealedFiles::AreOnlyRangesRead(const std::vector<OlderRange>& ranges) {
+  const std::lock_guard lock(mutex_);
+  return read_ranges_ == ranges;
+}
+
 void SealedFiles::Suspect(const sealed::Identity& identity) { site_.lost_files.Suspect(identity); }
 
 Result<bool> SealedFiles::CheckSuspect(const sealed::Workshop& workshop) {

@@ -11,6 +11,7 @@
 #include <variant>
 
 #include "base/blocking_mutex.h"
+#include "engine/history/older_range.h"
 #include "engine/repair/sealed_scrub.h"
 #include "engine/site.h"
 #include "sealed/current_catalog.h"
@@ -81,6 +82,9 @@ class SealedFiles {
   // No read that is under way is of a version below this floor, so its files may go.
   void OnFloorRaised(Version floor) { unread_below_ = floor; }
   Version unread_below() const { return unread_below_; }
+  // The same for whatever lies outside these older ranges.
+  void OnOnlyRangesRead(std::vector<OlderRange> ranges);
+  bool AreOnlyRangesRead(const std::vector<OlderRange>& ranges);
 
   void CountReads(std::uint64_t count) { reads_ += count; }
   // Returns the count before.
@@ -112,6 +116,7 @@ class SealedFiles {
   std::mutex mutex_;  // Guards the rest.
   std::map<sealed::Identity, Cached> open_;
   std::uint64_t uses_ = 0;
+  std::vector<OlderRange> read_ranges_;
 };
 
 }  // namespace tallyfold

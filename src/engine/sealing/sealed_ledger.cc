@@ -9,20 +9,24 @@ namespace tallyfold {
 using sealed::Kind;
 using sealed::ListedFile;
 
-const sealed::Catalog& SealedLedger::CatalogOf(StoreSet& stores) {
-  std::shared_ptr<const sealed::Catalog>& pinned = catalogs_[&stores];
-  if (pinned == nullptr) pinned = stores.sealed().catalog().Pin();
-  return *pinned;
+const sealed::Catalog& SealedLedger::catalog() {
+  if (catalog_ == nullptr) catalog_ = files_.catalog().Pin();
+  return *catalog_;
 }
 
-const ListedFile* SealedLedger::FileOf(StoreSet& stores, Version version) {
-  return CatalogOf(stores).Find(Kind::kRecords, 0, version);
+const ListedFile* SealedLedger::FileOf(Version version) {
+  const ListedFile* file = catalog().Find(Kind::kRecords, 0, version);
+  if (file != nullptr && version >= view_.marker->floor) return file;
+  for (const OlderRange& range : view_.marker->older) {
+    if (range.Holds(version)) return catalog().Part(range.id).Find(Kind::kRecords, 0, version);
+  }
+  return file;
 }
 
 template <typename T>
 std::optional<T> SealedLedger::Take(Result<T> result) {
   if (result.ok() ? records_->sectors().mended_count() > 0 : IsSealedDamage(result.status())) {
-    files_->Suspect(file_->identity);
+    files_.Suspect(file_->identity);
   }
   if (result.ok()) return *std::move(result);
   trouble_ = result.status();
@@ -37,36 +41,33 @@ Status SealedLedger::Trouble(Version version) const {
 }
 
 Result<Ledger*> SealedLedger::Logs(Version version) {
-  if (view_.IsLogged(version)) return &view_.StoresAt(version).ledger();
+  if (view_.IsLogged(version)) return &view_.stores->ledger();
   return LacksRecords(version) ? NoRecordsOf(version) : Trouble(version);
 }
 
 bool SealedLedger::LacksRecords(Version version) {
-  StoreSet& stores = view_.StoresAt(version);
-  return version > Version{0} && version == view_.FloorOf(stores) && !view_.IsLogged(version) &&
-         FileOf(stores, version) == nullptr && FileOf(stores, Next(version)) != nullptr;
+  return version > Version{0} && version == view_.FloorAt(version) && !view_.IsLogged(version) &&
+         FileOf(version) == nullptr && FileOf(Next(version)) != nullptr;
 }
 
 Result<sealed::Boundary> SealedLedger::EndOf(Version version) {
-  StoreSet& stores = view_.StoresAt(version);
-  const ListedFile* const file = FileOf(stores, version);
-  if (GoTo(stores, file)) {
+  const ListedFile* const file = FileOf(version);
+  if (GoTo(file)) {
     if (const auto summary = Take(cursor_->Summarise(version))) return summary->end;
   }
-  if (const ListedFile* const next = FileOf(stores, Next(version));
-      next != file && GoTo(stores, next)) {
+  if (const ListedFile* const next = FileOf(Next(version)); next != file && GoTo(next)) {
     if (const auto start = Take(cursor_->Start())) return *start;
   }
   return Trouble(version);
 }
 
-bool SealedLedger::GoTo(StoreSet& stores, const ListedFile* file) {
+bool SealedLedger::GoTo(const ListedFile* file) {
   if (file == nullptr) return false;
   if (std::exchange(file_, file) == file) return cursor_.has_value();
   cursor_.reset();
-  files_ = &stores.sealed();
-  auto opened = files_->Open<sealed::Records>(*file);
-  if (IsSealedDamage(opened.status())) files_->Suspect(file->identity);
+
+  auto opened = files_.Open<sealed::Records>(*file);
+  if (IsSealedDamage(opened.status())) files_.Suspect(file->identity);
   if (!opened.ok()) {
     trouble_ = opened.status();
     return false;
@@ -77,39 +78,44 @@ bool SealedLedger::GoTo(StoreSet& stores, const ListedFile* file) {
 }
 
 bool SealedLedger::GoToVersion(Version version) {
-  StoreSet& stores = view_.StoresAt(version);
+  const auto recent = view_.IsLogged(version) ? view_.stores->ledger().Recent(version) : nullptr;
   // The genesis has no records, and the first file starts with its header.
-  return (!view_.IsLogged(version) || stores.ledger().Recent(version) == nullptr) &&
-         GoTo(stores, FileOf(stores, std::max(version, Version{1})));
+  return (recent == nullptr || !recent->summary.has_records) &&
+         GoTo(FileOf(std::max(version, Version{1})));
 }
 
 bool SealedLedger::GoToLeaf(std::uint64_t leaf_index) {
-  const bool is_recent = view_.stores->ledger().HasRecentLeaf(leaf_index);
-  const auto go = [&](StoreSet& stores) {
-    const std::span<const ListedFile> series = CatalogOf(stores).Series(Kind::kRecords);
-    const auto file = std::ranges::partition_point(
-        series, [&](const ListedFile& one) { return one.description.end_leaf <= leaf_index; });
-    return file != series.end() && file->description.first_leaf <= leaf_index &&
-           file->description.last >= view_.floor() &&
-           !(is_recent && file->description.first >= view_.LogFloorOf(stores)) &&
-           GoTo(stores, &*file);
-  };
-  return go(*view_.stores);
+  const OverallMarker& marker = *view_.marker;
+  const auto range = std::ranges::upper_bound(marker.older, leaf_index, {}, &OlderRange::end_leaf);
+  const bool is_live = range == marker.older.end();
+  const std::span<const ListedFile> series =
+      catalog().Part(is_live ? sealed::kLiveRange : range->id).Series(Kind::kRecords);
+  const auto file = std::ranges::partition_point(
+      series, [&](const ListedFile& one) { return one.description.end_leaf <= leaf_index; });
+  return file != series.end() && file->description.first_leaf <= leaf_index &&
+         file->description.last >= (is_live ? marker.floor : range->first) &&
+         !(is_live && view_.stores->ledger().HasRecentLeaf(leaf_index) &&
+           file->description.first >= marker.log_floor()) &&
+         GoTo(&*file);
+}
+
+Version SealedLedger::FloorOf(std::uint64_t leaf_index) const {
+  const std::vector<OlderRange>& older = view_.marker->older;
+  const auto range = std::ranges::upper_bound(older, leaf_index, {}, &OlderRange::end_leaf);
+  return range == older.end() ? view_.floor() : view_.FloorAt(range->last);
 }
 
 std::optional<std::uint64_t> SealedLedger::RaiseToFloor(std::uint64_t leaf_index) {
-  const Version floor = view_.floor();
-  StoreSet& stores = view_.StoresAt(floor);
-  if (LacksRecords(floor))
-    return std::max(leaf_index, FileOf(stores, Next(floor))->description.first_leaf);
-  const ListedFile* const file = FileOf(stores, floor);
+  const Version floor = FloorOf(leaf_index);
+  if (LacksRecords(floor)) return std::max(leaf_index, FileOf(Next(floor))->description.first_leaf);
+  const ListedFile* const file = FileOf(floor);
   if (file == nullptr || leaf_index >= file->description.end_leaf) return leaf_index;
-  if (!floor_leaf_) {
-    const auto summary = GoTo(stores, file) ? Take(cursor_->Summarise(floor)) : std::nullopt;
+  if (!floor_leaves_.contains(floor)) {
+    const auto summary = GoTo(file) ? Take(cursor_->Summarise(floor)) : std::nullopt;
     if (!summary) return std::nullopt;
-    floor_leaf_ = summary->parent.accumulator_size;
+    floor_leaves_[floor] = summary->parent.accumulator_size;
   }
-  return std::max(leaf_index, *floor_leaf_);
+  return std::max(leaf_index, floor_leaves_[floor]);
 }
 
 std::optional<sealed::RecordsCursor::Summary> SealedLedger::Summarise(Version version) {
@@ -137,7 +143,7 @@ std::uint64_t SealedLedger::LargeTransactionBytes(Version version) {
 
 std::optional<StoredTransaction> SealedLedger::RecordsOf(Version version, std::uint32_t index) {
   auto found = GoToVersion(version) ? Take(cursor_->Transaction(version, index)) : std::nullopt;
-  if (found) files_->CountReads(1);
+  if (found) files_.CountReads(1);
   return found;
 }
 
@@ -185,13 +191,17 @@ Result<VersionSummary> SummaryAt(const View& view, Version version) {
     return VersionSummary{.header = found->end.header,
                           .transaction_count = found->transaction_count};
   };
-  Result<VersionSummary> summary = view.StoresAt(version).ledger().Summary(version, from_files);
+  Result<VersionSummary> summary = view.stores->ledger().Summary(version, from_files);
   if (!summary.ok()) TF_TRY(files.Logs(version).status());
+  // A floor that was restored without its records has them once a range is joined to it.
+  if (summary.ok() && !summary->has_records && view.FloorAt(version) < version) {
+    return from_files().value_or(*summary);
+  }
   return summary;
 }
 
 Status Disagreement(const View& view, Version version, std::string_view what) {
-  if (view.IsLogged(version)) return view.StoresAt(version).ledger().Disagreement(version, what);
+  if (view.IsLogged(version)) return view.stores->ledger().Disagreement(version, what);
   return Error(Code::kCorrupt, "in the sealed files at version {} {}", Number(version), what);
 }
 

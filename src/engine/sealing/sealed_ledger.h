@@ -39,17 +39,22 @@ class SealedLedger {
 
   // The accumulator just before a leaf, or before the floor's version if the leaf is older.
   std::optional<Frontier> FrontierBefore(std::uint64_t leaf_index);
-  // Nothing for a node that a version below the floor completed.
+  // Nothing for a node that a version below the floor or in a gap completed.
   std::optional<Hash> Node(AccumulatorNode node);
   // False too if the files cannot tell.
   bool IsBelowFloor(std::uint64_t leaf_index) { return RaiseToFloor(leaf_index) > leaf_index; }
 
- private:
-  const sealed::Catalog& CatalogOf(StoreSet& stores);
-  const sealed::ListedFile* FileOf(StoreSet& stores, Version version);
+  // The floor of the versions that have this leaf, or of those above its gap.
+  Version FloorOf(std::uint64_t leaf_index) const;
+  // Why the files gave nothing.
   Status Trouble(Version version) const;
+
+ private:
+  const sealed::Catalog& catalog();
+  // Where two parts are joined, the newer may lack the version's records.
+  const sealed::ListedFile* FileOf(Version version);
   // These put the cursor in a file, and say whether they could.
-  bool GoTo(StoreSet& stores, const sealed::ListedFile* file);
+  bool GoTo(const sealed::ListedFile* file);
   bool GoToVersion(Version version);
   bool GoToLeaf(std::uint64_t leaf_index);
   // Tells the sealer of any trouble that a read has met.
@@ -59,11 +64,11 @@ class SealedLedger {
   std::optional<std::uint64_t> RaiseToFloor(std::uint64_t leaf_index);
 
   const View& view_;
-  std::map<const StoreSet*, std::shared_ptr<const sealed::Catalog>> catalogs_;  // Never iterated.
-  std::optional<std::uint64_t> floor_leaf_;
+  SealedFiles& files_ = view_.stores->sealed();
+  std::shared_ptr<const sealed::Catalog> catalog_;  // Pinned at the first need.
+  std::map<Version, std::uint64_t> floor_leaves_;
   Status trouble_;
-  SealedFiles* files_ = nullptr;  // These four are of one file.
-  const sealed::ListedFile* file_ = nullptr;
+  const sealed::ListedFile* file_ = nullptr;  // These three are of one file.
   std::shared_ptr<const sealed::Records> records_;
   std::optional<sealed::RecordsCursor> cursor_;
 };

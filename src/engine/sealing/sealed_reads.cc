@@ -71,13 +71,13 @@ std::vector<std::size_t> OrderOf(std::span<const Hash> key_hashes) {
   return order;
 }
 
-SealedReads::SealedReads(const View& view, Version version)
-    : stores_(view.StoresAt(version)),
+SealedReads::SealedReads(const View& view, Version version, const Part& part)
+    : stores_(*view.stores),
       version_(version),
-      floor_(view.FloorOf(stores_)),
-      log_floor_(view.LogFloorOf(stores_)),
+      part_(part),
+      log_floor_(part.is_live() ? view.marker->log_floor() : Next(part.last)),
       is_recent_(version >= std::max(log_floor_, stores_.opened_at().version()) &&
-                 Number(version) + kRecentVersions > Number(view.NewestOf(stores_))) {}
+                 Number(version) + kRecentVersions > Number(part.last)) {}
 
 Status SealedReads::Trouble() const {
   if (!trouble_.ok()) return trouble_;
@@ -86,7 +86,7 @@ Status SealedReads::Trouble() const {
 
 const sealed::Catalog& SealedReads::catalog() {
   if (catalog_ == nullptr) catalog_ = stores_.sealed().catalog().Pin();
-  return *catalog_;
+  return catalog_->Part(part_.id);
 }
 
 Status SealedReads::ReadStack(const sealed::StackFiles& stack_files,
@@ -120,6 +120,7 @@ Status SealedReads::Scan(const Prefix& prefix, const sealed::Stack::Visitor& vis
   ShardHistory::BaseScan base;
   sealed::BaseReader read_base;
   if (files.snapshot == nullptr) {
+    if (!part_.is_live()) return Trouble();
     base = stores_.state().HistoryOf(shard)->ScanBase(prefix);
     read_base = [&] { return stores_.Watch(base.next()); };
     if (base.version == version_)
@@ -133,7 +134,7 @@ Status SealedReads::Scan(const Prefix& prefix, const sealed::Stack::Visitor& vis
 
 std::optional<std::vector<Value>> SealedReads::FromBase(std::span<const Hash> key_hashes,
                                                         Version first, Version last) {
-  if (key_hashes.empty()) return std::nullopt;
+  if (key_hashes.empty() || !part_.is_live()) return std::nullopt;
   auto base =
       stores_.Watch(stores_.state().HistoryOf(ShardOf(key_hashes[0]))->ReadBase(key_hashes));
   if (!base.ok()) trouble_ = base.status();
@@ -176,7 +177,7 @@ std::vector<std::optional<Value>> SealedReads::ValuesInShard(std::span<const Has
 
 Result<std::vector<Value>> SealedReads::Values(std::span<const Hash> key_hashes,
                                                const ValueSource& otherwise) {
-  if (is_recent_ || (version_ >= log_floor_ && catalog().listed().empty()))
+  if (is_recent_ || (version_ >= log_floor_ && catalog().files().empty()))
     return otherwise(key_hashes);
   const std::vector<std::size_t> order = OrderOf(key_hashes);
 

@@ -24,8 +24,9 @@ std::vector<std::size_t> OrderOf(std::span<const Hash> key_hashes);
 // For one call on one thread, while it holds the view's pass.
 class SealedReads {
  public:
-  // It reads the files of the stores that hold this version.
-  SealedReads(const View& view, Version version);
+  SealedReads(const View& view, Version version)
+      : SealedReads(view, version, view.PartAt(version)) {}
+  SealedReads(const View& view, Version version, const Part& part);
 
   // `otherwise` is asked for the keys that the files cannot give, and for all at a recent version.
   using ValueSource = std::function<Result<std::vector<Value>>(std::span<const Hash>)>;
@@ -59,7 +60,8 @@ class SealedReads {
 
   StoreSet& stores_;
   const Version version_;
-  const Version floor_;
+  const Part part_;
+  const Version floor_ = part_.first;
   const Version log_floor_;
   const bool is_recent_;
   Status trouble_;

@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "base/check.h"
+#include "disk/files.h"
 #include "engine/directory/reserve.h"
 #include "engine/sealing/seal_range.h"
 #include "sealed/policy.h"
@@ -78,6 +79,7 @@ void Sealer::Run() {
   };
   auto steps = std::to_array<Step>({{&Sealer::Mend},
                                     {&Sealer::Drop},
+                                    {&Sealer::DropOlder},
                                     {&Sealer::Seal},
                                     {&Sealer::SealMarks},
                                     {&Sealer::RaiseHorizons},
@@ -128,6 +130,29 @@ Result<bool> Sealer::SealForRoom() {
   if (status.code() == Code::kIo) return status;
   const std::shared_ptr<const OverallMarker> after = gate_.marker();
   return after->horizons != before->horizons || after->catalog != before->catalog;
+}
+
+Status Sealer::AddOlder(OlderBatch batch) {
+  const std::lock_guard lock(step_mutex_);
+  if (pace_.stopping()) return Error(Code::kNotReady, "the engine is recovering");
+  TF_TRY(publisher_.Settle());
+  // A repair or a discard removes every draft.
+  for (const ListedFile& file : batch.files) {
+    TF_TRY(site_.disk.Stat(DraftOf(workshop_.AddressOf(file).path())).status());
+  }
+  std::shared_ptr<const OverallMarker> before;
+  const auto plan = [&]() -> Result<OlderChange> {
+    TF_ASSIGN(const Gate::Pass pass, gate_.Enter());
+    before = pass->marker;
+    return PlanBatch(*pass, std::move(batch));
+  };
+  TF_ASSIGN(const OlderChange change, plan());
+  bool fits = false;
+  TF_TRY(publisher_.Publish(change.files, [&](OverallMarker& marker) {
+    fits = marker.floor == before->floor && marker.older == before->older;
+    if (fits) marker.older = change.ranges;
+  }));
+  return fits ? Status() : Error(Code::kPruned, "older history was dropped meanwhile");
 }
 
 // Under load the other steps take long, and a lost folder may have held thousands of files.
@@ -250,6 +275,25 @@ Status Sealer::Drop() {
   return change.retired.empty() ? Status() : publisher_.Expire(change);
 }
 
+// The marker is the licence: only retention and an operator take versions out of its ranges.
+Status Sealer::DropOlder() {
+  const std::shared_ptr<const OverallMarker> marker = gate_.marker();
+  if (!stores_.sealed().AreOnlyRangesRead(marker->older)) return {};
+  const sealed::Catalog catalog = Current();
+  sealed::CatalogChange change;
+  const auto retire = [&](const ListedFile& file) {
+    change.retired.push_back(file.identity);
+    change.expired_through = std::max(change.expired_through, Next(file.description.last));
+  };
+  for (const ListedFile& file : catalog.listed().subspan(catalog.files().size())) {
+    if (marker->RangeOf(file.range) == nullptr) retire(file);
+  }
+  for (const OlderRange& range : marker->older) {
+    std::ranges::for_each(sealed::Outside(catalog.Part(range.id), range.first, range.last), retire);
+  }
+  return change.retired.empty() ? Status() : publisher_.Publish(change);
+}
+
 Status Sealer::Seal() {
   const std::shared_ptr<const OverallMarker> marker = gate_.marker();
   const bool is_much = HasMuchToSeal() || LoggedBytes() - logged_when_sealed_ >=
@@ -351,16 +395,27 @@ Status Sealer::SealMarks() {
   return status.code() == Code::kPruned ? Status() : Doubt(status, {});
 }
 
-sealed::MergeLimits Sealer::Limits() const {
-  return {.floor = gate_.marker()->floor,
+sealed::MergeLimits Sealer::Limits(Version floor) const {
+  return {.floor = floor,
           .retained_versions = site_.options.retained_versions,
           .memory_bytes = memory_bytes_,
           .retained_bytes = site_.options.retained_bytes};
 }
 
-Status Sealer::Merge() {
-  const sealed::Catalog catalog = Current();
-  sealed::MergeLimits limits = Limits();
+Status Sealer::InEachPart(Status (Sealer::*step)(const Part&)) {
+  Status failure;
+  for (const Part& part : PartsOf(*gate_.marker())) {
+    TF_TRY(publisher_.Settle());
+    if (Status status = (this->*step)(part); failure.ok()) failure = std::move(status);
+  }
+  return failure;
+}
+
+Status Sealer::Merge() { return InEachPart(&Sealer::MergeIn); }
+
+Status Sealer::MergeIn(const Part& part) {
+  const sealed::Catalog catalog = Current(part.id);
+  sealed::MergeLimits limits = Limits(part.first);
   std::vector<std::span<const ListedFile>> merges;
   std::uint64_t merged_bytes = 0;
   std::uint64_t threads = workshop_.workers == nullptr ? 1 : workshop_.workers->width();
@@ -400,7 +455,7 @@ Status Sealer::Merge() {
   sealed::CatalogChange change;
   for (std::size_t index = 0; index < merges.size(); ++index) {
     if (!outputs[index]) continue;
-    change.added.push_back(*outputs[index]);
+    change.added.emplace_back(*outputs[index]).range = part.id;
     const std::span<const ListedFile> inputs = merges[index];
     if (!inputs.front().log_span.empty() &&
         inputs.front().log_span.begin < inputs.back().log_span.end) {
@@ -414,9 +469,11 @@ Status Sealer::Merge() {
   return failure;
 }
 
-Status Sealer::MergeMarks() {
-  const sealed::Catalog catalog = Current();
-  sealed::MergeLimits limits = Limits();
+Status Sealer::MergeMarks() { return InEachPart(&Sealer::MergeMarksIn); }
+
+Status Sealer::MergeMarksIn(const Part& part) {
+  const sealed::Catalog catalog = Current(part.id);
+  sealed::MergeLimits limits = Limits(part.first);
   limits.records = catalog.Series(Kind::kRecords);
   std::vector<std::span<const ListedFile>> groups;
   std::vector<ListedFile> inputs;
@@ -434,16 +491,27 @@ Status Sealer::MergeMarks() {
   });
   TF_TRY(Doubt(merged.status(), inputs));
   sealed::CatalogChange change{.added = *merged};
+  for (ListedFile& file : change.added) file.range = part.id;
   for (const ListedFile& input : inputs) change.retired.push_back(input.identity);
   has_more_ = true;
   return publisher_.Publish(change);
 }
 
 Status Sealer::TakeSnapshot() {
-  const std::size_t shard = snapshot_shard_++ % kShardCount;
-  const sealed::Catalog catalog = Current();
-  const ShardHistory::BaseScan base =
-      stores_.state().HistoryOf(shard)->ScanBase(Prefix::Nth(shard, kShardBits));
+  Status status = InEachPart(&Sealer::TakeSnapshotIn);
+  ++snapshot_shard_;
+  return status;
+}
+
+Status Sealer::TakeSnapshotIn(const Part& part) {
+  const std::size_t shard = snapshot_shard_ % kShardCount;
+  const sealed::Catalog catalog = Current(part.id);
+  ShardHistory::BaseScan base;
+  if (part.is_live()) {
+    base = stores_.state().HistoryOf(shard)->ScanBase(Prefix::Nth(shard, kShardBits));
+  } else if (!part.may_grow || sealed::StackAt(catalog, shard, part.last).snapshot == nullptr) {
+    return {};
+  }
   const std::optional<sealed::StackFiles> stack = sealed::NextSnapshot(
       catalog, shard, {base.version, base.base_bytes, site_.options.tuning.stack_bytes});
   if (!stack) return {};
@@ -454,7 +522,7 @@ Status Sealer::TakeSnapshot() {
 
   sealed::BaseReader read_base;
   if (stack->snapshot == nullptr) read_base = [&] { return stores_.Watch(base.next()); };
-  const Result<ListedFile> snapshot = BesideSealing([&]() -> Result<ListedFile> {
+  Result<ListedFile> snapshot = BesideSealing([&]() -> Result<ListedFile> {
     const Version version = stack->tables.back().description.last;
     TF_ASSIGN(const auto records,
               workshop_.Open<sealed::Records>(*catalog.Find(Kind::kRecords, 0, version)));
@@ -463,6 +531,7 @@ Status Sealer::TakeSnapshot() {
   });
   TF_TRY(Doubt(snapshot.status(), {}));
   has_more_ = true;
+  snapshot->range = part.id;
   return publisher_.Publish({.added = {*snapshot}});
 }
 

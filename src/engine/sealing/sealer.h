@@ -11,6 +11,7 @@
 
 #include "disk/stoppable_disk.h"
 #include "engine/cold/cold_mover.h"
+#include "engine/history/older.h"
 #include "engine/sealing/horizons.h"
 #include "engine/sealing/mender.h"
 
@@ -25,6 +26,10 @@ class Sealer {
 
   // Seals what is committed and raises the horizons, on the caller's thread.
   Status SealAll();
+  // As in Lifecycle, on the caller's thread.
+  Status AddOlder(OlderBatch batch);
+  // Makes those two end soon.
+  void Stop() { pace_.Stop(); }
   // The same for one range, after which its own thread goes on. Says whether that got any further.
   Result<bool> SealForRoom();
 
@@ -36,14 +41,20 @@ class Sealer {
   Result<sealed::ListedFile> RemakeBesideSealing(
       const std::function<Result<sealed::ListedFile>()>& remake);
   Status Drop();
+  Status DropOlder();
   Status Seal();
   Status SealMarks();
   Status RaiseHorizons();
   Status Merge();
   Status MergeMarks();
   Status TakeSnapshot();
-  Status MoveCold() { return cold_.Step(); }
+  Status MoveCold() { return cold_.Step(Limits(Version{0})); }
   Status ScrubCatalog();
+  // Takes a step in the live range, and then in each older one. A failure holds no other back.
+  Status InEachPart(Status (Sealer::*step)(const Part&));
+  Status MergeIn(const Part& part);
+  Status MergeMarksIn(const Part& part);
+  Status TakeSnapshotIn(const Part& part);
 
   // Runs work that writes drafts and may take long on a thread of its own, and keeps the logs short
   // meanwhile. That only adds to the catalog, so the work's inputs stay.
@@ -52,10 +63,12 @@ class Sealer {
   Status ShortenLogs();
 
   // A copy, since a pin would keep the files that a step retires from being deleted.
-  sealed::Catalog Current() const { return *stores_.sealed().catalog().Pin(); }
+  sealed::Catalog Current(std::uint64_t range = sealed::kLiveRange) const {
+    return stores_.sealed().catalog().Pin()->Part(range);
+  }
   std::uint64_t LoggedBytes() const;
   bool HasMuchToSeal() const;
-  sealed::MergeLimits Limits() const;
+  sealed::MergeLimits Limits(Version floor) const;
   Result<sealed::LogSpan> LogSpanOf(const sealed::Description& table);
   // If the status speaks of damage, has these files checked, and the one that it names. Returns it.
   Status Doubt(const Status& status, std::span<const sealed::ListedFile> files);

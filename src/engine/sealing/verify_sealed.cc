@@ -5,6 +5,7 @@
 #include <mutex>
 
 #include "base/check.h"
+#include "engine/gate.h"
 #include "sealed/table/write_sum.h"
 
 namespace tallyfold {
@@ -15,17 +16,23 @@ using sealed::ListedFile;
 
 class SealedVerifier {
  public:
-  explicit SealedVerifier(StoreSet& stores)
+  SealedVerifier(StoreSet& stores, const sealed::Catalog& catalog, const Part& part,
+                 bool next_has_last)
       : stores_(stores),
-        floor_(stores.opened_at().floor),
-        catalog_(stores.sealed().catalog().Pin()) {}
+        part_(part),
+        next_has_last_(next_has_last),
+        catalog_(&catalog.Part(part.id)) {}
 
   // The records are read once, and give each table's sum on the way.
   Result<VerifiedFiles> Run() {
     if (const Version lacking = sealed::FirstGap(*catalog_, floor_).first; lacking <= log_floor_) {
       return Error(Code::kCorrupt, "the sealed files lack version {}", Number(lacking));
     }
-    const std::span<const ListedFile> all = catalog_->listed();
+    for (std::size_t shard = 0; shard < kShardCount && !part_.is_live(); ++shard) {
+      if (sealed::StackAt(*catalog_, shard, floor_).snapshot != nullptr) continue;
+      return Error(Code::kCorrupt, "the sealed files lack the state of version {}", Number(floor_));
+    }
+    const std::span<const ListedFile> all = catalog_->files();
     const std::span<const ListedFile> records = catalog_->Series(Kind::kRecords);
     WorkerPool& workers = stores_.ledger().workers();
     TF_TRY(workers.TryEach(
@@ -44,7 +51,7 @@ class SealedVerifier {
   // Each holds a few copies of one piece.
   std::size_t Threads() const {
     std::uint64_t piece_bytes = sealed::kGroupBytes;
-    for (const ListedFile& file : catalog_->listed()) {
+    for (const ListedFile& file : catalog_->files()) {
       piece_bytes = std::max(piece_bytes, file.description.largest_transaction_bytes);
     }
     return std::max<std::uint64_t>(stores_.site().options.memory_bytes / (16 * piece_bytes), 1);
@@ -65,7 +72,8 @@ class SealedVerifier {
     if (status.ok()) return *opened;
     if (!IsSealedDamage(status)) return status;
     const sealed::Description& range = file.description;
-    if (range.kind != Kind::kMarks && range.first <= log_floor_ && floor_ < log_floor_) {
+    if (range.kind != Kind::kMarks && range.first <= log_floor_ &&
+        (floor_ < log_floor_ || !part_.is_live())) {
       const std::string path = workshop_.AddressOf(file).path();
       return Error(Code::kCorrupt, "{} holds versions {} to {}, and is missing or damaged: {}",
                    path, Number(range.first), Number(range.last), status.message())
@@ -95,7 +103,7 @@ class SealedVerifier {
   // Files that end together share a reading of the records.
   Status CheckMarks() {
     std::map<Version, std::vector<const ListedFile*>> by_end;
-    for (const ListedFile& file : catalog_->listed()) {
+    for (const ListedFile& file : catalog_->files()) {
       if (file.description.kind == Kind::kMarks) by_end[file.description.last].push_back(&file);
     }
     for (const auto& [last, files] : by_end) {
@@ -117,7 +125,8 @@ class SealedVerifier {
   // The other files are proved by the records, once those have been.
   bool HasRecordsOf(const sealed::Description& file) const {
     const Version start = std::max(Previous(file.first), floor_);
-    return !lacks_records_ && file.last > floor_ &&
+    const bool is_start = file.kind == Kind::kSnapshot && file.last == floor_ && !part_.is_live();
+    return !lacks_records_ && (file.last > floor_ || is_start) &&
            sealed::FirstGapIn(catalog_->Series(Kind::kRecords), start).first > file.last;
   }
 
@@ -131,13 +140,19 @@ class SealedVerifier {
   // Each older file ends with the header that the next starts from, by the catalog's rules.
   Status CheckHeader(const sealed::Description& file) {
     if (file.last < log_floor_) return {};
-    TF_ASSIGN(const VersionSummary summary, stores_.ledger().Summary(file.last));
-    if (HeaderHash(summary.header) == file.last_header) return {};
+    if (const OlderRange* const range = stores_.opened_at().RangeOf(part_.id)) {
+      if (file.last > range->last || file.last_header == range->last_header) return {};
+    } else {
+      TF_ASSIGN(const VersionSummary summary, stores_.ledger().Summary(file.last));
+      if (HeaderHash(summary.header) == file.last_header) return {};
+    }
     return Error(Code::kMismatch, "it is of another history");
   }
 
   Status AddUp(const sealed::Slice& slice) {
-    if (floor_ <= slice.version && slice.version < log_floor_) transactions_ += slice.size();
+    const bool counts_last = !part_.is_live() && slice.version == part_.last && !next_has_last_;
+    if (floor_ <= slice.version && (slice.version < log_floor_ || counts_last))
+      transactions_ += slice.size();
     if (slice.version <= floor_ || slice.size() == 0) return {};
     std::vector<sealed::WriteSum> parts(kShardCount, zero_);
     TF_TRY(sealed::ForEachEntry(
@@ -174,11 +189,13 @@ class SealedVerifier {
   }
 
   StoreSet& stores_;
-  const Version floor_;
-  const std::shared_ptr<const sealed::Catalog> catalog_;
+  const Part part_;
+  const bool next_has_last_;  // The next range counts the transactions of this one's last version.
+  const Version floor_ = part_.first;
+  const sealed::Catalog* const catalog_;
   const sealed::Workshop workshop_ = stores_.sealed().WorkshopOn(stores_.site().disk);
   const sealed::RootSource roots_ = sealed::RootsIn(workshop_, *catalog_);
-  const Version log_floor_ = stores_.opened_at().log_floor();
+  const Version log_floor_ = part_.is_live() ? stores_.opened_at().log_floor() : part_.last;
   const sealed::WriteSum zero_{stores_.site().runtime};
   std::mutex mutex_;  // Guards sums_ while the records are read.
   std::map<const ListedFile*, sealed::WriteSum> sums_;
@@ -190,7 +207,24 @@ class SealedVerifier {
 }  // namespace
 
 Result<VerifiedFiles> VerifySealed(StoreSet& stores) {
-  TF_ASSIGN(VerifiedFiles verified, SealedVerifier(stores).Run());
+  const std::shared_ptr<const sealed::Catalog> catalog = stores.sealed().catalog().Pin();
+  const OverallMarker& marker = stores.opened_at();
+  const std::vector<Part> parts = PartsOf(marker);
+  VerifiedFiles verified;
+  for (const Part& part : parts) {
+    const auto has_last = [&](const Part& next) {
+      if (next.id == part.id || next.first != part.last) return false;
+      if (next.is_live() && marker.log_floor() == marker.floor) {
+        const Result<VersionSummary> summary = stores.ledger().StoredSummary(marker.floor);
+        return summary.ok() && summary->has_records;
+      }
+      return catalog->Part(next.id).Find(Kind::kRecords, 0, part.last) != nullptr;
+    };
+    TF_ASSIGN(const VerifiedFiles more,
+              SealedVerifier(stores, *catalog, part, std::ranges::any_of(parts, has_last)).Run());
+    verified.transactions += more.transactions;
+    verified.damaged += more.damaged;
+  }
   if (stores.has_rebuilt_catalog()) ++verified.damaged;
   if (verified.damaged == 0) return verified;
   // A running node may have replaced the files meanwhile.

@@ -91,8 +91,7 @@ std::string Storage::backfill_obstacle() const {
 }
 
 bool Storage::HasLostRecords() const {
-  return std::ranges::count(engine()->statistics().lost_history, LostHistory::kRecords,
-                            &LostHistory::what) > 0;
+  return std::ranges::any_of(engine()->statistics().lost_history, &LostHistory::MayNeedPeers);
 }
 
 void Storage::Cancel(bool for_good) {

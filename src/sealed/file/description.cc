@@ -48,7 +48,7 @@ bool Description::IsValid() const {
       kind == Kind::kTable || kind == Kind::kMarks || (kind == Kind::kSnapshot && first == last);
   const bool placed =
       (kind == Kind::kRecords && shard == 0) || (is_of_shard && shard < kShardCount);
-  return placed && Version{0} < first && first <= last &&
+  return placed && (Version{0} < first || kind == Kind::kSnapshot) && first <= last &&
          Number(last) < std::numeric_limits<std::uint64_t>::max();
 }
 

@@ -44,7 +44,7 @@ struct Description {
   Kind kind = Kind::kRecords;
   std::uint8_t shard = 0;  // Zero for records.
   Hash ledger;
-  Version first{1};  // Never the genesis, which has neither records nor writes.
+  Version first{1};  // The genesis has neither records nor writes, so only snapshots.
   Version last{1};
   Hash last_header;  // Going back reuses version numbers, so this names the history.
   Hash parent_header;

@@ -1,0 +1,17 @@
+#pragma once
+
+#include <vector>
+
+#include "engine/history/older_range.h"
+#include "sealed/catalog.h"
+
+namespace tallyfold {
+
+// An older range's part of a catalog that was lost. It takes out of `found` the files that lead to
+// the range's last header, each by the next one's parent. Whatever else the range needs is listed
+// under a new identity, and so is missing, and is then made again as any lost file is.
+std::vector<sealed::ListedFile> TakeFilesOf(const OlderRange& range, const Hash& ledger,
+                                            std::vector<sealed::ListedFile>& found,
+                                            Runtime& runtime);
+
+}  // namespace tallyfold
