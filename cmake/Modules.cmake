@@ -15,7 +15,7 @@ endfunction()
 
 # ctest begins with these, so that none is left running alone at the end.
 string(JOIN ":" tallyfold_long_tests "*NeverHasTimeForAPass*" "*Restarts.*" "*ReachesTheRarePaths"
-       "*RepairSweep.*" "*BackfillSweep.*" "*PruningSweep.*" "*Soak.*" "*Thread*"
+       "*RepairSweep.*" "*FillerSweep.*" "*PruningSweep.*" "*Soak.*" "*Thread*"
        "*SealingSweep.*" "*MendingSweep.*" "PeerTransportTest.*")
 
 # tallyfold_tests(NAME [libraries...]) builds the current folder's *_test.cc files as NAME_test.

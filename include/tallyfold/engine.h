@@ -26,7 +26,14 @@
 
 namespace tallyfold {
 
+namespace sealed {
+struct Excerpt;
+struct ExcerptRequest;
+struct MarksRequest;
+}  // namespace sealed
+
 class ColdVolume;
+class Intake;
 class State;
 struct StateOptions;
 class WorkerPool;
@@ -289,6 +296,9 @@ class Engine {
   virtual Result<OpeningProof> ProveOpening(Version anchor) const = 0;
   // The roots of the shards at up to `count` versions, for another engine's FetchLostHistory.
   virtual Result<ByteList> ShardRoots(Version first, std::size_t count) const = 0;
+  // Records, and an encoded piece of marks, for an engine that fills a gap in its history.
+  virtual Result<sealed::Excerpt> ExportExcerpt(const sealed::ExcerptRequest& request) const = 0;
+  virtual Result<std::string> ExportMarks(const sealed::MarksRequest& request) const = 0;
   // Of the latest recovery, which is also logged.
   virtual RecoveryReport recovery_report() const = 0;
   // Does no I/O.
@@ -357,6 +367,9 @@ class Engine {
   // the logs that this replaces. It may be kNotReady while a version is prepared and not committed.
   // Any thread may call it.
   virtual Status Compact() = 0;
+  // For the filler of the gaps in held(), whose work ends soon once `stopped` is true. Any thread
+  // may call it.
+  virtual Result<std::unique_ptr<Intake>> OpenIntake(std::function<bool()> stopped) = 0;
   // Durably gives up the history below its own floor, whose files then go in the background. Any
   // thread may call it.
   virtual Status DropOlder() = 0;

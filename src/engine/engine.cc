@@ -8,6 +8,8 @@
 #include "engine/history/space_margin.h"
 #include "engine/lifecycle.h"
 #include "engine/repair/remake.h"
+#include "engine/sealing/history_export.h"
+#include "engine/sealing/intake.h"
 #include "engine/sealing/sealed_ledger.h"
 #include "engine/snapshot.h"
 
@@ -54,6 +56,14 @@ class LocalEngine final : public Engine {
   Result<ByteList> ShardRoots(Version first, std::size_t count) const override {
     TF_ASSIGN(const Gate::Pass pass, gate().EnterAt(first));
     return ReadShardRoots(gate(), *pass, first, count);
+  }
+
+  Result<sealed::Excerpt> ExportExcerpt(const sealed::ExcerptRequest& request) const override {
+    return tallyfold::ExportExcerpt(lifecycle_.site(), gate(), request);
+  }
+
+  Result<std::string> ExportMarks(const sealed::MarksRequest& request) const override {
+    return tallyfold::ExportMarks(lifecycle_.site(), gate(), request);
   }
 
   Result<ReadBackProgress> ReadBack(std::uint64_t ticket) override {
@@ -126,6 +136,11 @@ class LocalEngine final : public Engine {
   Status DropOlder() override { return lifecycle_.DropOlder(); }
   Status Compact() override { return lifecycle_.Compact(); }
   Status DropArchive() override { return lifecycle_.DropArchive(); }
+
+  Result<std::unique_ptr<Intake>> OpenIntake(std::function<bool()> stopped) override {
+    TF_TRY(lifecycle_.CheckWritable());
+    return std::make_unique<Intake>(lifecycle_, std::move(stopped));
+  }
 
   Status FetchLostHistory(RepairSource& peers) override {
     TF_TRY(lifecycle_.CheckWritable());

@@ -335,6 +335,11 @@ RecoveryReport Lifecycle::recovery_report() const {
   return report_;
 }
 
+Duration Lifecycle::commits_busy_time() const {
+  const std::lock_guard lock(mutex_);
+  return session_ && session_->committer ? session_->committer->busy_time() : Duration();
+}
+
 EngineStatistics Lifecycle::statistics() const {
   EngineStatistics statistics{
       .phase = phase(),

@@ -63,6 +63,8 @@ class Lifecycle {
   Status CheckWritable() const;
   RecoveryReport recovery_report() const;
   EngineStatistics statistics() const;
+  // As Committer::busy_time, since the latest recovery.
+  Duration commits_busy_time() const;
   Result<ReadBackProgress> ReadBack(std::uint64_t ticket);
 
  private:

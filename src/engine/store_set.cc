@@ -18,17 +18,17 @@ std::uint64_t LedgerCacheBytes(const EngineOptions& options) {
   return std::min<std::uint64_t>(options.memory_bytes / 32, 256 << 20);
 }
 
-// An engine that was restored may be given an archive at any time, and keeps the archive's memory
-// free for it, and for whoever builds it.
+// An engine that was restored may fill in older history at any time, and keeps the memory for that
+// free. An archive that has yet to be imported takes some more.
 std::uint64_t StateBytes(const EngineOptions& options, const OverallMarker& marker) {
   const Version floor = marker.phase == Phase::kRestoring ? marker.version() : marker.floor;
-  const bool may_have_archive =
-      marker.archive == ArchiveState::kAttached || (floor > Version{0} && !options.prunes());
+  const bool has_archive = marker.archive == ArchiveState::kAttached;
+  const bool may_fill =
+      has_archive || !marker.older.empty() || (floor > Version{0} && !options.prunes());
   const std::uint64_t archive_bytes =
-      may_have_archive ? std::min(ArchiveOptions(options).memory_bytes, options.memory_bytes / 2)
-                       : 0;
+      has_archive ? std::min(ArchiveOptions(options).memory_bytes, options.memory_bytes / 2) : 0;
   return options.memory_bytes - LedgerCacheBytes(options) - SealingBytes(options) -
-         SealedReadBytes(options) - archive_bytes;
+         SealedReadBytes(options) - archive_bytes - (may_fill ? FillingBytes(options) : 0);
 }
 
 }  // namespace

@@ -62,6 +62,11 @@ Status Repack(const Workshop& workshop, std::span<const Records* const> files,
   return writer.Finish().status();
 }
 
+Status AddWrites(const Slice& slice, TableBuilder& tables) {
+  return ForEachEntry(slice.version, slice.first_index, slice.records.write_sets,
+                      [&](const Entry& entry) { tables.Add(entry); });
+}
+
 }  // namespace
 
 Result<ListedFile> WriteTable(const Workshop& workshop, const Description& description,
@@ -122,6 +127,17 @@ Status RangeSealer::Add(const Header& header, const ShardRoots& shard_roots,
   });
 }
 
+Status RangeSealer::Add(const Slice& slice) {
+  TF_TRY(records_.Add(slice));
+  return defers_tables_ ? Status() : AddWrites(slice, tables_);
+}
+
+void RangeSealer::DeferTables() {
+  // A string that is assigned a short one keeps its memory.
+  const TableBuilder dropped = std::exchange(tables_, {});
+  defers_tables_ = true;
+}
+
 Result<std::vector<ListedFile>> RangeSealer::Finish() {
   const Workshop& workshop = *workshop_;
   // The sums come from the stored records as they are proved, and not from what built the tables.
@@ -140,6 +156,13 @@ Result<std::vector<ListedFile>> RangeSealer::Finish() {
   };
   std::vector<ListedFile> files(1 + kShardCount);
   TF_ASSIGN(const Description range, records_.Finish());
+  if (defers_tables_) {
+    const auto build = [&](const Slice& slice) {
+      const std::lock_guard lock(sums_mutex);
+      return AddWrites(slice, tables_);
+    };
+    TF_TRY(ProveRecords(workshop, {identity_, range}, build).status());
+  }
   TF_ASSIGN(files[0], ProveRecords(workshop, {identity_, range}, add_up));
   const auto write = [&](std::size_t shard) -> Status {
     Description description = range;

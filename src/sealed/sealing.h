@@ -63,6 +63,10 @@ class RangeSealer {
 
   // As RecordsWriter::Add. The caller trusts the last header that it adds, which proves the rest.
   Status Add(const Header& header, const ShardRoots& shard_roots, const BlockRecords& records);
+  // The same for a part of a version, or a whole one. The caller checks `end`.
+  Status Add(const Slice& slice);
+  // Frees the tables' memory. Finish then takes it again, to build them from the stored records.
+  void DeferTables();
   // It grows with the writes, so the caller ends the range when this reaches its budget.
   std::size_t memory_bytes() const { return tables_.memory_bytes(); }
   const Boundary& end() const { return records_.end(); }
@@ -78,6 +82,7 @@ class RangeSealer {
   Identity identity_;  // Of the records.
   RecordsWriter records_;
   TableBuilder tables_;
+  bool defers_tables_ = false;
 };
 
 // Each writes one file in place of consecutive ones, which are oldest first. Any thread may call

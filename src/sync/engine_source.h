@@ -28,6 +28,14 @@ class EngineSource final : public Source {
   Result<ByteList> ReadShardRoots(const RootsRequest& request, Duration /*timeout*/) override {
     return engine_.ShardRoots(request.first, request.count);
   }
+  Result<sealed::Excerpt> ReadExcerpt(const sealed::ExcerptRequest& request,
+                                      Duration /*timeout*/) override {
+    return engine_.ExportExcerpt(request);
+  }
+  Result<std::string> ReadMarks(const sealed::MarksRequest& request,
+                                Duration /*timeout*/) override {
+    return engine_.ExportMarks(request);
+  }
 
   // As ReadChunk, but for a prefix of `least_length` or longer, where the tree is that deep.
   Result<Chunk> ReadNarrowChunk(const ChunkRequest& request, std::size_t least_length);

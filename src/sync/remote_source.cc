@@ -67,6 +67,16 @@ class RemoteSource final : public Source {
     return wire::DecodeShardRoots(reply);
   }
 
+  Result<sealed::Excerpt> ReadExcerpt(const sealed::ExcerptRequest& request,
+                                      Duration timeout) override {
+    TF_ASSIGN(const std::string reply, Call(request, timeout));
+    return wire::DecodeExcerpt(reply);
+  }
+
+  Result<std::string> ReadMarks(const sealed::MarksRequest& request, Duration timeout) override {
+    return Call(request, timeout);
+  }
+
  private:
   Result<std::string> Call(const wire::Request& request, Duration timeout) const {
     return call_(wire::Encode(request), timeout);

@@ -103,6 +103,15 @@ class SyncServer::Parts {
     return throttle_.Run([&] { return Encoded(source_.ReadShardRoots(request, kNoTimeout)); });
   }
 
+  Result<std::string> Answer(NodeId, sealed::ExcerptRequest request) {
+    request.limit_bytes = std::min(request.limit_bytes, reply_bytes_);
+    return throttle_.Run([&] { return Encoded(source_.ReadExcerpt(request, kNoTimeout)); });
+  }
+
+  Result<std::string> Answer(NodeId, const sealed::MarksRequest& request) {
+    return throttle_.Run([&] { return source_.ReadMarks(request, kNoTimeout); });
+  }
+
   Result<std::string> Answer(NodeId, const wire::ReadBackRequest& request) {
     return Encoded(engine_.ReadBack(request.ticket));
   }

@@ -10,6 +10,8 @@
 #include <vector>
 
 #include "merkle/ordered_block.h"
+#include "sealed/records/excerpt.h"
+#include "sealed/state/marks_piece.h"
 #include "tallyfold/engine.h"
 
 namespace tallyfold {
@@ -115,6 +117,15 @@ class Source {
   // As Engine::ShardRoots. A backup has none.
   virtual Result<ByteList> ReadShardRoots(const RootsRequest& /*request*/, Duration /*timeout*/) {
     return Status(Code::kPruned, "this source has no shard roots");
+  }
+  // As Engine::ExportExcerpt and ExportMarks. A backup has neither.
+  virtual Result<sealed::Excerpt> ReadExcerpt(const sealed::ExcerptRequest& /*request*/,
+                                              Duration /*timeout*/) {
+    return Status(Code::kPruned, "this source has no excerpts");
+  }
+  virtual Result<std::string> ReadMarks(const sealed::MarksRequest& /*request*/,
+                                        Duration /*timeout*/) {
+    return Status(Code::kPruned, "this source has no marks");
   }
 };
 

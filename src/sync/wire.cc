@@ -170,6 +170,34 @@ void ReadFields(Reader& reader, RootsRequest& request) {
   if (request.count > kMaxBatchVersions) reader.Fail();
 }
 
+void PutFields(std::string& out, const sealed::ExcerptRequest& request) {
+  PutVersion(out, request.first);
+  PutFixed32(out, request.index);
+  PutVersion(out, request.last);
+  PutVersion(out, request.anchor);
+  PutVarint(out, request.limit_bytes);
+}
+void ReadFields(Reader& reader, sealed::ExcerptRequest& request) {
+  request.first = ReadVersion(reader);
+  request.index = reader.ReadFixed32();
+  request.last = ReadVersion(reader);
+  request.anchor = ReadVersion(reader);
+  request.limit_bytes = reader.ReadVarint();
+}
+
+void PutFields(std::string& out, const sealed::MarksRequest& request) {
+  PutByte(out, request.shard);
+  PutVersion(out, request.first);
+  PutVersion(out, request.last);
+  PutVarint(out, request.limit_bytes);
+}
+void ReadFields(Reader& reader, sealed::MarksRequest& request) {
+  request.shard = reader.ReadByte();
+  request.first = ReadVersion(reader);
+  request.last = ReadVersion(reader);
+  request.limit_bytes = reader.ReadVarint();
+}
+
 void PutFields(std::string& out, const ReadBackRequest& request) { PutVarint(out, request.ticket); }
 void ReadFields(Reader& reader, ReadBackRequest& request) { request.ticket = reader.ReadVarint(); }
 
@@ -266,6 +294,22 @@ Result<ByteList> DecodeShardRoots(std::string_view bytes) {
   ByteList roots = reader.ReadByteList();
   TF_TRY(reader.Finish("shard roots"));
   return roots;
+}
+
+std::string Encode(const sealed::Excerpt& excerpt) {
+  std::string out;
+  PutHashes(out, excerpt.proof);
+  PutByteList(out, excerpt.pieces);
+  return out;
+}
+
+Result<sealed::Excerpt> DecodeExcerpt(std::string_view bytes) {
+  Reader reader(bytes);
+  sealed::Excerpt excerpt;
+  excerpt.proof = ReadHashes(reader);
+  excerpt.pieces = reader.ReadByteList();
+  TF_TRY(reader.Finish("excerpt"));
+  return excerpt;
 }
 
 std::string Encode(const SnapshotHead& head) {

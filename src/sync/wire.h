@@ -24,7 +24,8 @@ struct ReadBackRequest {
 
 // The first byte is kFirstSyncRequest plus the index here, so new kinds go at the end.
 using Request = std::variant<DescribeRequest, LeaseRequest, ReleaseRequest, ChunkRequest,
-                             HistoryRequest, RecordsRequest, ReadBackRequest, RootsRequest>;
+                             HistoryRequest, RecordsRequest, ReadBackRequest, RootsRequest,
+                             sealed::ExcerptRequest, sealed::MarksRequest>;
 
 std::string Encode(const Request& request);
 std::string Encode(const Offer& offer);
@@ -34,6 +35,7 @@ std::string Encode(const HistoryBatch& batch);
 std::string Encode(const AnchoredRecords& records);
 std::string Encode(const ReadBackProgress& progress);
 std::string Encode(const ByteList& shard_roots);
+std::string Encode(const sealed::Excerpt& excerpt);
 
 Result<Request> DecodeRequest(std::string_view bytes);
 Result<Offer> DecodeOffer(std::string_view bytes);
@@ -48,6 +50,7 @@ Result<AnchoredRecords> DecodeAnchoredRecords(std::string_view bytes);
 std::uint64_t TransactionsInRecords(std::string_view start);
 Result<ReadBackProgress> DecodeReadBackProgress(std::string_view bytes);
 Result<ByteList> DecodeShardRoots(std::string_view bytes);
+Result<sealed::Excerpt> DecodeExcerpt(std::string_view bytes);
 
 void PutCommitted(std::string& out, const Committed& committed);
 Committed ReadCommitted(Reader& reader);

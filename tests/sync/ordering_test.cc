@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "base/worker_pool.h"
+#include "sync/filler.h"
 #include "sync/fixture.h"
 #include "sync/history_fetch.h"
 #include "sync/history_replay.h"
@@ -143,7 +144,10 @@ TEST(Ordering, Gap25_StressOnRealThreads) {
   for (const auto& node : nodes) {
     SyncSession session(*runtime, ledger.Peers(2), options);
     std::atomic<bool> filled = false;
-    const auto backfill = runtime->Spawn("backfill", [&] { filled = true; });
+    const auto filler = runtime->Spawn("filler", [&] {
+      EXPECT_OK(FillHistory(session, node->engine()));
+      filled = true;
+    });
     EXPECT_OK(SyncUpTo(*node, ledger.Peers(3), ledger.newest(), options));
     while (!filled) {
       std::ignore = session.progress();

@@ -112,21 +112,23 @@ Result<MarksPiece> MarksSealer::Read(std::size_t shard, Version first, Version l
   return MarksPiece{.first = first, .ends = std::vector<std::uint32_t>(piece.ends.size())};
 }
 
+Result<MarksPiece> MarksSealer::PieceAt(std::size_t shard, Version first, Version last) {
+  const auto has_deep = [&](const ShardHistory& history) -> Result<bool> {
+    return history.is_large() ? history.LogsLevel(Previous(first), Levels(MarksDepth::kDeep))
+                              : false;
+  };
+  TF_ASSIGN(const bool is_deep, Ask(shard, Previous(first), has_deep));
+  if (is_deep) {
+    TF_ASSIGN(MarksPiece piece, Read(shard, first, last, MarksDepth::kDeep));
+    if (!piece.marks.empty()) return piece;
+    last = piece.last();
+  }
+  return Read(shard, first, last, MarksDepth::kShallow);
+}
+
 Status MarksSealer::Fill(const sealed::Description& file, sealed::MarksWriter& writer) {
   for (Version next = file.first; next <= file.last;) {
-    const auto has_deep = [&](const ShardHistory& history) -> Result<bool> {
-      return history.is_large() ? history.LogsLevel(Previous(next), Levels(MarksDepth::kDeep))
-                                : false;
-    };
-    TF_ASSIGN(const bool is_deep, Ask(file.shard, Previous(next), has_deep));
-    MarksPiece piece;
-    if (is_deep) {
-      TF_ASSIGN(piece, Read(file.shard, next, file.last, MarksDepth::kDeep));
-    }
-    if (piece.marks.empty()) {
-      TF_ASSIGN(piece,
-                Read(file.shard, next, is_deep ? piece.last() : file.last, MarksDepth::kShallow));
-    }
+    TF_ASSIGN(MarksPiece piece, PieceAt(file.shard, next, file.last));
     next = Next(piece.last());
     TF_TRY(writer.Add(std::move(piece)));
   }

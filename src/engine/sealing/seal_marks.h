@@ -22,13 +22,15 @@ class MarksSealer {
   // Describes the oldest missing files that the logs can give, within one file of records.
   Result<std::vector<sealed::Description>> Wanted(const sealed::Catalog& catalog);
   Status Fill(const sealed::Description& file, sealed::MarksWriter& writer);
+  // The first version from the floor to `last` after which the log has every mark.
+  Result<std::optional<Version>> FindStart(std::size_t shard, Version floor, Version last);
+  // The deepest piece that starts with `first`, which lies after that version.
+  Result<sealed::MarksPiece> PieceAt(std::size_t shard, Version first, Version last);
 
  private:
   template <typename Query>
   std::invoke_result_t<Query, const ShardHistory&> Ask(std::size_t shard, Version oldest,
                                                        const Query& query);
-  // The first version from the floor to `last` after which the log has every mark.
-  Result<std::optional<Version>> FindStart(std::size_t shard, Version floor, Version last);
   // The next piece. It has no marks unless all are inner nodes throughout.
   Result<sealed::MarksPiece> Read(std::size_t shard, Version first, Version last,
                                   sealed::MarksDepth depth);

@@ -28,6 +28,11 @@ inline std::uint64_t SealerBytes(const EngineOptions& options) {
   return std::max<std::uint64_t>(SealingBytes(options), 1 << 20);
 }
 
+// The share for filling gaps, which is kept free while the engine may have any.
+inline std::uint64_t FillingBytes(const EngineOptions& options) {
+  return std::min<std::uint64_t>(options.memory_bytes / 8, 1 << 30);
+}
+
 // The share for reading sealed files: half for their index lists, and half for reads under way.
 inline std::uint64_t SealedReadBytes(const EngineOptions& options) {
   return std::min<std::uint64_t>(options.memory_bytes / 64, 64 << 20);

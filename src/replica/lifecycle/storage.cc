@@ -12,6 +12,7 @@
 #include "replica/lifecycle/restored_node.h"
 #include "replica/lifecycle/resync_request.h"
 #include "settlement/ledger_view.h"
+#include "sync/filler.h"
 #include "sync/genesis_repair.h"
 #include "sync/peer_repair.h"
 #include "sync/remote_source.h"
@@ -233,9 +234,9 @@ void Storage::Settle(std::vector<NodeId> peers) {
   if (finished) finished->ReleaseLease();
   ExpireArchives();
   // All that a node with a window keeps from below its floor is the proof of version 0.
-  const bool lacks_older =
-      !backfilling && engine()->floor() > Version{0} &&
-      (!options_.prunes() || OpeningProofIsDamaged(context_.disk, options_.directory));
+  const bool lacks_older = !backfilling && engine()->floor() > Version{0} &&
+                           (!options_.prunes() || engine()->held().size() > 1 ||
+                            OpeningProofIsDamaged(context_.disk, options_.directory));
   if (backfilling || !(lacks_older || HasLostRecords())) return;
 
   StopBackfill();
@@ -368,7 +369,13 @@ Status Storage::TryBackfill(const std::vector<NodeId>& peers) {
     if (mended.ok()) mended = fetched;
     session->pool().Reconsider();
   }
-  return mended;
+  const std::vector<VersionSpan> held = engine()->held();
+  const Status filled =
+      FillHistory(*session, *engine(),
+                  {.genesis = &context_.options.genesis.state, .dropped_bytes = dropped_bytes_});
+  if (engine()->held().size() != held.size() || engine()->floor() == Version{0}) dropped_bytes_ = 0;
+  if (filled.code() == Code::kCorrupt) PostponeBackfill();
+  return filled.ok() ? mended : filled;
 }
 
 // Only another attempt can tell whether a quota has been raised or damage can be mended, and it may

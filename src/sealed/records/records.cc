@@ -105,23 +105,17 @@ Status RecordsWriter::NextPiece() {
   return pieces_.Add(std::exchange(label_, LabelOf(boundary_)), piece);
 }
 
-Status RecordsWriter::Add(const Header& header, const ShardRoots& shard_roots,
-                          const BlockRecords& records) {
-  const auto differs = [&] {
-    return Error(Code::kMismatch,
-                 "the records of version {} do not give its header after version {}",
-                 Number(header.version), Number(boundary_.header.version));
-  };
-  if (header.version != boundary_.version() || !IsWellFormed(records)) return differs();
+Status RecordsWriter::AddTransactions(const BlockRecords& records) {
   // A large transaction begins a piece, which spares the readers of those before it.
   const auto begins_piece = [&](std::size_t index) {
     return IsFull() || (index < records.transactions.size() && encoder_.plain_bytes() > 0 &&
                         BytesOf(records, index) > kRecordsPieceBytes);
   };
-  if (begins_piece(0)) TF_TRY(NextPiece());
+  const bool begins_version = boundary_.is_between_versions();
+  if (begins_version && begins_piece(0)) TF_TRY(NextPiece());
   const std::vector<Hash> leaves = VersionLeafHashes(boundary_.header, records);
-  std::size_t appended = 0;
-  std::uint64_t version_bytes = 0;
+  std::size_t appended = begins_version ? 0 : 1;
+  if (begins_version) version_bytes_ = 0;
   for (std::size_t i = 0; i < records.transactions.size(); ++i) {
     if (begins_piece(i)) {
       nodes_.Add(boundary_.frontier.Append(std::span(leaves).first(1 + i).subspan(appended)));
@@ -133,10 +127,31 @@ Status RecordsWriter::Add(const Header& header, const ShardRoots& shard_roots,
     const std::uint64_t bytes = BytesOf(records, i);
     description_.largest_transaction_bytes =
         std::max(description_.largest_transaction_bytes, bytes);
-    version_bytes += bytes;
+    version_bytes_ += bytes;
   }
-  description_.largest_version_bytes = std::max(description_.largest_version_bytes, version_bytes);
+  description_.largest_version_bytes = std::max(description_.largest_version_bytes, version_bytes_);
   nodes_.Add(boundary_.frontier.Append(std::span(leaves).subspan(appended)));
+  return {};
+}
+
+Status RecordsWriter::Add(const Slice& slice) {
+  TF_CHECK(slice.version == boundary_.version() && slice.first_index == boundary_.index());
+  TF_TRY(AddTransactions(slice.records));
+  if (!slice.end) return {};
+  boundary_.EndVersion(*slice.end);
+  encoder_.EndVersion(*slice.end);
+  return {};
+}
+
+Status RecordsWriter::Add(const Header& header, const ShardRoots& shard_roots,
+                          const BlockRecords& records) {
+  const auto differs = [&] {
+    return Error(Code::kMismatch,
+                 "the records of version {} do not give its header after version {}",
+                 Number(header.version), Number(boundary_.header.version));
+  };
+  if (header.version != boundary_.version() || !IsWellFormed(records)) return differs();
+  TF_TRY(AddTransactions(records));
   VersionEnd end{header.block, shard_roots};
   Boundary after = boundary_;
   if (header.validators != after.header.validators) end.validators = header.validators;
@@ -257,6 +272,28 @@ Status Records::CopyPieces(PieceWriter& out, HighNodes& nodes) const {
     TF_ASSIGN(found, cursor.Next());
   }
   return {};
+}
+
+Result<PieceRun> Records::CopyExcerpt(const ExcerptRequest& request) const {
+  PieceCursor cursor(file_);
+  PieceRun run;
+  TF_ASSIGN(bool found, cursor.SeekAtOrBefore(PlaceOf(request.first, request.index)));
+  while (found && !HighNodes::IsLabel(cursor.label())) {
+    Reader label(cursor.label());
+    run.passes_last = Version{label.ReadFixed64()} > request.last;
+    run.ends_version = label.ReadFixed32() == 0;
+    run.end_leaf = label.ReadFixed64();
+    const bool is_full = run.pieces.bytes().size() >= request.limit_bytes ||
+                         cursor.stored_bytes() > 2 * kRecordsPieceBytes;
+    if (run.pieces.size() > 0 && (run.passes_last || is_full)) return run;
+    TF_ASSIGN(const std::string bytes, cursor.Read());
+    run.pieces.Add(bytes);
+    TF_ASSIGN(found, cursor.Next());
+  }
+  return PieceRun{.pieces = std::move(run.pieces),
+                  .passes_last = description().last > request.last,
+                  .end_leaf = description().end_leaf,
+                  .ends_version = true};
 }
 
 Status Records::VisitRoots(Version first, Version last, const RootVisitor& visit) const {

@@ -21,6 +21,7 @@
 #include "base/blocking_mutex.h"
 #include "base/worker_pool.h"
 #include "sealed/file/pieces.h"
+#include "sealed/records/excerpt.h"
 #include "sealed/records/high_nodes.h"
 #include "sealed/records/records_piece.h"
 
@@ -38,6 +39,8 @@ class RecordsWriter {
 
   // Adds the next version. kMismatch unless the records and the roots give exactly this header.
   Status Add(const Header& header, const ShardRoots& shard_roots, const BlockRecords& records);
+  // Adds the slice that comes next, which was decoded from a piece. The caller checks `end`.
+  Status Add(const Slice& slice);
   // Where the next version, or the next file, starts.
   const Boundary& end() const { return boundary_; }
   // The last call, after at least one version. On success the file and its name are durable.
@@ -48,6 +51,7 @@ class RecordsWriter {
                 std::size_t piece_bytes);
   bool IsFull() const { return encoder_.plain_bytes() >= piece_bytes_; }
   Status NextPiece();
+  Status AddTransactions(const BlockRecords& records);
 
   PieceWriter pieces_;
   Compressor* compressor_;
@@ -57,6 +61,15 @@ class RecordsWriter {
   RecordsPieceEncoder encoder_;
   std::string label_;  // Of the encoder's piece.
   HighNodes nodes_;
+  std::uint64_t version_bytes_ = 0;  // Of the version that was begun last.
+};
+
+// The pieces of an excerpt, and where they end.
+struct PieceRun {
+  ByteList pieces;
+  bool passes_last = false;  // They go on after the last version that was asked for.
+  std::uint64_t end_leaf = 0;
+  bool ends_version = false;
 };
 
 // An open file of records, which is read through cursors. It never changes, and any thread may use
@@ -77,6 +90,8 @@ class Records {
   // A piece stands alone, so it can be part of a longer file as it is. The file's high nodes are
   // added to `nodes`.
   Status CopyPieces(PieceWriter& out, HighNodes& nodes) const;
+  // Decodes nothing. A piece with a large transaction comes only as the first.
+  Result<PieceRun> CopyExcerpt(const ExcerptRequest& request) const;
   // Hashes nothing. The first version may be the one before the file's.
   Status VisitRoots(Version first, Version last, const RootVisitor& visit) const;
 

@@ -80,12 +80,17 @@ Result<MarksPiece> Marks::ReadPiece(PieceCursor& cursor) const {
 }
 
 Result<std::vector<Hash>> Marks::At(Version version) const {
+  TF_ASSIGN(const MarksPiece piece, PieceAt(version));
+  return piece.MarksAt(version);
+}
+
+Result<MarksPiece> Marks::PieceAt(Version version) const {
   PieceCursor cursor(file_);
   TF_ASSIGN(const bool found,
             cursor.SeekAtOrBefore(LabelOf(std::max(version, description().first))));
   if (found) {
-    TF_ASSIGN(const MarksPiece piece, ReadPiece(cursor));
-    if (piece.first <= Next(version) && version <= piece.last()) return piece.MarksAt(version);
+    TF_ASSIGN(MarksPiece piece, ReadPiece(cursor));
+    if (piece.first <= Next(version) && version <= piece.last()) return piece;
   }
   return file_.Blame(Error(Code::kNotFound, "there are no marks of version {}", Number(version)));
 }

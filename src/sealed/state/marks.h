@@ -48,6 +48,7 @@ class Marks {
 
   // Reads one piece, for one of its versions or the one before them. The result may be empty.
   Result<std::vector<Hash>> At(Version version) const;
+  Result<MarksPiece> PieceAt(Version version) const;
   // Oldest first. kCorrupt unless the pieces hold exactly the file's versions.
   Status ForEachPiece(const std::function<Status(MarksPiece)>& take) const;
 

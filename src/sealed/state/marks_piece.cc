@@ -85,6 +85,18 @@ void MarksPiece::Append(const MarksPiece& later) {
   marks = later.marks;
 }
 
+MarksPiece MarksPiece::Within(Version from, Version to, std::size_t limit_bytes) const {
+  MarksPiece part{.depth = depth, .first = from};
+  std::size_t number = Number(from) - Number(first);
+  do {
+    const std::span<const Replaced> own = ReplacedBy(number++);
+    part.replaced.insert(part.replaced.end(), own.begin(), own.end());
+    part.ends.push_back(part.replaced.size());
+  } while (part.last() < std::min(to, last()) && part.plain_bytes() < limit_bytes);
+  part.marks = MarksAt(part.last());
+  return part;
+}
+
 std::vector<Hash> MarksPiece::MarksAt(Version version) const {
   TF_CHECK(first <= Next(version) && version <= last());
   std::vector<Hash> old = marks;

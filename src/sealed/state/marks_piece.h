@@ -30,6 +30,16 @@ constexpr std::size_t MarkCount(MarksDepth depth) {
   return depth == MarksDepth::kNone ? 0 : std::size_t{1} << (static_cast<int>(depth) - kShardBits);
 }
 
+// Asks for an encoded piece that starts with `first`, and ends by `last`.
+struct MarksRequest {
+  static constexpr std::uint64_t kMostVersions = 1 << 16;
+
+  std::uint8_t shard = 0;
+  Version first{1};
+  Version last{1};
+  std::size_t limit_bytes = 0;
+};
+
 // A plain value.
 struct MarksPiece {
   struct Replaced {
@@ -54,6 +64,8 @@ struct MarksPiece {
   std::size_t plain_bytes() const { return (replaced.size() + ends.size()) * sizeof(Replaced); }
   // `later` is of the same depth, and starts just after this ends.
   void Append(const MarksPiece& later);
+  // The versions from `from`, which is one of its own, up to `to` or until the limit is reached.
+  MarksPiece Within(Version from, Version to, std::size_t limit_bytes) const;
 
   // For any of its versions, and for the one before them.
   std::vector<Hash> MarksAt(Version version) const;

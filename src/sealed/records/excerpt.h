@@ -1,0 +1,60 @@
+#pragma once
+
+// Records as they travel to a node that lacks them: some pieces of records_piece.h, with a proof of
+// where they end. An excerpt may start and end inside a version, so its size does not depend on
+// any version's. Its pieces may be copied from a file as they are, so they may begin before the
+// place that was asked for, and go on after it. Those parts are ignored.
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "sealed/records/records_piece.h"
+
+namespace tallyfold::sealed {
+
+struct ExcerptRequest {
+  Version first{1};
+  std::uint32_t index = 0;  // Of a transaction in that version.
+  Version last{1};
+  Version anchor{1};  // The asker trusts its header.
+  std::size_t limit_bytes = 0;
+};
+
+struct Excerpt {
+  ByteList pieces;
+  // If it ends between versions, this is the inclusion proof of the last header in the anchor's
+  // accumulator, which is empty for the anchor itself. Otherwise it is a proof of consistency.
+  std::vector<Hash> proof;
+};
+
+// Decodes one piece at a time. Any thread may call it.
+class ExcerptReader {
+ public:
+  // Finds the memory for a piece with a large transaction, until the result is destroyed.
+  using Lender = std::function<Result<std::shared_ptr<void>>(std::uint64_t bytes)>;
+  ExcerptReader(Compressor& compressor, std::size_t largest_piece_bytes, Lender lend)
+      : compressor_(compressor),
+        largest_piece_bytes_(largest_piece_bytes),
+        lend_(std::move(lend)) {}
+
+  // Where the request's first version starts, as the excerpt claims. Check proves it.
+  Result<Boundary> StartOf(const Excerpt& excerpt, const ExcerptRequest& request) const;
+  // Gives the slices that were asked for, in order.
+  Status ForEachSlice(const Excerpt& excerpt, const ExcerptRequest& request,
+                      const std::function<Status(const Slice&)>& take) const;
+  // kCorrupt unless `start` and the slices are of the anchor's history, all but the shapes of the
+  // shard roots. Returns where they end. `on_version` sees each version's end before that is known.
+  Result<Boundary> Check(const Excerpt& excerpt, const ExcerptRequest& request, Boundary start,
+                         const Header& anchor,
+                         const std::function<void(const Boundary&)>& on_version) const;
+
+ private:
+  Status WithPiece(std::string_view bytes, const std::function<Status(RecordsPiece&)>& use) const;
+
+  Compressor& compressor_;
+  const std::size_t largest_piece_bytes_;
+  const Lender lend_;
+};
+
+}  // namespace tallyfold::sealed

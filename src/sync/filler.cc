@@ -1,0 +1,220 @@
+#include "sync/filler.h"
+
+#include <algorithm>
+#include <map>
+#include <set>
+#include <utility>
+
+#include "base/check.h"
+#include "sync/range_fetch.h"
+#include "sync/snapshot_sync.h"
+
+namespace tallyfold {
+namespace {
+
+constexpr std::uint64_t kFirstSpan = 16;
+constexpr std::uint64_t kMostGrowth = 64;
+// The smallest files of a snapshot and of the range that is published with it.
+constexpr std::uint64_t kLeastStartBytes = 800 << 10;
+constexpr std::uint64_t kLeastBytesPerKey = 8;
+
+struct Gap {
+  CommitPoint after;  // The newest version that is held below it.
+  Version before{};
+
+  bool MayStartAt(Version version) const { return after < version && version < before; }
+};
+
+// Fills one gap, up to and with the version that follows it. One thread may use it.
+class GapFiller {
+ public:
+  GapFiller(SyncSession& session, Intake& intake, const Header& anchor, std::uint64_t key_count)
+      : session_(session),
+        intake_(intake),
+        anchor_(anchor),
+        key_count_(key_count),
+        fetcher_(session, intake, anchor, key_count) {}
+
+  // The engine holds that version.
+  Status ContinueAfter(Version version) {
+    TF_TRY(intake_.CheckRoom(0));
+    TF_TRY(LeaseSnapshot(session_, version, anchor_).status());
+    return FillAfter(version);
+  }
+
+  Status StartAt(Version version, const FillOptions& options) {
+    // What is not published is fetched again, so it does not begin what clearly cannot fit.
+    TF_TRY(intake_.CheckRoom(std::max(kLeastStartBytes + kLeastBytesPerKey * key_count_,
+                                      options.dropped_bytes + options.dropped_bytes / 4)));
+    TF_ASSIGN(const SnapshotHead head, LeaseSnapshot(session_, version, anchor_));
+    if (version > Version{0}) {
+      const Result<sealed::ListedFile> floor = fetcher_.FetchFloor(version);
+      // A source may have been restored without the records of its floor.
+      if (floor.status().code() != Code::kPruned) TF_TRY(floor.status());
+      if (floor.ok()) unpublished_.push_back(*floor);
+      session_.pool().Reconsider();
+    }
+    TF_ASSIGN(
+        const std::vector<sealed::ListedFile> snapshots,
+        fetcher_.FetchSnapshots(head.header, version == Version{0} ? options.genesis : nullptr));
+    unpublished_.insert(unpublished_.end(), snapshots.begin(), snapshots.end());
+    return FillAfter(version);
+  }
+
+ private:
+  Status FillAfter(Version start) {
+    const std::uint64_t total = Number(anchor_.version) - Number(start);
+    session_.meter().Begin(SyncPhase::kHistory, anchor_.version);
+    session_.meter().Update(0, 0, total);
+    for (Version done = start; done < anchor_.version;) {
+      const Status fetched = FetchRound(Next(done));
+      const Version before = done;
+      TF_ASSIGN(done, PublishAfter(done));
+      session_.meter().Update(Number(done) - Number(before), Number(done) - Number(start), total);
+      TF_TRY(fetched);
+    }
+    return {};
+  }
+
+  // Each thread fetches one of the lowest ranges that are missing. One that is cut short leaves a
+  // hole, which the next round fills first.
+  Status FetchRound(Version first) {
+    WorkerPool* const workers = intake_.Hurry();
+    std::vector<std::pair<Version, Version>> wanted;
+    while (first <= anchor_.version &&
+           wanted.size() < (workers != nullptr ? workers->width() : 1)) {
+      const auto later = ready_.lower_bound(first);
+      if (later != ready_.end() && later->first == first) {
+        first = Next(later->second.last.version);
+        continue;
+      }
+      const Version last =
+          std::min(Version{Number(first) + span_ - 1},
+                   later == ready_.end() ? anchor_.version : Previous(later->first));
+      wanted.emplace_back(std::exchange(first, Next(last)), last);
+    }
+    std::vector<FetchedRange> ranges(wanted.size());
+    Status status = TryEach(workers, wanted.size(), [&](std::size_t i) -> Status {
+      TF_ASSIGN(ranges[i], fetcher_.FetchRange(wanted[i].first, wanted[i].second));
+      return {};
+    });
+    span_ *= kMostGrowth;
+    for (std::size_t i = 0; i < ranges.size(); ++i) {
+      if (ranges[i].files.empty()) continue;
+      span_ = std::min(span_, ranges[i].fitting_span);
+      ready_.emplace(wanted[i].first, std::move(ranges[i]));
+    }
+    return status;
+  }
+
+  // Publishes the ranges that follow on from `done`, and returns their last version.
+  Result<Version> PublishAfter(Version done) {
+    std::optional<FetchedRange> newest;
+    while (ready_.contains(Next(done))) {
+      newest = std::move(ready_.extract(Next(done)).mapped());
+      unpublished_.insert(unpublished_.end(), newest->files.begin(), newest->files.end());
+      done = newest->last.version;
+    }
+    if (newest) {
+      TF_TRY(
+          intake_.Publish({std::exchange(unpublished_, {}), newest->last, anchor_, newest->path}));
+      intake_.HasWaited();
+    }
+    return done;
+  }
+
+  SyncSession& session_;
+  Intake& intake_;
+  const Header anchor_;
+  const std::uint64_t key_count_;
+  const RangeFetcher fetcher_;
+  std::uint64_t span_ = kFirstSpan;
+  std::map<Version, FetchedRange> ready_;  // By first version.
+  std::vector<sealed::ListedFile> unpublished_;
+};
+
+// The lowest gap that lies above `passed`.
+std::optional<Gap> NextGap(const Engine& engine, Version passed) {
+  CommitPoint after;
+  for (const auto& [first, last] : engine.held()) {
+    if (first > passed) return Gap{after, first};
+    after = last;
+  }
+  return std::nullopt;
+}
+
+// A new start costs a copy of the state, so it takes the word of a few sources for the lowest floor
+// only if that leaves nothing of the gap. Success means that no source holds any more of it.
+Status FillGap(SyncSession& session, Engine& engine, Intake& intake, const Gap& gap,
+               const FillOptions& options) {
+  SourcePool& pool = session.pool();
+  pool.Reconsider();
+  session.meter().Begin(SyncPhase::kChoosing, std::nullopt);
+  const auto covers_all = [&](const std::vector<Offer>& offers) {
+    return std::ranges::any_of(offers, [&](const Offer& offer) {
+      return offer.floor <= gap.after.value_or(options.from) &&
+             offer.newest.header.version >= gap.before;
+    });
+  };
+  const auto survey = pool.AskForOffers([](const Offer&) { return Status(); }, covers_all);
+  if (pool.cancelled()) return survey.error;
+  std::set<Version> floors;
+  for (const Offer& offer : survey.offers) {
+    if (offer.newest.header.version >= gap.before) {
+      floors.insert(std::max(offer.floor, options.from));
+    }
+  }
+
+  TF_ASSIGN(const Header anchor, engine.HeaderAt(gap.before));
+  const auto filler = [&] {
+    pool.Reconsider();
+    return GapFiller(session, intake, anchor, engine.statistics().key_count);
+  };
+  Status status(Code::kPruned, "no source holds the versions");
+  // A source may hold older ranges than its offer shows.
+  if (gap.after && !floors.empty()) status = filler().ContinueAfter(*gap.after);
+  for (const Version floor : floors) {
+    if (status.code() != Code::kPruned) break;
+    const std::optional<Gap> left = NextGap(engine, Previous(gap.before));
+    const bool is_heard = floor == options.from || survey.silent <= survey.offers.size() / 2;
+    if (left && left->before == gap.before && left->MayStartAt(floor) && is_heard) {
+      status = filler().StartAt(floor, options);
+    }
+  }
+  if (status.code() != Code::kPruned) return status;
+  if (survey.silent == 0) return {};
+  return Error(Code::kUnavailable,
+               "it keeps what it has fetched, and waits for a silent source: {}",
+               survey.error.message());
+}
+
+}  // namespace
+
+Status FillHistory(SyncSession& session, Engine& engine, const FillOptions& options) {
+  Status obstacle;
+  for (std::optional<Gap> gap = NextGap(engine, options.from); gap;
+       gap = NextGap(engine, gap->before)) {
+    TF_ASSIGN(const std::unique_ptr<Intake> intake,
+              engine.OpenIntake([&session] { return session.pool().cancelled(); }));
+    if (!gap->after && intake->options().prunes() && !options.despite_retention) continue;
+    const CommitPoint floor = engine.floor();
+    const Status status = FillGap(session, engine, *intake, *gap, options);
+    // The next attempt may find the sources back, and their versions kept.
+    if (status.code() != Code::kUnavailable && !session.pool().cancelled()) session.ReleaseLease();
+    if (const CommitPoint now = engine.floor(); now && now < floor) {
+      session.runtime().Log(
+          Severity::kInfo,
+          fmt::format("sync: history now reaches back to version {}", Number(*now)));
+    }
+    if (!status.ok()) obstacle = status;
+    // Other sources may hold the next gap.
+    if (!status.ok() && status.code() != Code::kUnavailable) break;
+  }
+  session.meter().Begin(SyncPhase::kIdle, std::nullopt);
+  if (obstacle.code() != Code::kDiskFull) return obstacle;
+  return Error(Code::kDiskFull,
+               "{}. It keeps what it has fetched, unless `tallyfold history drop` deletes it",
+               obstacle.message());
+}
+
+}  // namespace tallyfold

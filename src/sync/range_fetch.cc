@@ -1,0 +1,316 @@
+#include "sync/range_fetch.h"
+
+#include <algorithm>
+#include <mutex>
+#include <utility>
+
+#include "base/check.h"
+#include "sync/chunk_fetch.h"
+#include "sync/chunk_plan.h"
+
+namespace tallyfold {
+namespace {
+
+using sealed::Boundary;
+using sealed::ListedFile;
+using sealed::MarksDepth;
+using sealed::MarksPiece;
+using sealed::ShardRoots;
+
+// A version's roots are held for its marks, and with its header while they are checked.
+constexpr std::uint64_t kMemoryPerVersion = 2 << 10;
+constexpr std::uint64_t kMemoryPerWriteSetByte = 4;
+constexpr std::uint64_t kMemoryPerReplyByte = 16;
+constexpr std::size_t kLeastLargestPieceBytes = 64 << 20;
+// What the smallest files take: all those of a range, or a snapshot of every shard.
+constexpr std::uint64_t kLeastFilesBytes = 400 << 10;
+
+MarksDepth ProperDepth(std::uint64_t key_count) {
+  if (key_count > kShardCount << 20) return MarksDepth::kDeep;
+  return key_count > kShardCount << 12 ? MarksDepth::kShallow : MarksDepth::kNone;
+}
+
+// `roots` start with those of the version before the request's first.
+Result<MarksPiece> CheckMarks(std::string_view bytes, const sealed::MarksRequest& request,
+                              std::span<const ShardRoots> roots) {
+  const Status wrong = Error(Code::kCorrupt, "the marks of shard {} from version {} on are false",
+                             request.shard, Number(request.first));
+  if (bytes.size() > 2 * sealed::kMarksPieceBytes) return wrong;
+  TF_ASSIGN(MarksPiece piece, MarksPiece::Decode(request.first, bytes));
+  if (piece.last() > request.last) return wrong;
+  if (piece.marks.empty()) return piece;
+  const std::vector<Hash> given = piece.Roots();
+  const auto root_of = [&](const ShardRoots& all) { return all[request.shard].hash; };
+  if (!std::ranges::equal(given, roots.first(given.size()), {}, {}, root_of)) return wrong;
+  return piece;
+}
+
+// Gives the entries of one shard from left to right. `read` gives a leftmost part of a prefix.
+sealed::BaseReader ReadInOrder(std::size_t shard, std::function<Result<Chunk>(Prefix)> read) {
+  return [read = std::move(read),
+          left = std::vector{Prefix::Nth(shard, kShardBits)}]() mutable -> Result<EntryList> {
+    while (!left.empty()) {
+      const Prefix asked = left.back();
+      left.pop_back();
+      TF_ASSIGN(Chunk chunk, read(asked));
+      const std::vector<Prefix> rest = Uncovered(asked, {&chunk.prefix, 1});
+      left.insert(left.end(), rest.rbegin(), rest.rend());
+      if (chunk.entries.size() > 0) return std::move(chunk.entries);
+    }
+    return EntryList();
+  };
+}
+
+Result<Chunk> ReadGenesis(const GenesisState& genesis, const Prefix& asked) {
+  Chunk chunk{.prefix = Prefix::Of(asked.bits, genesis.prefix_length)};
+  TF_ASSIGN(chunk.entries, genesis.read(chunk.prefix));
+  return chunk;
+}
+
+}  // namespace
+
+RangeFetcher::RangeFetcher(SyncSession& session, Intake& intake, const Header& anchor,
+                           std::uint64_t key_count)
+    : session_(session),
+      intake_(intake),
+      workshop_(intake.workshop()),
+      anchor_(anchor),
+      proper_depth_(ProperDepth(key_count)),
+      reader_(workshop_.compressor,
+              std::max<std::size_t>(intake.options().memory_bytes, kLeastLargestPieceBytes),
+              std::bind_front(&Intake::Borrow, &intake)) {}
+
+Status RangeFetcher::Ask(const SourcePool::Attempt& attempt) const {
+  TF_TRY(intake_.Yield());
+  return session_.pool().Ask(attempt);
+}
+
+sealed::ExcerptRequest RangeFetcher::RequestFor(Version first, std::uint64_t index,
+                                                Version last) const {
+  return {.first = first,
+          .index = static_cast<std::uint32_t>(index),
+          .last = last,
+          .anchor = anchor_.version,
+          .limit_bytes = std::min<std::size_t>(session_.piece_bytes(),
+                                               intake_.share_bytes() / kMemoryPerReplyByte)};
+}
+
+// A leaf floats to wherever it is alone, so only its entry shows that it is one, and of which
+// shard.
+Status RangeFetcher::CheckShapes(const VersionEnds& ends, Source& source, Duration timeout) {
+  const auto is_doubtful = [](const Subtree& root) {
+    return root.shape == Subtree::Shape::kLeaf || (!root.empty() && root.hash == Hash{});
+  };
+  for (std::size_t i = 0; i < ends.roots.size();) {
+    if (std::ranges::none_of(ends.roots[i], is_doubtful) ||
+        (i > 0 && ends.roots[i] == ends.roots[i - 1])) {
+      ++i;
+      continue;
+    }
+    const std::size_t count = std::min(ends.roots.size() - i, kMaxBatchVersions);
+    const auto headers = std::span(ends.headers).subspan(i, count);
+    TF_ASSIGN(const ByteList encoded, source.ReadShardRoots({headers[0].version, count}, timeout));
+    TF_ASSIGN(const std::vector<ShardRoots> proved, sealed::CheckShardRoots(encoded, headers));
+    for (const ShardRoots& roots : proved) {
+      if (roots != ends.roots[i++]) return Error(Code::kCorrupt, "got roots of a false shape");
+    }
+  }
+  return {};
+}
+
+Result<RangeFetcher::ProvedExcerpt> RangeFetcher::FetchExcerpt(
+    const sealed::ExcerptRequest& request, const Boundary* start, bool is_floor) const {
+  ProvedExcerpt proved;
+  TF_TRY(Ask([&](Source& source, Duration timeout) -> Result<std::size_t> {
+    TF_ASSIGN(proved.excerpt, source.ReadExcerpt(request, timeout));
+    intake_.HasWaited();
+    VersionEnds ends;
+    const auto note = [&](const Boundary& end) {
+      ends.headers.push_back(end.header);
+      ends.roots.push_back(end.shard_roots);
+    };
+    TF_ASSIGN(proved.start, start != nullptr ? *start : reader_.StartOf(proved.excerpt, request));
+    if (start == nullptr && is_floor) {
+      proved.start.shard_roots = {};
+    } else if (start == nullptr) {
+      if (!proved.start.MatchesHeader()) {
+        return Error(Code::kPruned, "its history starts at version {}", Number(request.first));
+      }
+      note(proved.start);
+    }
+    TF_TRY(reader_.Check(proved.excerpt, request, proved.start, anchor_, note).status());
+    TF_TRY(CheckShapes(ends, source, timeout));
+    return proved.excerpt.pieces.bytes().size();
+  }));
+  TF_TRY(intake_.CheckRoom(kLeastFilesBytes + proved.excerpt.pieces.bytes().size()));
+  return proved;
+}
+
+Result<FetchedRange> RangeFetcher::FetchRange(Version first, Version last) const {
+  const std::uint64_t memory_bytes = intake_.share_bytes() / 4 * 3;
+  const std::uint64_t longest = std::clamp<std::uint64_t>(memory_bytes / 2 / kMemoryPerVersion, 1,
+                                                          sealed::MarksRequest::kMostVersions);
+  last = std::min(last, Version{Number(first) + longest - 1});
+  sealed::ExcerptRequest request = RequestFor(first, 0, last);
+  TF_ASSIGN(ProvedExcerpt next, FetchExcerpt(request, nullptr, /*is_floor=*/false));
+  const Header parent = next.start.header;
+  TF_ASSIGN(sealed::RangeSealer sealer, sealed::RangeSealer::Begin(workshop_, next.start));
+  std::vector<ShardRoots> roots = {next.start.shard_roots};
+  std::uint64_t table_bytes = 0;
+  bool is_large = false;
+  const auto add = [&](const sealed::Slice& slice) -> Status {
+    if (slice.version > last) return {};
+    const std::uint64_t more_bytes =
+        kMemoryPerWriteSetByte * slice.records.write_sets.bytes().size();
+    table_bytes += more_bytes;
+    is_large = is_large || sealer.memory_bytes() + more_bytes > intake_.share_bytes();
+    if (is_large) sealer.DeferTables();
+    TF_TRY(sealer.Add(slice));
+    if (slice.end) {
+      roots.push_back(slice.end->shard_roots);
+      const std::uint64_t used_bytes = sealer.memory_bytes() + roots.size() * kMemoryPerVersion;
+      if (is_large || used_bytes > memory_bytes) last = slice.version;
+    }
+    return intake_.Yield();
+  };
+  while (true) {
+    TF_TRY(reader_.ForEachSlice(next.excerpt, request, add));
+    if (sealer.end().header.version == last) break;
+    request = RequestFor(sealer.end().version(), sealer.end().index(), last);
+    TF_ASSIGN(next, FetchExcerpt(request, &sealer.end(), /*is_floor=*/false));
+  }
+  // A range that was cut short needs the proof of its own end.
+  if (std::exchange(request.last, last) != last) {
+    TF_ASSIGN(next, FetchExcerpt(request, &next.start, /*is_floor=*/false));
+  }
+
+  const std::uint64_t count = roots.size() - 1;
+  const std::uint64_t weight =
+      std::max(table_bytes, sealer.memory_bytes()) + count * kMemoryPerVersion;
+  FetchedRange range{
+      .last = sealer.end().header,
+      .path = std::exchange(next, {}).excerpt.proof,
+      .fitting_span = std::clamp<std::uint64_t>(count * memory_bytes / weight, 1, longest)};
+  TF_TRY(intake_.CheckRoom(kLeastFilesBytes + table_bytes / kMemoryPerWriteSetByte));
+  {
+    TF_ASSIGN(const auto loan, is_large ? intake_.Borrow(table_bytes) : std::shared_ptr<void>());
+    TF_ASSIGN(range.files, sealer.Finish());
+  }
+  for (std::uint8_t shard = 0; shard < std::uint8_t{kShardCount}; ++shard) {
+    TF_ASSIGN(const auto marks,
+              FetchMarks(sealed::DescribeMarks(shard, parent, range.last), roots));
+    range.files.insert(range.files.end(), marks.begin(), marks.end());
+  }
+  return range;
+}
+
+Result<ListedFile> RangeFetcher::FetchFloor(Version version) const {
+  ListedFile file{sealed::Identity::Random(workshop_.runtime)};
+  std::optional<sealed::RecordsWriter> writer;
+  while (!writer || writer->end().header.version < version) {
+    const Boundary* const start = writer ? &writer->end() : nullptr;
+    const sealed::ExcerptRequest request =
+        RequestFor(version, writer ? start->index() : 0, version);
+    TF_ASSIGN(const ProvedExcerpt next, FetchExcerpt(request, start, /*is_floor=*/true));
+    if (!writer) {
+      TF_ASSIGN(writer, sealed::RecordsWriter::Create(workshop_.disk, workshop_.AddressOf(file),
+                                                      next.start, workshop_.compressor));
+    }
+    TF_TRY(reader_.ForEachSlice(next.excerpt, request,
+                                [&](const sealed::Slice& slice) { return writer->Add(slice); }));
+  }
+  TF_ASSIGN(file.description, writer->Finish());
+  return sealed::ProveRecords(workshop_, file, [](const sealed::Slice&) { return Status(); });
+}
+
+// Only proofs get slower without marks, so a source that withholds them is not known to lie.
+Result<MarksPiece> RangeFetcher::FetchMarksPiece(const sealed::MarksRequest& request,
+                                                 std::span<const ShardRoots> roots) const {
+  std::optional<MarksPiece> deepest;
+  const auto fetch = [&](Source& source, Duration timeout) -> Result<std::size_t> {
+    TF_ASSIGN(const std::string bytes, source.ReadMarks(request, timeout));
+    intake_.HasWaited();
+    TF_ASSIGN(MarksPiece piece, CheckMarks(bytes, request, roots));
+    if (!deepest || piece.depth > deepest->depth) deepest = std::move(piece);
+    return bytes.size();
+  };
+  TF_TRY(Ask(fetch));
+  if (deepest->depth < proper_depth_) {
+    session_.pool().AskInPassing([&](Source& source, Duration timeout) -> Result<std::size_t> {
+      TF_ASSIGN(const std::size_t bytes, fetch(source, timeout));
+      if (deepest->depth < proper_depth_) return Error(Code::kNotFound, "its marks are shallow");
+      return bytes;
+    });
+  }
+  return *std::move(deepest);
+}
+
+Result<std::vector<ListedFile>> RangeFetcher::FetchMarks(const sealed::Description& file,
+                                                         std::span<const ShardRoots> roots) const {
+  const auto fetch = [&](Version first) -> Result<MarksPiece> {
+    TF_ASSIGN(MarksPiece piece,
+              FetchMarksPiece({file.shard, first, file.last, workshop_.marks_piece_bytes},
+                              roots.subspan(Number(first) - Number(file.first))));
+    if (!piece.marks.empty()) TF_TRY(intake_.CheckRoom(piece.plain_bytes()));
+    return piece;
+  };
+  const auto is_inner = [&](const ShardRoots& all) {
+    return all[file.shard].shape == Subtree::Shape::kInner;
+  };
+  if (std::ranges::none_of(roots, is_inner)) return std::vector<ListedFile>();
+  TF_ASSIGN(MarksPiece piece, fetch(file.first));
+  if (piece.marks.empty() && piece.last() == file.last) return std::vector<ListedFile>();
+  const auto fill = [&](const sealed::Description&, sealed::MarksWriter& writer) -> Status {
+    for (Version next = Next(piece.last()); next <= file.last; next = Next(piece.last())) {
+      TF_TRY(writer.Add(std::exchange(piece, {})));
+      TF_ASSIGN(piece, fetch(next));
+    }
+    return writer.Add(std::move(piece));
+  };
+  const auto visit_roots = [&](Version first, Version last, const sealed::RootVisitor& visit) {
+    for (; first <= last; first = Next(first)) {
+      visit(first, roots[Number(Next(first)) - Number(file.first)]);
+    }
+    return Status();
+  };
+  return sealed::WriteMarks(workshop_, {&file, 1}, fill, Version{0}, visit_roots);
+}
+
+Result<std::vector<ListedFile>> RangeFetcher::FetchSnapshots(const Header& header,
+                                                             const GenesisState* genesis) const {
+  Boundary end{header};
+  TF_TRY(Ask([&](Source& source, Duration timeout) -> Result<std::size_t> {
+    TF_ASSIGN(const ByteList encoded, source.ReadShardRoots({header.version, 1}, timeout));
+    TF_ASSIGN(const auto roots, sealed::CheckShardRoots(encoded, {&header, 1}));
+    end.shard_roots = roots.front();
+    return encoded.bytes().size();
+  }));
+
+  std::mutex mutex;  // Guards the two counts.
+  std::uint64_t done_bytes = 0;
+  double done_share = 0;
+  const auto read = [&](const Prefix& asked) -> Result<Chunk> {
+    TF_TRY(intake_.Yield());
+    TF_ASSIGN(Chunk chunk, genesis != nullptr ? ReadGenesis(*genesis, asked)
+                                              : FetchChunk(session_, header, asked));
+    const std::size_t bytes =
+        chunk.entries.keys.bytes().size() + chunk.entries.values.bytes().size();
+    TF_TRY(intake_.CheckRoom(kLeastFilesBytes + bytes));
+    const std::lock_guard lock(mutex);
+    done_bytes += bytes;
+    done_share += ShareOf(chunk.prefix);
+    const double total_bytes = std::min(static_cast<double>(done_bytes) / done_share, 1e18);
+    session_.meter().Update(bytes, done_bytes, static_cast<std::uint64_t>(total_bytes));
+    return chunk;
+  };
+  std::vector<ListedFile> files(kShardCount);
+  session_.meter().Begin(SyncPhase::kSnapshot, header.version);
+  TF_TRY(TryEach(intake_.Hurry(), kShardCount, [&](std::size_t shard) -> Status {
+    TF_ASSIGN(files[shard],
+              sealed::WriteSnapshot(workshop_, shard, nullptr, ReadInOrder(shard, read), end));
+    return {};
+  }));
+  return files;
+}
+
+}  // namespace tallyfold

@@ -1,0 +1,455 @@
+#include "sync/filler.h"
+
+#include <gmock/gmock.h>
+
+#include "base/check.h"
+#include "disk/files.h"
+#include "settlement/execution.h"
+#include "support/writes_checks.h"
+#include "sync/sweep.h"
+#include "tallyfold/directory.h"
+
+namespace tallyfold {
+namespace {
+
+using std::chrono::seconds;
+
+Status FillIn(TestNode& node, Sources sources, const FillOptions& options = {}) {
+  SyncSession session(node.runtime(), std::move(sources), SmallSyncOptions());
+  return FillHistory(session, node.engine(), options);
+}
+
+void SyncAt(TestNode& node, ServingLedger& ledger, Version version) {
+  ASSERT_OK(node.Open());
+  ASSERT_OK(node.engine().BeginRestore(ledger.TargetAt(version)));
+  ASSERT_OK(SyncUpTo(node, ledger.Peers(1), ledger.newest(), {}));
+}
+
+// The same ledger as one of this shape with no window, but holding only its newest versions.
+std::unique_ptr<ServingLedger> Pruned(Runtime& runtime, LedgerShape shape, std::uint64_t retained) {
+  shape.engine.retained_versions = retained;
+  auto ledger = std::make_unique<ServingLedger>(runtime, shape);
+  runtime.Sleep(std::chrono::minutes(1));
+  return ledger;
+}
+
+Interceptor StallsAfter(Version version) {
+  return [version](const wire::Request& request, const Forward& forward) -> Result<std::string> {
+    const auto* excerpt = std::get_if<sealed::ExcerptRequest>(&request);
+    if (excerpt != nullptr && excerpt->first > version) return Error(Code::kIo, "gone");
+    return forward(request);
+  };
+}
+
+CommitPoint FilledUpTo(TestNode& node) {
+  const auto held = node.engine().held();
+  return held.size() > 1 ? CommitPoint(held.front().last) : std::nullopt;
+}
+
+std::vector<std::string> FilesEndingWith(TestNode& node, std::string_view suffix) {
+  std::vector<std::string> paths = *ListFiles(node.disk(), node.options().directory);
+  std::erase_if(paths, [&](const std::string& path) { return !path.ends_with(suffix); });
+  return paths;
+}
+
+void ExpectSameAnswers(TestNode& node, ServingLedger& ledger) {
+  const auto ours = *node.engine().ReadAt(ledger.model().tip());
+  const auto theirs = *ledger.node().engine().ReadAt(ledger.model().tip());
+  for (const std::string& key : ledger.model().Keys()) {
+    EXPECT_EQ(*ours->Changes(key, 100), *theirs->Changes(key, 100)) << key;
+  }
+  ExpectWritesMatch(*ours, ledger.model(), {.limit = 7}, Version{0});
+  for (std::uint64_t leaf = 0; leaf < ours->header().accumulator_size; ++leaf) {
+    EXPECT_EQ(*ours->ProveInclusion(leaf), *theirs->ProveInclusion(leaf));
+    EXPECT_EQ(*ours->ProveConsistency(leaf), *theirs->ProveConsistency(leaf));
+  }
+}
+
+class FillerSweep : public FaultSweep {};
+INSTANTIATE_SWEEPS(FillerSweep);
+
+TEST_P(FillerSweep, ANewRangeAppearsAllAtOnce) {
+  Simulate(1, [&](Runtime& runtime) {
+    ServingLedger ledger(runtime, {.accounts = 20, .versions = 5});
+    const Version synced{4};
+    Sweep([&](const Fault& fault, bool& struck) {
+      TestNode node(runtime, fault.after);
+      ASSERT_NO_FATAL_FAILURE(SyncAt(node, ledger, synced));
+      const auto fill_in = [&] { return FillIn(node, ledger.Peers(2)); };
+      ASSERT_NO_FATAL_FAILURE(RunStruck(node, fault, struck, fill_in));
+      const bool filled = node.engine().floor() == Version{0};
+      EXPECT_TRUE(HoldsFrom(node, ledger.model(), filled ? Version{0} : synced));
+      ASSERT_OK(fill_in());
+      ASSERT_OK(node.PowerCycle());
+      EXPECT_TRUE(HoldsFrom(node, ledger.model(), Version{0}));
+      EXPECT_TRUE(
+          Eventually(runtime, [&] { return FilesEndingWith(node, ".sealed.new").empty(); }));
+    });
+  });
+}
+
+TEST_P(FillerSweep, AnOlderRangeCostsNothingThatWasFilled) {
+  Simulate(1, [&](Runtime& runtime) {
+    const LedgerShape shape{.accounts = 20, .versions = 5};
+    ServingLedger keeper(runtime, shape);
+    const auto pruned = Pruned(runtime, shape, 4);
+    const Version floor = *pruned->node().engine().floor();
+    ASSERT_GT(floor, Version{0});
+    Sweep([&](const Fault& fault, bool& struck) {
+      TestNode node(runtime, fault.after);
+      ASSERT_NO_FATAL_FAILURE(SyncAt(node, keeper, Version{4}));
+      ASSERT_OK(FillIn(node, pruned->Peers(1)));
+      const auto extend = [&] { return FillIn(node, keeper.Peers(2)); };
+      ASSERT_NO_FATAL_FAILURE(RunStruck(node, fault, struck, extend));
+      ASSERT_OK(node.PowerCycle());
+      EXPECT_TRUE(
+          HoldsFrom(node, keeper.model(), node.engine().floor() < floor ? Version{0} : floor));
+      ASSERT_OK(extend());
+      EXPECT_TRUE(HoldsFrom(node, keeper.model(), Version{0}));
+    });
+  });
+}
+
+TEST(Filler, SeveralThreadsTakeSealedAndLoggedVersionsAlikeAndStoreNoMoreThanAPeer) {
+  Simulate(1, [&](Runtime& runtime) {
+    ServingLedger ledger(runtime, {.accounts = 10, .versions = 400});
+    ASSERT_OK(ledger.node().engine().Compact());
+    ledger.Grow(50);
+    TestNode node(runtime, 1);
+    node.options().memory_bytes = 512 << 20;
+    node.options().threads = 8;
+    ASSERT_NO_FATAL_FAILURE(SyncAt(node, ledger, Version{448}));
+    ASSERT_LT(ledger.node().engine().statistics().sealed.point, Version{448});
+    ASSERT_OK(FillIn(node, ledger.Peers(2)));
+    EXPECT_EQ(ledger.server().counters().leases, 0);
+    ExpectWritesMatch(**node.engine().ReadAt(ledger.model().tip()), ledger.model(), {}, Version{0});
+    EXPECT_TRUE(HoldsFrom(node, ledger.model(), Version{0}));
+    ASSERT_OK(ledger.node().engine().Compact());
+    EXPECT_LT(*node.disk().Usage()->bytes, *ledger.node().disk().Usage()->bytes);
+  });
+}
+
+TEST(Filler, AFilledNodeAnswersAndServesLikeAnyOther) {
+  Simulate(1, [&](Runtime& runtime) {
+    ServingLedger ledger(runtime, {.accounts = 40, .versions = 40});
+    TestNode first(runtime, 1);
+    ASSERT_NO_FATAL_FAILURE(SyncAt(first, ledger, Version{15}));
+    const std::uint64_t chunk_bytes = ledger.chunk_bytes();
+    ASSERT_OK(FillIn(first, ledger.Peers(2), {.genesis = &ledger.genesis()}));
+    EXPECT_EQ(ledger.chunk_bytes(), chunk_bytes) << "it fetched the genesis";
+    ExpectSameAnswers(first, ledger);
+
+    SyncServer server(first.engine(), runtime, {});
+    const auto call = [&](std::string_view request, Duration) {
+      return server.OnCall({}, request);
+    };
+    TestNode second(runtime, 2);
+    ASSERT_NO_FATAL_FAILURE(SyncAt(second, ledger, Version{30}));
+    ASSERT_OK(FillIn(second, OneSource(NewRemoteSource("first", call))));
+    EXPECT_TRUE(HoldsFrom(second, ledger.model(), Version{0}));
+  });
+}
+
+TEST(Filler, GoesFurtherBackEachTimeThatAPeerDoes) {
+  Simulate(1, [&](Runtime& runtime) {
+    const LedgerShape shape{.accounts = 20, .versions = 60};
+    ServingLedger keeper(runtime, shape);
+    TestNode node(runtime, 1);
+    ASSERT_NO_FATAL_FAILURE(SyncAt(node, keeper, Version{55}));
+    for (const std::uint64_t retained : {20, 20, 40}) {
+      const auto pruned = Pruned(runtime, shape, retained);
+      ASSERT_OK(FillIn(node, pruned->Peers(2)));
+      EXPECT_TRUE(HoldsFrom(node, keeper.model(), *pruned->node().engine().floor()));
+    }
+    const CommitPoint floor = node.engine().floor();
+    EXPECT_FALSE(FillIn(node, keeper.Peers(1, StallsAfter(Version{0}))).ok());
+    EXPECT_TRUE(HoldsFrom(node, keeper.model(), *floor));
+    ASSERT_OK(FillIn(node, keeper.Peers(2)));
+    EXPECT_TRUE(HoldsFrom(node, keeper.model(), Version{0}));
+    EXPECT_EQ(InspectDirectory(node.options(), node.disk(), runtime)->floor, Version{0});
+    ExpectSameAnswers(node, keeper);
+  });
+}
+
+// A node that has synced at version 60, and has filled in some versions from a source that died.
+void WithAnUnfinishedFill(std::uint64_t seed,
+                          const std::function<void(TestNode&, ServingLedger&)>& body) {
+  Simulate(seed, [&](Runtime& runtime) {
+    ServingLedger keeper(runtime, {.seed = seed, .accounts = 20, .versions = 60});
+    TestNode node(runtime, seed);
+    ASSERT_NO_FATAL_FAILURE(SyncAt(node, keeper, keeper.model().tip()));
+    ASSERT_TRUE(
+        HasCode(FillIn(node, keeper.Peers(1, StallsAfter(Version{16}))), Code::kUnavailable));
+    ASSERT_EQ(FilledUpTo(node), Version{16});
+    body(node, keeper);
+  });
+}
+
+TEST(Filler, ServesWhatItHasFetchedAndResumesAfterAPowerCut) {
+  WithAnUnfinishedFill(1, [](TestNode& node, ServingLedger& keeper) {
+    EXPECT_EQ(keeper.server().counters().leases, 1);
+    ASSERT_OK(node.PowerCycle());
+    for (const std::uint64_t version : {0, 1, 16}) {
+      EXPECT_TRUE(MatchesAt(node.engine(), keeper.model(), Version{version}));
+    }
+    const std::uint64_t chunk_bytes = keeper.chunk_bytes();
+    const Interceptor watch = [](const wire::Request& request, const Forward& forward) {
+      const auto* excerpt = std::get_if<sealed::ExcerptRequest>(&request);
+      EXPECT_TRUE(excerpt == nullptr || excerpt->first > Version{16});
+      return forward(request);
+    };
+    ASSERT_OK(FillIn(node, keeper.Peers(1, watch)));
+    EXPECT_EQ(keeper.chunk_bytes(), chunk_bytes) << "it began again";
+    EXPECT_TRUE(HoldsFrom(node, keeper.model(), Version{0}));
+  });
+}
+
+TEST(Filler, KeepsWhatItFetchedFromAKeeperThatIsAwayAndTakesWhatOthersHold) {
+  WithAnUnfinishedFill(1, [](TestNode& node, ServingLedger& keeper) {
+    const auto pruned = Pruned(node.runtime(), {.accounts = 20, .versions = 60}, 10);
+    ASSERT_OK(FillIn(node, pruned->Peers(2)));
+    EXPECT_EQ(FilledUpTo(node), Version{16});
+    EXPECT_EQ(node.engine().floor(), pruned->node().engine().floor());
+    ASSERT_OK(FillIn(node, keeper.Peers(1)));
+    EXPECT_TRUE(HoldsFrom(node, keeper.model(), Version{0}));
+    ExpectSameAnswers(node, keeper);
+  });
+}
+
+TEST(Filler, ALackOfRoomOnlyPausesIt) {
+  WithAnUnfinishedFill(1, [](TestNode& node, ServingLedger& keeper) {
+    const std::uint64_t used_bytes = *node.disk().Usage()->bytes;
+    ASSERT_OK(node.disk().SetQuota({.bytes = used_bytes + used_bytes / 10}));
+    const std::uint64_t changes = node.disk().tally().changes;
+    EXPECT_TRUE(HasCode(FillIn(node, keeper.Peers(1)), Code::kDiskFull));
+    EXPECT_EQ(node.disk().tally().changes, changes);
+    EXPECT_EQ(FilledUpTo(node), Version{16});
+    ASSERT_OK(node.disk().SetQuota({}));
+    ASSERT_OK(FillIn(node, keeper.Peers(1)));
+    EXPECT_TRUE(HoldsFrom(node, keeper.model(), Version{0}));
+  });
+}
+
+TEST(Filler, ReportsItsProgressAndKeepsItWhenCancelled) {
+  WithAnUnfinishedFill(1, [](TestNode& node, ServingLedger& keeper) {
+    std::optional<SyncSession> session;
+    SyncProgress progress;
+    const Interceptor cancel = [&](const wire::Request& request, const Forward& forward) {
+      progress = session->progress();
+      if (progress.done > 0) session->Cancel();
+      return forward(request);
+    };
+    session.emplace(node.runtime(), keeper.Peers(1, cancel), SmallSyncOptions());
+    EXPECT_TRUE(HasCode(FillHistory(*session, node.engine()), Code::kCancelled));
+    EXPECT_THAT(FormatProgress(progress), testing::ContainsRegex("16 of 44 versions.* s left"));
+    EXPECT_EQ(FilledUpTo(node), Version{32});
+    EXPECT_TRUE(
+        Eventually(node.runtime(), [&] { return FilesEndingWith(node, ".sealed.new").empty(); }));
+  });
+}
+
+TEST(Filler, DamageToAnUnfinishedRangeCostsNothing) {
+  for (std::uint64_t seed = 0; seed < 10; ++seed) {
+    WithAnUnfinishedFill(seed, [](TestNode& node, ServingLedger& keeper) {
+      const Result<std::string> flipped = node.disk().FlipStoredBit(".sealed");
+      ASSERT_OK(flipped);
+      SCOPED_TRACE(*flipped);
+      ASSERT_OK(FillIn(node, keeper.Peers(1)));
+      for (Version version{0}; version <= keeper.model().tip(); version = Next(version)) {
+        EXPECT_TRUE(MatchesAt(node.engine(), keeper.model(), version));
+      }
+    });
+  }
+}
+
+TEST(Filler, TakesNothingFromAnotherHistory) {
+  WithAnUnfinishedFill(1, [](TestNode& node, ServingLedger&) {
+    ServingLedger other(node.runtime(), {.seed = 7, .accounts = 20, .versions = 60});
+    EXPECT_TRUE(HasCode(FillIn(node, other.Peers(1)), Code::kUnavailable));
+    EXPECT_EQ(FilledUpTo(node), Version{16});
+  });
+}
+
+TEST(Filler, WaitsForPeersThatAreSilentAndSkipsARetentionWindow) {
+  Simulate(1, [&](Runtime& runtime) {
+    ServingLedger ledger(runtime, {.accounts = 20});
+    TestNode node(runtime, 1);
+    ASSERT_NO_FATAL_FAILURE(SyncAt(node, ledger, ledger.model().tip()));
+    const Interceptor dead = [](const auto&, const auto&) { return Error(Code::kIo, "dead"); };
+    EXPECT_TRUE(HasCode(FillIn(node, ledger.Peers(2, dead)), Code::kUnavailable));
+
+    node.options().retained_versions = 1000;
+    ASSERT_OK(node.Open());
+    ASSERT_OK(FillIn(node, ledger.Peers(2)));
+    EXPECT_EQ(node.engine().floor(), ledger.model().tip());
+    ASSERT_OK(FillIn(node, ledger.Peers(2), {.despite_retention = true}));
+    EXPECT_TRUE(HoldsFrom(node, ledger.model(), Version{0}));
+  });
+}
+
+class CountedLoan final : public Pin {
+ public:
+  explicit CountedLoan(int& loans) : loans_(++loans) {}
+  ~CountedLoan() override { --loans_; }
+
+ private:
+  int& loans_;
+};
+
+TEST(Filler, ALargeVersionComesInSmallPartsAndHoldsNoLoanWhileItWaits) {
+  for (const bool is_sealed : {false, true}) {
+    Simulate(1, [&](Runtime& runtime) {
+      ServingLedger ledger(runtime, {.accounts = 20, .versions = 2});
+      ByteList transactions;
+      for (int i = 0; i < 50; ++i) {
+        std::string value;
+        while (value.size() < (i == 20 ? 900'000U : 40'000U)) PutFixed64(value, runtime.Random());
+        const std::string key = fmt::format("large-{}", i % 7);
+        transactions.Add(EncodeTransaction({WriteRecords{.puts = {{.key = key, .value = value}}}}));
+      }
+      ledger.Commit(std::move(transactions));
+      ledger.Grow(2);
+      if (is_sealed) TF_CHECK(ledger.node().engine().Compact().ok());
+
+      int loans = 0;
+      std::uint64_t largest_loan_bytes = 0;
+      TestNode node(runtime, 1);
+      node.options().lend = [&](const MemoryNeed& need) -> Result<std::unique_ptr<Pin>> {
+        EXPECT_EQ(loans, 0) << "it would wait for its own loan";
+        largest_loan_bytes = std::max(largest_loan_bytes, need.bytes);
+        return std::unique_ptr<Pin>(new CountedLoan(loans));
+      };
+      ASSERT_NO_FATAL_FAILURE(SyncAt(node, ledger, ledger.model().tip()));
+      const Interceptor watch = [&](const wire::Request& request, const Forward& forward) {
+        EXPECT_EQ(loans, 0);
+        Result<std::string> reply = forward(request);
+        EXPECT_LT(reply->size(), 1'900'000);
+        return reply;
+      };
+      ASSERT_OK(FillIn(node, ledger.Peers(2, watch)));
+      EXPECT_GT(largest_loan_bytes, 2 * 2'860'000) << "the tables of that version need more";
+      EXPECT_TRUE(HoldsFrom(node, ledger.model(), Version{0}));
+    });
+  }
+}
+
+// The liar alone gets nothing stored, and beside an honest source it costs nothing.
+void ExpectLieToFail(ServingLedger& ledger, const Interceptor& lie) {
+  TestNode node(ledger.node().runtime(), 1);
+  ASSERT_NO_FATAL_FAILURE(SyncAt(node, ledger, ledger.model().tip()));
+  const FillOptions options{.genesis = &ledger.genesis()};
+  EXPECT_TRUE(HasCode(FillIn(node, ledger.Peers(1, lie), options), Code::kUnavailable));
+  EXPECT_EQ(node.engine().held().front().first, ledger.model().tip());
+  Sources sources = ledger.Peers(1, lie);
+  sources.push_back(ledger.Connect());
+  ASSERT_OK(FillIn(node, std::move(sources), options));
+  EXPECT_TRUE(HoldsFrom(node, ledger.model(), Version{0}));
+}
+
+// Changes the first piece of each excerpt, and encodes it well again.
+Interceptor ForgesRecords(const std::function<void(sealed::RecordsPiece&)>& forge) {
+  return [forge](const wire::Request& request, const Forward& forward) -> Result<std::string> {
+    TF_ASSIGN(std::string reply, forward(request));
+    if (!std::holds_alternative<sealed::ExcerptRequest>(request)) return reply;
+    sealed::Compressor compressor;
+    TF_ASSIGN(sealed::Excerpt excerpt, wire::DecodeExcerpt(reply));
+    TF_ASSIGN(auto piece, sealed::RecordsPiece::Decode(excerpt.pieces[0], compressor));
+    forge(piece);
+    sealed::RecordsPieceEncoder encoder(piece.start);
+    for (const sealed::Slice& slice : piece.slices) {
+      const auto& [transactions, outcomes, events, write_sets] = slice.records;
+      for (std::size_t i = 0; i < slice.size(); ++i) {
+        encoder.Add({transactions[i], outcomes[i], events[i], write_sets[i]});
+      }
+      encoder.EndVersion(*slice.end);
+    }
+    excerpt.pieces = {};
+    excerpt.pieces.Add(encoder.Finish(compressor));
+    return wire::Encode(excerpt);
+  };
+}
+
+void CallInnerNodesLeaves(sealed::ShardRoots& roots) {
+  // Beside a sibling that is not empty, this changes no hash.
+  for (std::size_t shard = 0; shard < kShardCount; ++shard) {
+    if (!roots[shard].empty() && !roots[shard ^ 1].empty()) {
+      roots[shard].shape = Subtree::Shape::kLeaf;
+    }
+  }
+}
+
+TEST(Filler, ForgedRecordsCostARetry) {
+  using Piece = sealed::RecordsPiece;
+  const auto flip = [](ByteList BlockRecords::* list) {
+    return [list](Piece& piece) {
+      const auto size = [&](const sealed::Slice& one) {
+        return (one.records.*list).bytes().size();
+      };
+      (std::ranges::max_element(piece.slices, {}, size)->records.*list).buffer().back() ^= 1;
+    };
+  };
+  const std::vector<std::function<void(Piece&)>> forgeries = {
+      flip(&BlockRecords::transactions),
+      flip(&BlockRecords::events),
+      flip(&BlockRecords::write_sets),
+      [](Piece& piece) { piece.slices.pop_back(); },
+      [](Piece& piece) { piece.slices.back().end->block = {}; },
+      [](Piece& piece) { piece.slices.back().end->validators = Hash{}; },
+      [](Piece& piece) { piece.slices.back().end->shard_roots = piece.start.shard_roots; },
+      [](Piece& piece) { CallInnerNodesLeaves(piece.slices[2].end->shard_roots); },
+      [](Piece& piece) { CallInnerNodesLeaves(piece.start.shard_roots); },
+      [](Piece& piece) { piece.start.header.validators = {}; },
+      [](Piece& piece) { piece.start.header.version = Version{1}; },
+  };
+  Simulate(1, [&](Runtime& runtime) {
+    ServingLedger ledger(runtime, {.accounts = 40, .versions = 20});
+    for (std::size_t i = 0; i < forgeries.size(); ++i) {
+      SCOPED_TRACE(i);
+      ExpectLieToFail(ledger, ForgesRecords(forgeries[i]));
+    }
+  });
+}
+
+Interceptor ForgesMarks(const std::function<void(sealed::MarksPiece&)>& forge) {
+  return [forge](const wire::Request& request, const Forward& forward) -> Result<std::string> {
+    TF_ASSIGN(std::string reply, forward(request));
+    const auto* marks = std::get_if<sealed::MarksRequest>(&request);
+    if (marks == nullptr) return reply;
+    TF_ASSIGN(sealed::MarksPiece piece, sealed::MarksPiece::Decode(marks->first, reply));
+    if (!piece.replaced.empty()) forge(piece);
+    return piece.Encode();
+  };
+}
+
+TEST(Filler, TakesMarksFromLogsAndFilesAndForgedOnesCostARetry) {
+  using Piece = sealed::MarksPiece;
+  Simulate(1, [&](Runtime& runtime) {
+    LedgerShape shape{.accounts = 12'000, .versions = 5};
+    shape.engine.tuning = {.bucket_keys = 3};
+    ServingLedger ledger(runtime, shape);
+    for (const bool is_sealed : {false, true}) {
+      if (is_sealed) TF_CHECK(ledger.node().engine().Compact().ok());
+      TestNode node(runtime, 1);
+      node.options().tuning = {};
+      ASSERT_NO_FATAL_FAILURE(SyncAt(node, ledger, Version{4}));
+      const FillOptions options{.genesis = &ledger.genesis()};
+      for (const Interceptor& lie :
+           {ForgesMarks([](Piece& piece) { std::swap(piece.marks[0], piece.marks[1]); }),
+            ForgesMarks([](Piece& piece) { piece.replaced[0].before = ModelSha256("false"); }),
+            ForgesMarks([](Piece& piece) { piece.ends.push_back(piece.ends.back()); })}) {
+        EXPECT_THAT(FillIn(node, ledger.Peers(1, lie), options).message(),
+                    testing::ContainsRegex("the marks .* are false"));
+      }
+      ASSERT_OK(FillIn(node, ledger.Peers(2), options));
+      for (std::uint8_t shard = 0; shard < std::uint8_t{kShardCount}; ++shard) {
+        const sealed::MarksRequest request{shard, Version{2}, Version{3}, 1 << 20};
+        EXPECT_EQ(*node.engine().ExportMarks(request),
+                  *ledger.node().engine().ExportMarks(request));
+      }
+      EXPECT_TRUE(HoldsFrom(node, ledger.model(), Version{0}));
+    }
+  });
+}
+
+}  // namespace
+}  // namespace tallyfold
