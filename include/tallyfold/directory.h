@@ -57,7 +57,8 @@ Result<Verification> VerifyDirectory(const EngineOptions& options, Disk& disk, R
 
 // Leaves the directory of an empty engine with the options' identity, even if no engine can open
 // it. It takes the lock, and keeps the archive and every file that is not the engine's.
-Status DiscardDirectory(const EngineOptions& options, Disk& disk, Runtime& runtime);
+Status DiscardDirectory(const EngineOptions& options, Disk& disk, Runtime& runtime,
+                        Keeping keeping = Keeping::kOlderHistory);
 
 // Gives a directory the stores' folders that it was refused as kLocked, and says how many needed
 // that. It first passes `confirm` the versions at risk, and changes nothing if that fails. Only the

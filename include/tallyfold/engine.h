@@ -265,6 +265,14 @@ class RepairSource {
   virtual Version newest() const { return Version{0}; }
 };
 
+// What a discard sets aside, and so does not delete.
+enum class Keeping : std::uint8_t {
+  kOlderHistory,     // What lies below the engine's own floor.
+  kWhatCanBeSealed,  // Also the engine's own versions, but for any that damage or a full disk holds
+                     // back.
+  kEveryVersion,     // The same, but it discards nothing unless it can keep them all.
+};
+
 class Engine {
  public:
   // Always recovers. The disk and the runtime must outlive the engine. It fails with kNotReady on
@@ -360,8 +368,17 @@ class Engine {
   // place by itself. One thread at a time may call it, beside any call but Discard and
   // BeginRestore.
   virtual Status FetchLostHistory(RepairSource& peers) = 0;
-  // As Abort, but drops every version, and leaves the engine empty. Its archive stays, unattached.
-  virtual Status Discard() = 0;
+  // As Abort, but leaves the engine empty. What it sets aside is listed in statistics(), outlasts
+  // later discards and restores, and is not read until it has proved to be an ancestor of what the
+  // engine then holds. It does so by itself if the two share a version.
+  virtual Status Discard(Keeping keeping) = 0;
+  Status Discard() { return Discard(Keeping::kOlderHistory); }
+  // Does that now. Any thread may call it.
+  virtual Status JoinSetAside() = 0;
+  // Otherwise this proves it, by the inclusion proof of its last header in one that the engine
+  // holds. It is kMismatch for history that is no ancestor. Any thread may call it.
+  virtual Status BridgeSetAside(const Header& last, const Header& anchor,
+                                std::span<const Hash> path) = 0;
 
   // Does now what the engine does by itself within minutes: seals what is committed, and deletes
   // the logs that this replaces. It may be kNotReady while a version is prepared and not committed.
@@ -370,9 +387,11 @@ class Engine {
   // For the filler of the gaps in held(), whose work ends soon once `stopped` is true. Any thread
   // may call it.
   virtual Result<std::unique_ptr<Intake>> OpenIntake(std::function<bool()> stopped) = 0;
-  // Durably gives up the history below its own floor, whose files then go in the background. Any
-  // thread may call it.
-  virtual Status DropOlder() = 0;
+  // Durably gives up the ranges of history that end below this version, of those that lie below its
+  // own floor or are set aside. Their files then go in the background. Any thread may call it on a
+  // live engine, and on any other it is as Abort.
+  Status DropOlder() { return DropOlder(Version{UINT64_MAX}); }
+  virtual Status DropOlder(Version below) = 0;
 
   // Durably gives up an archive that an earlier release attached, and then deletes it in the
   // background. Any thread may call it.

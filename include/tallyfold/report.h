@@ -118,7 +118,8 @@ struct EngineStatistics {
   Phase phase = Phase::kEmpty;
   CommitPoint committed;
   CommitPoint prepared;
-  std::vector<VersionSpan> held;  // As Engine::held.
+  std::vector<VersionSpan> held;       // As Engine::held.
+  std::vector<VersionSpan> set_aside;  // See Engine::Discard.
   CommitPoint floor;
   // It has an archive that it cannot open, which may hold any of the versions below `floor`.
   bool archive_unopened = false;

@@ -132,8 +132,14 @@ class LocalEngine final : public Engine {
 
   Status Abort() override { return lifecycle_.Abort(); }
   Status Repair(RepairSource* peers) override { return lifecycle_.Repair(peers); }
-  Status Discard() override { return lifecycle_.Discard(); }
-  Status DropOlder() override { return lifecycle_.DropOlder(); }
+  using Engine::Discard;
+  Status Discard(Keeping keeping) override { return lifecycle_.Discard(keeping); }
+  Status JoinSetAside() override { return lifecycle_.WithSealer(&Sealer::Join); }
+  Status BridgeSetAside(const Header& last, const Header& anchor,
+                        std::span<const Hash> path) override {
+    return lifecycle_.WithSealer([&](Sealer& sealer) { return sealer.Bridge(last, anchor, path); });
+  }
+  Status DropOlder(Version below) override { return lifecycle_.DropOlder(below); }
   Status Compact() override { return lifecycle_.Compact(); }
   Status DropArchive() override { return lifecycle_.DropArchive(); }
 

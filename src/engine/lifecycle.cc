@@ -95,10 +95,15 @@ Status Lifecycle::Repair(RepairSource* peers) {
   return repaired;
 }
 
-Status Lifecycle::Discard() {
+Status Lifecycle::Discard(Keeping keeping) {
   TF_TRY(CheckWritable());
   const std::lock_guard restart_lock(restart_mutex_);
-  return Restart({.discard = true});
+  if (keeping != Keeping::kOlderHistory && gate_->marker()->commit_point() > Version{0}) {
+    const Status sealed = WithSealer(&Sealer::SealToStandAlone).During("setting history aside");
+    if (keeping == Keeping::kEveryVersion || sealed.code() == Code::kCancelled) TF_TRY(sealed);
+    if (!sealed.ok()) site_->runtime.Log(Severity::kWarning, sealed.ToString());
+  }
+  return Restart({.discard = true, .keeping = keeping});
 }
 
 Status Lifecycle::Compact() {
@@ -110,21 +115,34 @@ Status Lifecycle::Compact() {
 }
 
 Status Lifecycle::AddOlder(OlderBatch batch) {
+  return WithSealer([&](Sealer& sealer) { return sealer.AddOlder(std::move(batch)); });
+}
+
+Status Lifecycle::WithSealer(const std::function<Status(Sealer&)>& call) {
   TF_TRY(CheckWritable());
   const std::lock_guard adding_lock(adding_mutex_);
   std::unique_lock lock(mutex_);
   Sealer* const sealer = session_ == nullptr ? nullptr : session_->sealer.get();
   lock.unlock();
   if (sealer == nullptr) return Error(Code::kNotReady, "the engine is not sealing");
-  return sealer->AddOlder(std::move(batch));
+  return call(*sealer);
 }
 
-Status Lifecycle::DropOlder() {
+Status Lifecycle::DropOlder(Version below) {
   const std::lock_guard restart_lock(restart_mutex_);
-  TF_ASSIGN(Session* const session, Writable(Phase::kLive));
-  TF_TRY(session->committer->Amend([](OverallMarker& marker) { marker.older.clear(); }));
+  TF_ASSIGN(Session* const session, Writable(phase()));
+  TF_TRY(session->committer->Amend([&](OverallMarker& marker) {
+    const auto is_below = [&](const OlderRange& range) { return range.last < below; };
+    std::erase_if(marker.older, is_below);
+    std::erase_if(marker.set_aside, is_below);
+    if (marker.phase == Phase::kLive || !marker.set_aside.empty()) return;
+    marker.SetCatalog({});
+    marker.cold = {};
+  }));
+  // No sealer is there to delete the files, and a restore may be waiting for their room.
+  if (phase() != Phase::kLive) return Restart({});
   // An operator's drop, unlike retention, waits for no lease.
-  gate_->EndLeasesBelow(gate_->marker()->floor);
+  gate_->EndLeasesBelow(gate_->marker()->oldest());
   if (session->upkeep != nullptr) session->upkeep->Wake();
   return {};
 }
@@ -281,7 +299,11 @@ Status Lifecycle::KeepMakingRoom() {
 }
 
 void Lifecycle::StartUpkeep() {
-  session_->sealer = Sealer::Start(*session_->stores, *gate_, *session_->committer);
+  std::unique_ptr<Sealer> sealer = Sealer::Start(*session_->stores, *gate_, *session_->committer);
+  {
+    const std::lock_guard lock(mutex_);
+    session_->sealer.swap(sealer);
+  }
   const Room room = was_full_ || !HoldsReserves() ? SealForRoom() : Room::kEnough;
   auto upkeep = std::make_unique<Upkeep>(
       *site_, *session_->stores, *gate_, *session_->committer, scrub_counters_, read_backs_, room,
@@ -350,7 +372,10 @@ EngineStatistics Lifecycle::statistics() const {
   const Gate::Summary seen = gate_->Summarize();
   statistics.committed = statistics.prepared = seen.committed;
   statistics.floor = seen.floor;
-  statistics.held = gate_->marker()->held();
+  const std::shared_ptr<const OverallMarker> marker = gate_->marker();
+  statistics.held = marker->held();
+  for (const OlderRange& range : marker->set_aside)
+    statistics.set_aside.push_back({range.first, range.last});
   if (seen.committed) statistics.own_floor = gate_->marker()->floor;
   statistics.archive_unopened = seen.archive_unopened;
 

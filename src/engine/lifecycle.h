@@ -39,12 +39,14 @@ class Lifecycle {
 
   Status Abort();
   Status Repair(RepairSource* peers);
-  Status Discard();
+  Status Discard(Keeping keeping);
   Status Compact();
   // Lists the files, and makes their versions readable (history/older.h). Any thread may call it,
   // and may have to wait for a long merge. A rollback ends that wait.
   Status AddOlder(OlderBatch batch);
-  Status DropOlder();
+  // The same for any other call to the sealer.
+  Status WithSealer(const std::function<Status(Sealer&)>& call);
+  Status DropOlder(Version below);
   Status DropArchive();
 
   // The session, if the engine is writable and in this phase.
@@ -91,7 +93,7 @@ class Lifecycle {
   ScrubCounters scrub_counters_;
   ReadBacks read_backs_{site_->runtime};
 
-  BlockingMutex adding_mutex_{site_->runtime};  // Keeps the sealer for AddOlder.
+  BlockingMutex adding_mutex_{site_->runtime};  // Keeps the sealer for WithSealer.
   BlockingMutex restart_mutex_;
   bool was_full_ = false;  // The latest restart followed a full disk.
 

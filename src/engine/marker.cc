@@ -131,7 +131,8 @@ Result<std::uint64_t> ReadFeatures(std::uint32_t format, Reader& contents) {
 
 bool AreAlike(const OverallMarker& one, const OverallMarker& other) {
   return one.catalog == other.catalog && one.horizons == other.horizons && one.cold == other.cold &&
-         one.older == other.older && EncodeBody(one) == EncodeBody(other);
+         one.older == other.older && one.set_aside == other.set_aside &&
+         one.former_live_range == other.former_live_range && EncodeBody(one) == EncodeBody(other);
 }
 
 Result<MarkerCopy> ReadCopy(Disk& disk, const std::string& path) {
@@ -151,6 +152,12 @@ Status WriteAndSync(File& file, std::string_view pages) {
 }
 
 }  // namespace
+
+Version OverallMarker::oldest_kept() const {
+  Version lowest = oldest();
+  for (const OlderRange& range : set_aside) lowest = std::min(lowest, range.first);
+  return lowest;
+}
 
 const OlderRange* OverallMarker::RangeOf(std::uint64_t id) const {
   const auto range = std::ranges::find(older, id, &OlderRange::id);
@@ -176,6 +183,8 @@ std::string EncodeMarkerCopy(const OverallMarker& marker, std::uint64_t sequence
   PutVarint(contents, marker.cold.moves);
   PutVarint(contents, marker.cold.last_move);
   PutRanges(contents, marker.older);
+  PutRanges(contents, marker.set_aside);
+  PutVarint(contents, marker.former_live_range);
   const std::size_t length = RoundUp(kLeadBytes + contents.size() + kChecksumBytes, kPageBytes);
 
   std::string out(kMagic);
@@ -212,7 +221,11 @@ Result<MarkerCopy> DecodeMarkerCopy(std::string_view bytes) {
     copy.marker.cold = {std::string(contents.ReadBytes()), contents.ReadVarint(),
                         contents.ReadVarint()};
   }
-  if ((features & kRangesFeature) != 0) copy.marker.older = ReadRanges(contents);
+  if ((features & kRangesFeature) != 0) {
+    copy.marker.older = ReadRanges(contents);
+    copy.marker.set_aside = ReadRanges(contents);
+    copy.marker.former_live_range = contents.ReadVarint();
+  }
   if (!contents.ok() || copy.marker.horizon() > copy.marker.commit_point().value_or(Version{0})) {
     return Error(Code::kCorrupt, "the overall marker's horizons are malformed");
   }

@@ -90,6 +90,11 @@ struct OverallMarker {
   Hash catalog;  // Of the sealed files (sealing/catalog_files.h). All zeros if there is none.
   sealed::ColdFolder cold;  // That catalog's, which no search could tell from another node's.
 
+  // History that a discard has left (history/set_aside.h). These may overlap, and have no bridges.
+  std::vector<OlderRange> set_aside;
+  // Unless it is zero, the stored catalog is from before a discard, and its live files are this
+  // range's.
+  std::uint64_t former_live_range = 0;
   // The commit point when live, and the target when restoring.
   Committed committed;
   // Only when restoring: the target's accumulator frontier.
@@ -113,6 +118,16 @@ struct OverallMarker {
     return commit_point() ? JoinRanges(older, {floor, version()}) : std::vector<VersionSpan>();
   }
   Version oldest() const { return older.empty() ? floor : older.front().first; }
+  // The lowest version that retention has yet to pass, be it only set aside.
+  Version oldest_kept() const;
+  void KeepFrom(Version first) {
+    TrimRanges(older, first);
+    TrimRanges(set_aside, first);
+  }
+  void SetCatalog(const Hash& hash) {
+    catalog = hash;
+    former_live_range = 0;
+  }
   // Null for the live range, and for one that is gone.
   const OlderRange* RangeOf(std::uint64_t id) const;
   // The highest of the horizons. Sealed files hold every retained version up to this one.
@@ -129,7 +144,7 @@ struct OverallMarker {
   // An archive ends with the old floor, so it goes too.
   void RaiseFloor(Version raised) {
     floor = raised;
-    older.clear();
+    KeepFrom(raised);
     if (archive == ArchiveState::kAttached) archive = ArchiveState::kDropped;
   }
 };

@@ -8,6 +8,7 @@
 #include "disk/files.h"
 #include "engine/directory/folders.h"
 #include "engine/history/opening_proof.h"
+#include "engine/history/set_aside.h"
 #include "engine/repair/repair.h"
 
 namespace tallyfold {
@@ -82,11 +83,14 @@ class Recovery {
 
   // With no commit point, all that the stores hold is left over, but for a restore's chunks.
   Status RecoverUncommitted() {
+    if (marker().identity != site_.identity() && !marker().set_aside.empty()) {
+      return Error(Code::kMismatch, "{} holds history of another ledger", site_.options.directory);
+    }
     TF_TRY(Plan());
     TF_TRY(WriteMarker());
     // An empty engine may be given another ledger, once nothing is left of the first.
     if (marker().identity != site_.identity()) return StartOver();
-    TF_TRY(RemoveSealedFiles(site_.options, site_.disk));
+    if (marker().set_aside.empty()) TF_TRY(RemoveSealedFiles(site_.options, site_.disk));
     TF_TRY(CutStores());
     if (marker().phase == Phase::kEmpty) return {};
     Result<std::vector<Prefix>> chunks = result_.stores->state().BeginLoad(marker().version());
@@ -250,7 +254,7 @@ class Recovery {
       return WriteMarker();
     };
     const auto write_catalog = [this](const Hash& catalog) {
-      marker().catalog = catalog;
+      marker().SetCatalog(catalog);
       return WriteMarker();
     };
     const RepairJob job{plan_, known, request_, write_note, write_catalog};
@@ -281,13 +285,20 @@ class Recovery {
   Status DiscardEverything() {
     result_.stores.reset();
     const std::optional<OverallMarker>& found = result_.marker_files.found();
-    const OverallMarker empty = EmptyMarker(site_);
+    OverallMarker empty = EmptyMarker(site_);
+    std::vector<std::string> sealed_paths;
+    if (found && found->identity == empty.identity) {
+      TF_ASSIGN(sealed_paths, CarryHistory(site_, *found, request_.keeping, empty));
+    }
     marker() = empty;
     if (found) marker().identity = found->identity;
     TF_TRY(MakeFolders());
-    TF_TRY(result_.stamper->Release());
+    TF_TRY(result_.stamper->Release(empty.set_aside.empty() ||
+                                    request_.keeping == Keeping::kWhatCanBeSealed));
     TF_TRY(WriteMarker());
-    TF_TRY(RemoveStoreFiles(site_.options, site_.watched_disk));
+    for (const std::string& path : sealed_paths) TF_TRY(RemoveFile(site_.disk, path));
+    TF_TRY(empty.set_aside.empty() ? RemoveStoreFiles(site_.options, site_.watched_disk)
+                                   : RemoveUnsealedFiles(site_.options, site_.watched_disk));
     marker() = empty;
     site_.damage.Clear();
     return {};

@@ -60,8 +60,9 @@ Result<Survey> SurveyStores(const Site& site, const OverallMarker& marker, Acces
 Result<OverallMarker> AdoptMarker(const Site& site, const MarkerFiles& files);
 
 struct RecoveryRequest {
-  bool discard = false;  // Drop everything first, even with no valid marker.
-  bool repair = false;   // Also mend the damage that the site has noted.
+  bool discard = false;  // Empty the stores first, even with no valid marker.
+  Keeping keeping = Keeping::kOlderHistory;
+  bool repair = false;  // Also mend the damage that the site has noted.
   RepairSource* peers = nullptr;
   Version floor{};  // A repair raises a lower floor to this, if the peers have that version.
   bool reserve_spent = false;  // The disk is full, and nothing is left to free.

@@ -3,8 +3,8 @@
 #include "base/check.h"
 #include "base/text.h"
 #include "disk/files.h"
+#include "engine/history/set_aside.h"
 #include "engine/repair/stack_repair.h"
-#include "engine/sealing/catalog_files.h"
 #include "engine/sealing/lost_catalog.h"
 #include "engine/sealing/sealed_shard.h"
 #include "stores/built_in_state.h"
@@ -100,7 +100,7 @@ Status StoreSet::Claim() {
 Status StoreSet::LoadCatalog() {
   const Hash& hash = opened_at_.catalog;
   if (hash == Hash{} || sealed_.catalog().Pin()->sequence() > 0) return {};
-  Result<sealed::Catalog> catalog = ReadCatalog(site_.disk, site_.options.directory, hash);
+  Result<sealed::Catalog> catalog = ReadCatalogOf(site_, opened_at_);
   if (const Status lost = catalog.status(); lost.code() == Code::kCorrupt) {
     TF_ASSIGN(catalog, RebuildCatalog(*this));
     // It would call the files strays, if they came back.

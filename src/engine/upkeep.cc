@@ -194,7 +194,7 @@ Time Upkeep::Prune() {
 
   const std::shared_ptr<const OverallMarker> marker = gate_.marker();
   const Version wanted = retention_.WantedFloor(*marker, in_a_hurry_);
-  const bool due = wanted > marker->oldest();
+  const bool due = wanted > marker->oldest_kept();
   if (marker->archive == ArchiveState::kDropped) files_to_drop_ = true;
   if (began >= look_at_bases_at_) {
     look_at_bases_at_ = began + std::chrono::milliseconds(site_.options.tuning.seal_interval_ms);
@@ -226,10 +226,10 @@ Time Upkeep::Prune() {
 Status Upkeep::RaiseFloor(Version wanted) {
   const Version old_floor = gate_.marker()->floor;
   const auto raise = [&](Version claimed) -> Status {
-    if (claimed <= gate_.marker()->oldest()) return {};
+    if (claimed <= gate_.marker()->oldest_kept()) return {};
     TF_TRY(KeepOpening());
-    if (!gate_.marker()->older.empty()) {
-      TF_TRY(committer_.Amend([&](OverallMarker& marker) { TrimRanges(marker.older, claimed); }));
+    if (gate_.marker()->oldest_kept() < old_floor) {
+      TF_TRY(committer_.Amend([&](OverallMarker& marker) { marker.KeepFrom(claimed); }));
     }
     if (claimed <= old_floor) return {};
     TF_ASSIGN(const Version floor, stores_.Watch(stores_.state().PrepareFloor(claimed)));

@@ -75,6 +75,7 @@ Status ReadNotes(Reader& reader, ColdFolder& cold, ListedFile* file = nullptr) {
   if (tag == kRangeNote && file != nullptr) {
     Reader note(reader.ReadBytes());
     file->range = note.ReadVarint();
+    file->is_set_aside = note.ReadBool();
     if (!note.ok() || !note.done() || file->range == kLiveRange) reader.Fail();
     tag = reader.ReadVarint();
   }
@@ -108,6 +109,7 @@ std::string Catalog::Encode() const {
       if (file.range != kLiveRange) {
         std::string note;
         PutVarint(note, file.range);
+        PutByte(note, file.is_set_aside);
         PutVarint(out, kRangeNote);
         PutBytes(out, note);
       }
@@ -248,6 +250,13 @@ Result<Catalog> Catalog::With(const CatalogChange& change) const {
       next.retired_.push_back(*file);
     }
   }
+  std::set<Identity> moved;
+  for (const ListedFile& file : change.moved) moved.insert(file.identity);
+  const auto is_moved = [&](const ListedFile& file) { return moved.contains(file.identity); };
+  if (std::erase_if(next.listed_, is_moved) != change.moved.size()) {
+    return refuse("moved a file that was not listed");
+  }
+  next.listed_.insert(next.listed_.end(), change.moved.begin(), change.moved.end());
   next.listed_.insert(next.listed_.end(), change.added.begin(), change.added.end());
   if (change.cold) next.SetColdFolder(*change.cold);
   std::ranges::sort(next.listed_, {}, OrderOf);

@@ -9,9 +9,9 @@
 //   notes   = for each a tag (varint, not zero) and its bytes; then a zero
 //
 // Notes hold what only this node knows. A file's tag 1 is its span of the log, as two varints, and
-// its empty tag 2 says that it is cold. Its tag 3 is its range, as a varint. The catalog's tag 2 is
-// the cold folder: its path, and its moves and the last of them as varints. An unknown tag is
-// kNewerFormat.
+// its empty tag 2 says that it is cold. Its tag 3 is its range, as a varint, and a byte that says
+// whether that is set aside. The catalog's tag 2 is the cold folder: its path, and its moves and
+// the last of them as varints. An unknown tag is kNewerFormat.
 //
 // The catalog has one part for the live range, and one for each older range, which stands alone.
 // A part's files of one kind and shard form a series. These rules hold in every catalog:
@@ -44,6 +44,7 @@ struct ListedFile {
   LogSpan log_span;         // Only for a table.
   std::string cold_folder;  // The catalog's, if the file lies there and not with its store.
   std::uint64_t range = kLiveRange;
+  bool is_set_aside = false;  // Its range is not known to be of this history, and is never read.
 
   bool is_cold() const { return !cold_folder.empty(); }
   friend bool operator==(const ListedFile&, const ListedFile&) = default;
@@ -71,6 +72,8 @@ struct CatalogChange {
   // Retired files whose removal is durable, or that this change lists again.
   std::vector<Identity> deleted;
   std::optional<ColdFolder> cold;
+  // Listed files, as they are to be listed in another range.
+  std::vector<ListedFile> moved;
 };
 
 // Any thread may call its const methods.

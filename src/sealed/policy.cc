@@ -241,6 +241,13 @@ StackFiles StackAt(const Catalog& catalog, std::size_t shard, Version version) {
   return stack;
 }
 
+bool StandsAlone(const Catalog& catalog, std::size_t shard, Version first, Version last) {
+  const ListedFile* const start = catalog.SnapshotAt(shard, first);
+  const StackFiles run{.tables = TablesThrough(catalog, shard, last)};
+  return start != nullptr &&
+         (start->description.last == last || run.Reaches(start->description.last));
+}
+
 Files TablesThrough(const Catalog& catalog, std::size_t shard, Version version) {
   const ListedFile* const newest = catalog.Find(Kind::kTable, shard, version);
   return newest == nullptr ? Files()

@@ -38,6 +38,9 @@ struct StackFiles {
 // The newest snapshot that those tables reach, and the ones that lead on from it.
 StackFiles StackAt(const Catalog& catalog, std::size_t shard, Version version);
 
+// Whether a snapshot and tables give the shard at all these versions, with no need of a base.
+bool StandsAlone(const Catalog& catalog, std::size_t shard, Version first, Version last);
+
 struct Gap {
   Version first{};
   std::optional<Version> last;  // Empty if nothing follows it.

@@ -207,14 +207,15 @@ Result<Verification> VerifyDirectory(const EngineOptions& options, Disk& disk, R
   return verification;
 }
 
-Status DiscardDirectory(const EngineOptions& options, Disk& disk, Runtime& runtime) {
+Status DiscardDirectory(const EngineOptions& options, Disk& disk, Runtime& runtime,
+                        Keeping keeping) {
   TF_TRY(CheckOptions(options));
   const Site site(options, disk, runtime);
   TF_ASSIGN(const std::unique_ptr<DirectoryLock> lock, site.disk.Hold(options.directory));
-  Status discarded = Recover(site, {.discard = true}).status();
+  Status discarded = Recover(site, {.discard = true, .keeping = keeping}).status();
   if (discarded.code() == Code::kDiskFull) {
     TF_TRY(Reserve(site).Release());
-    discarded = Recover(site, {.discard = true}).status();
+    discarded = Recover(site, {.discard = true, .keeping = keeping}).status();
   }
   TF_TRY(site.disk.Check());
   TF_TRY(discarded);

@@ -78,6 +78,15 @@ Result<bool> HasArchiveFiles(const EngineOptions& options, Disk& disk) {
   return stores.empty() ? HasArchiveFiles(archive, disk) : true;
 }
 
+Status RemoveWithReserve(Disk& disk, const std::string& folder, const NameTest& is_wanted) {
+  TF_ASSIGN(const bool exists, IsDirectory(disk, folder));
+  if (!exists) return {};
+  TF_ASSIGN(const bool is_own, IsMissingOrAReserve(disk, JoinPath(folder, kReserveName)));
+  return RemoveOwnFiles(disk, folder, [&](std::string_view name) {
+    return is_wanted(name) || (is_own && name == kReserveName);
+  });
+}
+
 }  // namespace
 
 std::string StoreFolderOf(const EngineOptions& options, std::string_view store_name) {
@@ -160,8 +169,7 @@ Result<std::vector<std::string>> ListEnginePaths(const EngineOptions& options, D
 
 Status EmptyStoreFiles(const EngineOptions& options, Disk& disk) {
   for (const std::string& name : StoreNames()) {
-    TF_ASSIGN(const auto paths,
-              ListOwnFiles(disk, StoreFolderOf(options, name), IsStoreOrSealedFileName));
+    TF_ASSIGN(const auto paths, ListOwnFiles(disk, StoreFolderOf(options, name), IsStoreFileName));
     for (const std::string& path : paths) {
       const Result<std::unique_ptr<File>> file = disk.Open(path, OpenMode::kWrite);
       if (file.status().code() == Code::kNotFound) continue;
@@ -192,13 +200,15 @@ Status RemoveStoreFiles(const EngineOptions& options, Disk& disk) {
   return {};
 }
 
+Status RemoveUnsealedFiles(const EngineOptions& options, Disk& disk) {
+  for (const std::string& name : StoreNames()) {
+    TF_TRY(RemoveWithReserve(disk, StoreFolderOf(options, name), IsStoreFileName));
+  }
+  return {};
+}
+
 Status RemoveStoreFilesIn(Disk& disk, const std::string& folder) {
-  TF_ASSIGN(const bool exists, IsDirectory(disk, folder));
-  if (!exists) return {};
-  TF_ASSIGN(const bool is_own, IsMissingOrAReserve(disk, JoinPath(folder, kReserveName)));
-  return RemoveOwnFiles(disk, folder, [&](std::string_view name) {
-    return IsStoreOrSealedFileName(name) || (is_own && name == kReserveName);
-  });
+  return RemoveWithReserve(disk, folder, IsStoreOrSealedFileName);
 }
 
 // The marker is the first file of an archive to be written, and the last to go. So whatever a crash

@@ -41,7 +41,7 @@ Status CheckNothingInTheWay(const EngineOptions& options, Disk& disk);
 // The engine's files, the archive's included, and those of its folders that exist.
 Result<std::vector<std::string>> ListEnginePaths(const EngineOptions& options, Disk& disk);
 
-// Frees the space of the stores' files, even of those that are open.
+// Frees the space of the stores' unsealed files, even of those that are open.
 Status EmptyStoreFiles(const EngineOptions& options, Disk& disk);
 
 // These are durable on return, and may be repeated.
@@ -49,6 +49,7 @@ Status EmptyStoreFiles(const EngineOptions& options, Disk& disk);
 // For a directory with no commit point. Their catalog goes too.
 Status RemoveSealedFiles(const EngineOptions& options, Disk& disk);
 Status RemoveStoreFiles(const EngineOptions& options, Disk& disk);
+Status RemoveUnsealedFiles(const EngineOptions& options, Disk& disk);
 Status RemoveStoreFilesIn(Disk& disk, const std::string& folder);
 // Removes the archive's files, and the folders that this leaves empty. It spares an archive whose
 // marker names another ledger or validator set.

@@ -62,9 +62,9 @@ Result<Stamper> Stamper::Begin(const Site& site, FolderLocks& locks) {
   return stamper;
 }
 
-Status Stamper::Release() {
+Status Stamper::Release(bool may_empty) {
   Status released = WriteAll(Stamp::Kind::kReleased, nullptr);
-  if (released.code() != Code::kDiskFull) return released;
+  if (released.code() != Code::kDiskFull || !may_empty) return released;
   for (const Held& held : held_) {
     if (held.files.stamp() == held.stamp) continue;
     TF_TRY(RemoveStoreFilesIn(site_->watched_disk, held.folder.path));

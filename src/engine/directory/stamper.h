@@ -25,8 +25,8 @@ class Stamper {
   static Result<Stamper> Begin(const Site& site, FolderLocks& locks);
 
   // Durable on return. A folder that has no room for it is emptied instead, since its data would
-  // lock out a directory that has given its commit point up.
-  Status Release();
+  // lock out a directory that has given its commit point up. If that may not be, it is kDiskFull.
+  Status Release(bool may_empty);
   // Durable on return, and may be tried again after kDiskFull.
   Status Raise(const OverallMarker& marker);
 

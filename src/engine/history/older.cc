@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "engine/history/set_aside.h"
 #include "engine/sealing/sealed_ledger.h"
 #include "merkle/ledger_leaves.h"
 
@@ -16,14 +17,19 @@ using sealed::ListedFile;
 // Every commit writes the bridges, of up to 2 KiB each.
 constexpr std::size_t kMostGaps = 64;
 
-std::uint64_t UnusedRange(const sealed::Catalog& catalog, const OverallMarker& marker) {
-  std::uint64_t highest = catalog.listed().empty() ? 0 : catalog.listed().back().range;
-  for (const ListedFile& file : catalog.retired()) highest = std::max(highest, file.range);
-  for (const OlderRange& range : marker.older) highest = std::max(highest, range.id);
-  return highest + 1;
+// Whether the part has all that reads of the range need, and nothing later.
+bool GivesRange(const sealed::Catalog& part, const OlderRange& range) {
+  for (std::size_t shard = 0; shard < kShardCount; ++shard) {
+    if (!sealed::StandsAlone(part, shard, range.first, range.last)) return false;
+  }
+  const auto is_later = [&](const ListedFile& file) { return file.description.last > range.last; };
+  return sealed::FirstGap(part, range.first).first == Next(range.last) &&
+         std::ranges::none_of(part.files(), is_later) &&
+         part.Series(Kind::kRecords).back().description.last_header == range.last_header;
 }
 
-// `next` is the first version that the view holds from `last` on.
+}  // namespace
+
 Result<Bridge> ProveAncestor(const View& view, const Header& last, Version next,
                              const Header& anchor, std::span<const Hash> path) {
   const bool is_joined = last.version == next;
@@ -45,21 +51,6 @@ Result<Bridge> ProveAncestor(const View& view, const Header& last, Version next,
   bridge.hashes.insert(bridge.hashes.end(), path.begin(), path.end());
   return bridge;
 }
-
-// Whether the part has all that reads of the range need, and nothing later.
-bool GivesRange(const sealed::Catalog& part, const OlderRange& range) {
-  for (std::size_t shard = 0; shard < kShardCount; ++shard) {
-    const ListedFile* const start = part.SnapshotAt(shard, range.first);
-    const sealed::StackFiles run{.tables = sealed::TablesThrough(part, shard, range.last)};
-    if (start == nullptr || !run.Reaches(start->description.last)) return false;
-  }
-  const auto is_later = [&](const ListedFile& file) { return file.description.last > range.last; };
-  return sealed::FirstGap(part, range.first).first == Next(range.last) &&
-         std::ranges::none_of(part.files(), is_later) &&
-         part.Series(Kind::kRecords).back().description.last_header == range.last_header;
-}
-
-}  // namespace
 
 Result<OlderChange> PlanBatch(const View& view, OlderBatch batch) {
   const auto refuse = [](std::string_view why) {

@@ -26,6 +26,11 @@ struct OlderBatch {
   std::vector<Hash> path;
 };
 
+// The bridge of a range that ends with `last`. `next` is the first version from there on that the
+// view holds, and the rest are as in a batch.
+Result<Bridge> ProveAncestor(const View& view, const Header& last, Version next,
+                             const Header& anchor, std::span<const Hash> path);
+
 struct OlderChange {
   sealed::CatalogChange files;
   std::vector<OlderRange> ranges;  // All of them.

@@ -15,11 +15,11 @@ constexpr std::uint64_t kMeasuresPerLimit = 64;
 
 Version Retention::WantedFloor(const OverallMarker& marker, bool in_a_hurry) {
   const EngineOptions& options = stores_.site().options;
-  const std::uint64_t held = Number(marker.version()) - Number(marker.oldest()) + 1;
+  const std::uint64_t held = Number(marker.version()) - Number(marker.oldest_kept()) + 1;
   const std::uint64_t retained = options.retained_versions.value_or(held);
   const std::uint64_t stride = in_a_hurry ? 1 : std::max<std::uint64_t>(retained / 4, 1);
   const bool is_due = held > retained && held - retained >= stride;
-  const Version floor{Number(marker.oldest()) + (is_due ? held - retained : 0)};
+  const Version floor{Number(marker.oldest_kept()) + (is_due ? held - retained : 0)};
   if (!options.retained_bytes) return floor;
   const bool makes_room = is_asked_for_logs_ && !std::exchange(has_counted_logs_, true);
   counts_logs_ = makes_room || stores_.state().HistoryOf(0) == nullptr;
@@ -42,8 +42,8 @@ Version Retention::FloorForSize(const OverallMarker& marker, std::uint64_t limit
     return floor_for_size_;
   }
   measured_at_bytes_ = total_bytes;
-  std::uint64_t low = Number(marker.oldest());
-  if (const std::uint64_t held_bytes = HistoryBytesFrom(*catalog, marker.oldest());
+  std::uint64_t low = Number(marker.oldest_kept());
+  if (const std::uint64_t held_bytes = HistoryBytesFrom(*catalog, marker.oldest_kept());
       held_bytes > limit_bytes) {
     const std::uint64_t kept_bytes =
         held_bytes - std::min(held_bytes - limit_bytes / 5 * 4, most_pruned_bytes);

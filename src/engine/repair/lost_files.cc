@@ -45,6 +45,8 @@ bool LostFiles::IsSuspect(const sealed::Identity& identity) const {
 }
 
 void LostFiles::Add(const sealed::ListedFile& file, const Status& cause) {
+  // It is looked at again if it proves to be of this history, and only then can peers have it.
+  if (file.is_set_aside) return;
   {
     const std::lock_guard lock(mutex_);
     if (!lost_.try_emplace(file.identity, Lost{file, cause.message()}).second) return;

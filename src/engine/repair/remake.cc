@@ -245,8 +245,10 @@ sealed::CatalogChange GivingUp(std::span<const LostFiles::Lost> lost, const Over
         marker.horizon() <= marker.floor &&
         (range.kind == sealed::Kind::kRecords ||
          shard.version <= stores.state().HistoryOf(range.shard)->base_version());
-    if (range.kind != sealed::Kind::kMarks && range.first <= marker.horizon() && !are_logs_whole)
-      continue;
+    const bool is_spare = range.kind == sealed::Kind::kMarks ||
+                          (range.kind == sealed::Kind::kSnapshot &&
+                           range.last == stores.state().HistoryOf(range.shard)->base_version());
+    if (!is_spare && range.first <= marker.horizon() && !are_logs_whole) continue;
     // What is left of records may be the only copy of a version, and the rest can be made of those.
     if (range.kind != sealed::Kind::kRecords || LogsReadBack(stores, range, marker.floor))
       change.given_up.push_back(one.file.identity);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "engine/repair/old_versions.h"
 #include "sealed/policy.h"
 
 namespace tallyfold {
@@ -125,7 +126,17 @@ Status HorizonRaiser::SealFloor() {
   }
   TF_ASSIGN(const VersionRecords records, from_logs(&Ledger::Records));
   publisher_.ExpectDrafts();
-  TF_ASSIGN(const ListedFile file, WriteFloor(workshop_, records, RootsIn(workshop_, catalog)));
+  const sealed::RootSource roots = [&](Version, Version,
+                                       const sealed::RootVisitor& visit) -> Status {
+    TF_ASSIGN(const Gate::Pass pass, gate_.EnterAt(floor));
+    TF_ASSIGN(const ByteList encoded, ReadShardRoots(gate_, *pass, floor, 1));
+    TF_ASSIGN(const auto found, sealed::CheckShardRoots(encoded, {&records.header, 1}));
+    visit(floor, found.front());
+    return {};
+  };
+  const bool has_next = catalog.Find(Kind::kRecords, 0, Next(floor)) != nullptr;
+  TF_ASSIGN(const ListedFile file,
+            WriteFloor(workshop_, records, has_next ? RootsIn(workshop_, catalog) : roots));
   return publisher_.Publish({.added = {file}});
 }
 

@@ -39,6 +39,10 @@ class HorizonRaiser {
   // kNotReady if it falls short of the versions that the logs always keep before `committed`.
   Status RaiseNow(Version committed);
 
+  // Two of the steps before logs go, which a discard takes too.
+  Status SealFloor();
+  Status ReadBack(Version first, Version last);
+
  private:
   struct Waiting {
     Version version{};
@@ -52,8 +56,6 @@ class HorizonRaiser {
   // The oldest retained version that some log holds.
   Version Lowest() const;
   Status RaiseTo(Version version);
-  Status SealFloor();
-  Status ReadBack(Version first, Version last);
 
   const Site& site_;
   StoreSet& stores_;

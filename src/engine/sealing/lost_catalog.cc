@@ -31,6 +31,9 @@ class CatalogRebuilder {
     TF_ASSIGN(cold_, FindColdFolder(*workshop_.cold_disk, options_, marker_.cold));
     if (cold_.moves > 0) TF_TRY(Search(cold_.path, /*is_cold=*/true));
     for (const OlderRange& range : marker_.older) TakeOlder(range);
+    const std::size_t served = older_.size();
+    for (const OlderRange& range : marker_.set_aside) TakeOlder(range);
+    for (ListedFile& file : std::span(older_).subspan(served)) file.is_set_aside = true;
     std::map<std::pair<Kind, std::size_t>, std::vector<ListedFile>> live;
     for (const ListedFile& file : found_) {
       live[{file.description.kind, file.description.shard}].push_back(file);
@@ -68,7 +71,8 @@ class CatalogRebuilder {
   // them.
   void TakeOlder(const OlderRange& range) {
     const auto is_usable = [&](const ListedFile& file) {
-      if (file.description.kind != Kind::kRecords || file.description.first != range.last)
+      if (file.description.kind != Kind::kRecords || file.description.first != range.last ||
+          range.first == range.last)
         return true;
       const auto records = workshop_.Open<sealed::Records>(file);
       if (!records.ok()) return true;

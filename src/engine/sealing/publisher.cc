@@ -52,8 +52,9 @@ Status Publisher::Resume() {
   TF_TRY(stores_.LoadCatalog());
   if (stores_.has_rebuilt_catalog()) {
     site_.runtime.Log(Severity::kWarning, "the catalog was lost, and is made again from the files");
-    TF_TRY(Publish({}));
   }
+  if (stores_.has_rebuilt_catalog() || stores_.opened_at().former_live_range != 0)
+    TF_TRY(Publish({}));
   // A copy, since a pin would keep retired files from being deleted.
   const sealed::Catalog catalog = *files_.catalog().Pin();
   if (catalog.sequence() == 0) return {};
@@ -103,18 +104,21 @@ Status Publisher::TakeBackInputsOf(const sealed::ListedFile& lost) {
 }
 
 Status Publisher::Publish(sealed::CatalogChange change,
-                          const std::function<void(OverallMarker&)>& amend) {
+                          const std::function<bool(OverallMarker&)>& amend) {
   is_tidy_ = false;
   change.deleted.insert(change.deleted.end(), deleted_.begin(), deleted_.end());
   TF_ASSIGN(sealed::Catalog next, files_.catalog().Pin()->With(change));
   TF_ASSIGN(const Hash hash, WriteCatalog(site_.disk, site_.options.directory, next));
-  // A reader that sees the new marker must find its files.
-  if (amend) files_.catalog().Publish(next);
+  bool is_wanted = true;
   TF_TRY(committer_.Amend([&](OverallMarker& marker) {
-    marker.catalog = hash;
+    is_wanted = !amend || amend(marker);
+    if (!is_wanted) return;
+    // A reader that sees the new marker must find its files.
+    if (amend) files_.catalog().Publish(next);
+    marker.SetCatalog(hash);
     marker.cold = next.cold();
-    if (amend) amend(marker);
   }));
+  if (!is_wanted) return {};
   published_ = hash;
   for (const sealed::Identity& identity : std::exchange(deleted_, {})) {
     read_back_.erase(identity);
@@ -137,6 +141,14 @@ Status Publisher::Expire(const sealed::CatalogChange& change) {
     TF_TRY(RemoveFile(site_.disk, workshop_.AddressOf(file).path()));
   }
   return Publish(change);
+}
+
+void Publisher::NoteMissing(std::span<const sealed::ListedFile> files) {
+  for (const sealed::ListedFile& file : files) {
+    if (file.is_cold()) continue;
+    const Status found = site_.disk.Stat(workshop_.AddressOf(file).path()).status();
+    if (found.code() == Code::kNotFound) site_.lost_files.Add(file, found);
+  }
 }
 
 void Publisher::Release(const sealed::Identity& retired) {

@@ -10,7 +10,7 @@
 //   writing a file or catalog    removes the ".new" files and catalogs that the marker does not
 //   name the marker's write           takes either marker, and makes it durable before it gets here
 //   renaming or deleting         finishes the renames, reads the replacements back, and deletes
-//   a discard or a restore       removes every sealed file, as it does every log (recovery.h)
+//   a discard or a restore       removes all that is not set aside (history/set_aside.h)
 //
 // A file with its final name that the catalog does not know is a stray. It is counted, and neither
 // read nor deleted.
@@ -37,9 +37,10 @@ class Publisher {
     spares_drafts_ = spares;
     ExpectDrafts();
   }
-  // `amend` makes added files readable in the same write of the marker. Nothing is then retired.
+  // `amend` makes added files readable in the same write of the marker. Nothing is then retired,
+  // and if it gives false, nothing is published.
   Status Publish(sealed::CatalogChange change,
-                 const std::function<void(OverallMarker&)>& amend = {});
+                 const std::function<bool(OverallMarker&)>& amend = {});
   // The same for files that retention has passed, and that no read needs. If the disk is too full
   // for a catalog, the records among them are deleted first.
   Status Expire(const sealed::CatalogChange& change);
@@ -53,6 +54,8 @@ class Publisher {
   bool IsReleased(const sealed::Identity& retired) const { return released_.contains(retired); }
 
   Status ScrubCatalog();
+  // Counts as lost those of these listed files that are not in their place.
+  void NoteMissing(std::span<const sealed::ListedFile> files);
 
  private:
   struct Found {

@@ -4,7 +4,6 @@
 #include <deque>
 
 #include "base/check.h"
-#include "disk/files.h"
 #include "engine/directory/reserve.h"
 #include "engine/sealing/seal_range.h"
 #include "sealed/policy.h"
@@ -79,7 +78,8 @@ void Sealer::Run() {
   };
   auto steps = std::to_array<Step>({{&Sealer::Mend},
                                     {&Sealer::Drop},
-                                    {&Sealer::DropOlder},
+                                    {&Sealer::JoinRanges},
+                                    {&Sealer::DropRanges},
                                     {&Sealer::Seal},
                                     {&Sealer::SealMarks},
                                     {&Sealer::RaiseHorizons},
@@ -110,13 +110,8 @@ Status Sealer::SealAll() {
   pace_.EndRest();
   const Version committed = gate_.marker()->version();
   goal_ = committed;
-  for (const auto step :
-       {&Sealer::Mend, &Sealer::Seal, &Sealer::SealMarks, &Sealer::Merge, &Sealer::MergeMarks}) {
-    for (has_more_ = true; has_more_.exchange(false);) {
-      TF_TRY(publisher_.Settle());
-      TF_TRY((this->*step)());
-    }
-  }
+  TF_TRY(Exhaust(
+      {&Sealer::Mend, &Sealer::Seal, &Sealer::SealMarks, &Sealer::Merge, &Sealer::MergeMarks}));
   return horizons_.RaiseNow(committed);
 }
 
@@ -132,27 +127,51 @@ Result<bool> Sealer::SealForRoom() {
   return after->horizons != before->horizons || after->catalog != before->catalog;
 }
 
-Status Sealer::AddOlder(OlderBatch batch) {
+Status Sealer::Exhaust(std::initializer_list<Status (Sealer::*)()> steps) {
+  for (const auto step : steps) {
+    for (has_more_ = true; has_more_.exchange(false);) {
+      TF_TRY(publisher_.Settle());
+      TF_TRY((this->*step)());
+    }
+  }
+  return {};
+}
+
+Status Sealer::InTurn(const std::function<Status()>& step) {
   const std::lock_guard lock(step_mutex_);
   if (pace_.stopping()) return Error(Code::kNotReady, "the engine is recovering");
   TF_TRY(publisher_.Settle());
-  // A repair or a discard removes every draft.
-  for (const ListedFile& file : batch.files) {
-    TF_TRY(site_.disk.Stat(DraftOf(workshop_.AddressOf(file).path())).status());
-  }
-  std::shared_ptr<const OverallMarker> before;
-  const auto plan = [&]() -> Result<OlderChange> {
-    TF_ASSIGN(const Gate::Pass pass, gate_.Enter());
-    before = pass->marker;
-    return PlanBatch(*pass, std::move(batch));
-  };
-  TF_ASSIGN(const OlderChange change, plan());
-  bool fits = false;
-  TF_TRY(publisher_.Publish(change.files, [&](OverallMarker& marker) {
-    fits = marker.floor == before->floor && marker.older == before->older;
-    if (fits) marker.older = change.ranges;
-  }));
-  return fits ? Status() : Error(Code::kPruned, "older history was dropped meanwhile");
+  return step();
+}
+
+Status Sealer::SealToStandAlone() {
+  return InTurn([&]() -> Status {
+    pace_.EndRest();
+    const std::shared_ptr<const OverallMarker> marker = gate_.marker();
+    goal_ = marker->version();
+    // Whatever has been sealed is still worth its snapshots.
+    const Status sealed = Exhaust({&Sealer::Seal, &Sealer::SealMarks});
+    const Status floor_sealed = horizons_.SealFloor();
+    TF_TRY(publisher_.Settle());
+    TF_TRY(ranges_.StandAlone());
+    TF_TRY(sealed);
+    TF_TRY(floor_sealed);
+    TF_TRY(horizons_.ReadBack(marker->log_floor(), marker->version()));
+    if (!stores_.damaged() && site_.lost_files.List().empty()) return {};
+    return Error(Code::kNotReady, "damage has yet to be mended");
+  });
+}
+
+Status Sealer::AddOlder(OlderBatch batch) {
+  return InTurn([&] { return ranges_.Add(std::move(batch)); });
+}
+
+Status Sealer::Join() {
+  return InTurn([&] { return ranges_.Join(); });
+}
+
+Status Sealer::Bridge(const Header& last, const Header& anchor, std::span<const Hash> path) {
+  return InTurn([&] { return ranges_.Bridge(last, anchor, path); });
 }
 
 // Under load the other steps take long, and a lost folder may have held thousands of files.
@@ -273,25 +292,6 @@ Status Sealer::Drop() {
     }
   }
   return change.retired.empty() ? Status() : publisher_.Expire(change);
-}
-
-// The marker is the licence: only retention and an operator take versions out of its ranges.
-Status Sealer::DropOlder() {
-  const std::shared_ptr<const OverallMarker> marker = gate_.marker();
-  if (!stores_.sealed().AreOnlyRangesRead(marker->older)) return {};
-  const sealed::Catalog catalog = Current();
-  sealed::CatalogChange change;
-  const auto retire = [&](const ListedFile& file) {
-    change.retired.push_back(file.identity);
-    change.expired_through = std::max(change.expired_through, Next(file.description.last));
-  };
-  for (const ListedFile& file : catalog.listed().subspan(catalog.files().size())) {
-    if (marker->RangeOf(file.range) == nullptr) retire(file);
-  }
-  for (const OlderRange& range : marker->older) {
-    std::ranges::for_each(sealed::Outside(catalog.Part(range.id), range.first, range.last), retire);
-  }
-  return change.retired.empty() ? Status() : publisher_.Publish(change);
 }
 
 Status Sealer::Seal() {

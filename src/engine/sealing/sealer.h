@@ -11,9 +11,9 @@
 
 #include "disk/stoppable_disk.h"
 #include "engine/cold/cold_mover.h"
-#include "engine/history/older.h"
 #include "engine/sealing/horizons.h"
 #include "engine/sealing/mender.h"
+#include "engine/sealing/range_keeper.h"
 
 namespace tallyfold {
 
@@ -26,9 +26,13 @@ class Sealer {
 
   // Seals what is committed and raises the horizons, on the caller's thread.
   Status SealAll();
-  // As in Lifecycle, on the caller's thread.
+  // These four run on the caller's thread too. The first leaves files that give every version of
+  // the live range, and need no store.
+  Status SealToStandAlone();
   Status AddOlder(OlderBatch batch);
-  // Makes those two end soon.
+  Status Join();
+  Status Bridge(const Header& last, const Header& anchor, std::span<const Hash> path);
+  // Makes them end soon.
   void Stop() { pace_.Stop(); }
   // The same for one range, after which its own thread goes on. Says whether that got any further.
   Result<bool> SealForRoom();
@@ -40,8 +44,10 @@ class Sealer {
   Status Mend();
   Result<sealed::ListedFile> RemakeBesideSealing(
       const std::function<Result<sealed::ListedFile>()>& remake);
+  Status RunBesideSealing(const std::function<Status()>& work);
   Status Drop();
-  Status DropOlder();
+  Status JoinRanges() { return ranges_.Join(); }
+  Status DropRanges() { return ranges_.Drop(); }
   Status Seal();
   Status SealMarks();
   Status RaiseHorizons();
@@ -61,6 +67,10 @@ class Sealer {
   template <typename Work>
   std::invoke_result_t<Work> BesideSealing(const Work& work);
   Status ShortenLogs();
+  // For another thread's call.
+  Status InTurn(const std::function<Status()>& step);
+  // Takes each step until it has no more to do.
+  Status Exhaust(std::initializer_list<Status (Sealer::*)()> steps);
 
   // A copy, since a pin would keep the files that a step retires from being deleted.
   sealed::Catalog Current(std::uint64_t range = sealed::kLiveRange) const {
@@ -97,6 +107,13 @@ class Sealer {
                  pace_,
                  [this](std::uint64_t bytes) { return HasRoom(bytes); },
                  std::bind_front(&Sealer::RemakeBesideSealing, this)};
+  RangeKeeper ranges_{stores_,
+                      gate_,
+                      committer_,
+                      workshop_,
+                      publisher_,
+                      pace_,
+                      std::bind_front(&Sealer::RunBesideSealing, this)};
   MarksSealer marks_{gate_, workshop_, pace_};
   HorizonRaiser horizons_{stores_, gate_, committer_, workshop_, pace_, publisher_, marks_};
   std::size_t snapshot_shard_ = 0;  // Shards take turns.

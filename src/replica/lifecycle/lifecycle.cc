@@ -144,6 +144,7 @@ Facts Lifecycle::Gather() const {
           .repair_is_due = setbacks_.RepairIsDue(now),
           .has_peers = context_.genesis.validators.size() > 1 || !context_.is_validator() ||
                        !context_.genesis.ListedFollowers().empty() || !census_.origins().empty(),
+          .is_whole = is_whole_ && storage_.can_set_aside(now),
           .phase = engine != nullptr ? engine->phase() : Phase::kEmpty,
           .committed = committed ? CommitPoint(committed->header.version) : std::nullopt,
           .directly_certified = committer_.directly_certified(),
@@ -179,6 +180,7 @@ void Lifecycle::Watch(Time now) {
     // The scrub, a read or a checkpoint may have met trouble while no block was under way.
     const EngineStatistics statistics = storage_.engine()->statistics();
     failure = statistics.error;
+    is_whole_ = statistics.is_whole();
     damage = ErrorOf(statistics.damage);
     setbacks_.NoteDamages(statistics.damage.size());
     inspect_at_ = now + context_.timing.takeover / 2;
@@ -356,9 +358,11 @@ void Lifecycle::Do(const action::FetchSnapshot& action) {
   // What lies below a permit's version may be of a history that no known fence voids.
   const Version permitted = voter_.permit() ? voter_.permit()->version : Version{0};
   const Version needed = std::min(permitted, Gather().target.value_or(Version{0}));
-  RunPlainJob([this, minimum = std::max({action.minimum, voted, needed, context_.view->floor()}),
-               peers = context_.LikelySources()] { return storage_.SyncSnapshot(peers, minimum); },
-              [this](event::JobEnded& /*ended*/) { ++context_.counters.snapshot_syncs; });
+  RunPlainJob(
+      [this, minimum = std::max({action.minimum, voted, needed, context_.view->floor()}),
+       keeping = action.keeping,
+       peers = context_.LikelySources()] { return storage_.SyncSnapshot(peers, minimum, keeping); },
+      [this](event::JobEnded& /*ended*/) { ++context_.counters.snapshot_syncs; });
 }
 
 void Lifecycle::Do(const action::Recover& action) {

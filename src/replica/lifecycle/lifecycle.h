@@ -142,6 +142,7 @@ class Lifecycle {
   // Its commit point and the bytes of its snapshot, and until when they count as progress.
   std::pair<Version, std::uint64_t> reached_;
   Time advancing_until_ = Time::min();
+  bool is_whole_ = false;  // At the last inspection.
   Time inspect_at_ = Time::min();
   Time make_room_at_ = Time::min();
   Time settle_at_ = Time::min();

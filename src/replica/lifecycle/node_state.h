@@ -4,9 +4,10 @@
 //
 // H1  Only retention that an operator configured, or an operator's command, deletes history. Two
 //     actions can delete any: DiscardHistory, which carries the operator's request, and
-//     FetchSnapshot, which accepts no version that would leave a held one inside the window.
+//     FetchSnapshot, which sets all that is held aside unless the window has passed it.
 // H3  A node that was away keeps what it had. It replays however far behind it is, and if no peer
-//     can supply the blocks it is stranded, and says so.
+//     can supply the blocks it takes a snapshot beside its history. It is stranded, and says so,
+//     only while damage keeps it from sealing that history.
 //
 //   state            the node                                  and then
 //   Opening          opens its stores, which recovers (R1)     Placing, or Vetting for a resync
@@ -31,6 +32,7 @@
 
 #include "protocol/halt_record.h"
 #include "replica/lifecycle/resync_request.h"
+#include "tallyfold/engine.h"
 #include "tallyfold/report.h"
 
 namespace tallyfold::replica {
@@ -144,6 +146,7 @@ struct Facts {
   bool may_start_job = true;
   bool repair_is_due = true;
   bool has_peers = true;
+  bool is_whole = false;  // It knows of no damage, and so can set its history aside.
   Phase phase = Phase::kEmpty;
   CommitPoint committed;
   bool directly_certified = true;
@@ -164,6 +167,7 @@ struct DiscardHistory {
 struct BuildGenesis {};
 struct FetchSnapshot {
   Version minimum{};
+  Keeping keeping = Keeping::kOlderHistory;
 };
 struct Recover {
   Damaged damaged = Damaged::kPerhaps;

@@ -13,6 +13,7 @@
 #include "replica/lifecycle/resync_request.h"
 #include "settlement/ledger_view.h"
 #include "sync/filler.h"
+#include "sync/bridge.h"
 #include "sync/genesis_repair.h"
 #include "sync/peer_repair.h"
 #include "sync/remote_source.h"
@@ -24,6 +25,7 @@ namespace {
 
 // In takeover times.
 constexpr int kBackfillRest = 10;
+constexpr int kSetAsideRest = 120;
 constexpr int kPatience = 30;
 constexpr int kShortPatience = 2;
 constexpr int kLockPatience = 5;
@@ -188,17 +190,22 @@ Status Storage::Repair(const std::vector<NodeId>& peers, Version newest) {
   return stores.Repair(&repair);
 }
 
-Status Storage::SyncSnapshot(const std::vector<NodeId>& peers, Version minimum_version) {
+Status Storage::SyncSnapshot(const std::vector<NodeId>& peers, Version minimum_version,
+                             Keeping keeping) {
   StopBackfill();
   SnapshotSyncOptions options;
   options.check_certificate = [this](const Committed& committed) {
     return CheckSnapshot(committed);
   };
   options.minimum_version = std::max(minimum_version, given_up());
-  options.before_restore = [this](const Committed&) { return GiveUpLedger(); };
+  options.before_restore = [&](const Committed&) {
+    TF_TRY(GiveUpLedger());
+    return keeping == Keeping::kEveryVersion ? SetAside() : Status();
+  };
   const Session session = NewSyncSession(peers, kPatience);
   // A sync leaves a live engine alone if it is already at the peers' version.
-  if (engine()->phase() == Phase::kLive && IsDamaged(*engine())) {
+  if (keeping != Keeping::kEveryVersion && engine()->phase() == Phase::kLive &&
+      IsDamaged(*engine())) {
     TF_TRY(FindNewest(*session, options).status());
     TF_TRY(GiveUpLedger());
     options.minimum_version = std::max(options.minimum_version, given_up());
@@ -210,10 +217,20 @@ Status Storage::SyncSnapshot(const std::vector<NodeId>& peers, Version minimum_v
   return synced;
 }
 
+// If it cannot, the node goes back to asking for blocks, and says that it is stranded.
+Status Storage::SetAside() {
+  Status status = engine()->Discard(Keeping::kEveryVersion);
+  if (status.ok() || status.code() == Code::kIo) return status;
+  set_aside_at_ = context_.runtime.Now() + kSetAsideRest * context_.timing.takeover;
+  return {Code::kUnavailable, status.message()};
+}
+
 Status Storage::Discard() {
-  if (engine() == nullptr) return DiscardDirectory(options_, context_.disk, context_.runtime);
+  constexpr Keeping kKeeping = Keeping::kWhatCanBeSealed;
+  if (engine() == nullptr)
+    return DiscardDirectory(options_, context_.disk, context_.runtime, kKeeping);
   StopBackfill();
-  TF_TRY(engine()->Discard());
+  TF_TRY(engine()->Discard(kKeeping));
   MeasurePausedArchive();
   TF_TRY(ClearGivenUp(context_.disk, options_.directory));
   given_up_ = Version{0};
@@ -237,7 +254,9 @@ void Storage::Settle(std::vector<NodeId> peers) {
   const bool lacks_older = !backfilling && engine()->floor() > Version{0} &&
                            (!options_.prunes() || engine()->held().size() > 1 ||
                             OpeningProofIsDamaged(context_.disk, options_.directory));
-  if (backfilling || !(lacks_older || HasLostRecords())) return;
+  if (backfilling ||
+      !(lacks_older || HasLostRecords() || !engine()->statistics().set_aside.empty()))
+    return;
 
   StopBackfill();
   lock.lock();
@@ -362,6 +381,7 @@ Status Storage::TryBackfill(const std::vector<NodeId>& peers) {
   if (OpeningProofIsDamaged(context_.disk, options_.directory)) {
     mended = FetchOpeningAgain(*engine(), *session);
   }
+  if (const Status bridged = FetchBridges(*session, *engine()); mended.ok()) mended = bridged;
   if (const auto held = engine()->committed(); held && HasLostRecords()) {
     PeerRepair from_peers(*session, held->header);
     const Status fetched = engine()->FetchLostHistory(from_peers);

@@ -52,6 +52,8 @@ class Storage {
   std::string backfill_obstacle() const;
   // Whether it has sealed records to fetch again. The engine is open.
   bool HasLostRecords() const;
+  // False for a while after an attempt has failed.
+  bool can_set_aside(Time now) const { return now >= set_aside_at_.load(); }
   // The size of an archive that is neither attached nor growing.
   std::uint64_t paused_bytes() const { return paused_bytes_.load(); }
   // Ends any job that is waiting for peers. Cancel(true) also ends a repair, and later jobs end at
@@ -75,7 +77,7 @@ class Storage {
   // Rolls back, and mends what is damaged. After kCorrupt or kPruned these peers cannot help.
   Status Repair(const std::vector<NodeId>& peers, Version newest);
   // Replaces all that the stores hold, once a peer offers `minimum_version` or a later one.
-  Status SyncSnapshot(const std::vector<NodeId>& peers, Version minimum_version);
+  Status SyncSnapshot(const std::vector<NodeId>& peers, Version minimum_version, Keeping keeping);
   // Carries out a resync request. If the stores are not open, the request stands until they are.
   Status Discard();
   // For a resync whose vote log has no room for the commit point: empties the stores' files, and
@@ -98,6 +100,7 @@ class Storage {
   Session NewSyncSession(const std::vector<NodeId>& peers, int patience);
   Status CheckSnapshot(const Committed& committed) const;
   Status GiveUpLedger();
+  Status SetAside();
   void ExpireArchives();
   void MeasurePausedArchive();
   void RunBackfill();
@@ -113,6 +116,7 @@ class Storage {
   std::unique_ptr<Engine> owned_engine_;
   std::unique_ptr<SyncServer> server_;
   std::atomic<Engine*> engine_ = nullptr;  // Set after the two above.
+  std::atomic<Time> set_aside_at_ = Time::min();
   std::atomic<Version> given_up_ = Version{0};
   std::atomic<std::uint64_t> paused_bytes_ = 0;
   std::atomic<bool> sharing_ = false;

@@ -207,9 +207,25 @@ class Restorer {
     }
     TF_TRY(disk_.Check());
     if (others_) TF_TRY(PrepareToDiscard(*others_));
-    TF_TRY(DiscardDirectory(engine_options_, disk_, runtime_));
+    TF_TRY(others_ && !others_->is_restore ? SetAside(*others_)
+                                           : DiscardDirectory(engine_options_, disk_, runtime_));
     others_.reset();
     return WriteRecord();
+  }
+
+  // Only an open engine can seal. History that the backup brings back is kept only if it fits
+  // twice.
+  Status SetAside(const OthersData& data) {
+    Keeping keeping = Keeping::kWhatCanBeSealed;
+    if (const auto engine = Engine::Open(engine_options_, disk_, runtime_); engine.ok()) {
+      TF_ASSIGN(const std::uint64_t free_bytes, disk_.FreeBytes(directory_));
+      if (first_header().version <= data.floor &&
+          free_bytes < 2 * (*engine)->statistics().disk_bytes) {
+        keeping = Keeping::kOlderHistory;
+      }
+      if ((*engine)->Discard(keeping).ok()) return {};
+    }
+    return DiscardDirectory(engine_options_, disk_, runtime_, keeping);
   }
 
   // The record comes before any change, so that no node starts on what a kill leaves of the data.

@@ -1,0 +1,98 @@
+#include "engine/history/set_aside.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "engine/sealing/catalog_files.h"
+#include "engine/sealing/lost_catalog.h"
+#include "engine/store_set.h"
+
+namespace tallyfold {
+namespace {
+
+using sealed::ListedFile;
+
+// It is empty if it is lost, and cannot be made again.
+Result<sealed::Catalog> FindCatalog(const Site& site, const OverallMarker& marker) {
+  if (marker.catalog == Hash{}) return sealed::Catalog();
+  Result<sealed::Catalog> catalog = ReadCatalogOf(site, marker);
+  if (catalog.status().code() != Code::kCorrupt) return catalog;
+  const auto stores = StoreSet::Open(site, marker, Access::kReadOnly);
+  const Status examined = stores.ok() ? (*stores)->Examine().status() : stores.status();
+  catalog = examined.ok() ? RebuildCatalog(**stores) : examined;
+  return IsSealedDamage(catalog.status()) ? sealed::Catalog() : catalog;
+}
+
+// As far as every series has been sealed.
+std::optional<OlderRange> LiveRangeOf(const sealed::Catalog& catalog, Version floor,
+                                      std::uint64_t id) {
+  const Version point = Previous(sealed::FirstGap(catalog, floor).first);
+  std::optional<OlderRange> range;
+  for (const ListedFile& file : catalog.Series(sealed::Kind::kRecords)) {
+    const sealed::Description& held = file.description;
+    if (floor <= held.last && held.last <= point) {
+      range = {id, floor, held.last, held.last_header, held.end_leaf};
+    }
+  }
+  return range;
+}
+
+}  // namespace
+
+Result<sealed::Catalog> ReadCatalogOf(const Site& site, const OverallMarker& marker) {
+  TF_ASSIGN(sealed::Catalog catalog,
+            ReadCatalog(site.disk, site.options.directory, marker.catalog));
+  if (marker.former_live_range == 0) return catalog;
+  sealed::CatalogChange change{.moved = {catalog.listed().begin(), catalog.listed().end()}};
+  for (ListedFile& file : change.moved) {
+    file.log_span = {};
+    if (file.range == sealed::kLiveRange) file.range = marker.former_live_range;
+    file.is_set_aside = true;
+  }
+  return catalog.With(change);
+}
+
+std::uint64_t UnusedRange(const sealed::Catalog& catalog, const OverallMarker& marker) {
+  std::uint64_t highest = marker.former_live_range;
+  for (const std::span<const ListedFile> files : {catalog.listed(), catalog.retired()}) {
+    for (const ListedFile& file : files) highest = std::max(highest, file.range);
+  }
+  for (const std::vector<OlderRange>* ranges : {&marker.older, &marker.set_aside}) {
+    for (const OlderRange& range : *ranges) highest = std::max(highest, range.id);
+  }
+  return highest + 1;
+}
+
+Result<std::vector<std::string>> CarryHistory(const Site& site, const OverallMarker& before,
+                                              Keeping keeping, OverallMarker& empty) {
+  std::vector<OlderRange> ranges = before.set_aside;
+  for (const OlderRange& range : before.older) ranges.emplace_back(range).bridge = {};
+  std::vector<std::string> paths;
+  if (ranges.empty() && keeping == Keeping::kOlderHistory) return paths;
+
+  TF_ASSIGN(const sealed::Catalog catalog, FindCatalog(site, before));
+  const std::uint64_t id = before.former_live_range != 0 && catalog.files().empty()
+                               ? before.former_live_range
+                               : UnusedRange(catalog, before);
+  const std::optional<OlderRange> live =
+      keeping == Keeping::kOlderHistory ? std::nullopt : LiveRangeOf(catalog, before.floor, id);
+  if (keeping == Keeping::kEveryVersion &&
+      before.commit_point() > (live ? live->last : Version{0})) {
+    return Error(Code::kNotReady, "version {} is not sealed", Number(before.version()));
+  }
+  if (live) ranges.push_back(*live);
+  if (ranges.empty()) return paths;
+
+  empty.set_aside = std::move(ranges);
+  empty.catalog = before.catalog;
+  empty.cold = before.cold;
+  empty.former_live_range = id;
+  SealedFiles files(site);
+  const sealed::Workshop workshop = files.WorkshopOn(site.disk);
+  for (const ListedFile& file : catalog.files()) {
+    if (!live && !file.is_cold()) paths.push_back(workshop.AddressOf(file).path());
+  }
+  return paths;
+}
+
+}  // namespace tallyfold

@@ -1,0 +1,247 @@
+#include "engine/sealing/range_keeper.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "disk/files.h"
+#include "engine/history/set_aside.h"
+#include "engine/repair/remake.h"
+#include "engine/sealing/sealed_ledger.h"
+
+namespace tallyfold {
+
+using sealed::Kind;
+using sealed::ListedFile;
+
+RangeKeeper::RangeKeeper(StoreSet& stores, Gate& gate, Committer& committer,
+                         const sealed::Workshop& workshop, Publisher& publisher,
+                         BackgroundPace& pace, Runner run)
+    : site_(stores.site()),
+      stores_(stores),
+      gate_(gate),
+      committer_(committer),
+      workshop_(workshop),
+      publisher_(publisher),
+      pace_(pace),
+      run_(std::move(run)) {}
+
+Status RangeKeeper::Publish(const sealed::CatalogChange& change, const OverallMarker& before,
+                            const OverallMarker& after) {
+  bool fits = false;
+  TF_TRY(publisher_.Publish(change, [&](OverallMarker& marker) {
+    fits = marker.floor == before.floor && marker.older == before.older &&
+           marker.set_aside == before.set_aside;
+    if (fits) std::tie(marker.older, marker.set_aside) = std::tie(after.older, after.set_aside);
+    return fits;
+  }));
+  return fits ? Status() : Error(Code::kPruned, "older history was dropped meanwhile");
+}
+
+Status RangeKeeper::Add(OlderBatch batch) {
+  // A repair or a discard removes every draft.
+  for (const ListedFile& file : batch.files) {
+    TF_TRY(site_.disk.Stat(DraftOf(workshop_.AddressOf(file).path())).status());
+  }
+  OverallMarker before;
+  const auto plan = [&]() -> Result<OlderChange> {
+    TF_ASSIGN(const Gate::Pass pass, gate_.Enter());
+    before = *pass->marker;
+    return PlanBatch(*pass, std::move(batch));
+  };
+  TF_ASSIGN(const OlderChange change, plan());
+  return Publish(change.files, before, {.set_aside = before.set_aside, .older = change.ranges});
+}
+
+Status RangeKeeper::StandAlone() {
+  const Version floor = gate_.marker()->floor;
+  const auto find_end = [&]() -> Result<sealed::Boundary> {
+    TF_ASSIGN(const Gate::Pass pass, gate_.EnterAt(floor));
+    return SealedLedger(*pass).EndOf(floor);
+  };
+  TF_ASSIGN(const sealed::Boundary end, find_end());
+  const sealed::Catalog catalog = Current();
+  const Version point = Previous(sealed::FirstGap(catalog, floor).first);
+  const auto write = [&](std::size_t shard) -> Result<ListedFile> {
+    const ShardHistory::BaseScan base =
+        stores_.state().HistoryOf(shard)->ScanBase(Prefix::Nth(shard, kShardBits));
+    if (base.version == floor)
+      return sealed::WriteSnapshot(workshop_, shard, nullptr, base.next, end);
+    TF_ASSIGN(const sealed::StackFiles stack, StackBelow(catalog, shard, floor, base.version));
+    return sealed::WriteSnapshot(workshop_, stack, stack.snapshot == nullptr ? base.next : nullptr,
+                                 end);
+  };
+  publisher_.ExpectDrafts();
+  sealed::CatalogChange change;
+  Status failure;
+  for (std::size_t shard = 0; shard < kShardCount; ++shard) {
+    if (sealed::StandsAlone(catalog, shard, floor, point)) continue;
+    const Result<ListedFile> snapshot = write(shard);
+    if (snapshot.ok()) change.added.push_back(*snapshot);
+    if (!snapshot.ok()) failure = snapshot.status();
+  }
+  if (!change.added.empty()) TF_TRY(publisher_.Publish(change));
+  return failure;
+}
+
+Status RangeKeeper::Join() {
+  // A restore verifies its directory, and must not fail for damage to what it did not write.
+  if (site_.options.within_restore) return {};
+  Status failure;
+  for (bool has_changed = true; std::exchange(has_changed, false);) {
+    const std::shared_ptr<const OverallMarker> marker = gate_.marker();
+    for (const OlderRange& aside : marker->set_aside) {
+      Result<bool> changed = DropIfHeld(aside);
+      if (changed.ok() && !*changed) changed = JoinOne(aside);
+      if (!changed.ok()) failure = changed.status();
+      has_changed = has_changed || (changed.ok() && *changed);
+    }
+  }
+  return failure;
+}
+
+Result<bool> RangeKeeper::DropIfHeld(const OlderRange& aside) {
+  if (differing_.contains({aside.id, aside.last}) || stores_.damaged() ||
+      !site_.lost_files.List().empty()) {
+    return false;
+  }
+  TF_ASSIGN(const Gate::Pass pass, gate_.Enter());
+  if (!pass->Holds(aside.last) || pass->FloorAt(aside.last) > aside.first) return false;
+  TF_ASSIGN(const VersionSummary own, SummaryAt(*pass, aside.last));
+  if (HeaderHash(own.header) != aside.last_header) {
+    differing_.emplace(aside.id, aside.last);
+    return false;
+  }
+  TF_TRY(committer_.Amend([&](OverallMarker& marker) {
+    if (marker.older == pass->marker->older) std::erase(marker.set_aside, aside);
+  }));
+  return true;
+}
+
+Result<bool> RangeKeeper::JoinOne(const OlderRange& aside) {
+  const std::vector<VersionSpan> held = gate_.marker()->held();
+  const auto above = std::ranges::upper_bound(held, aside.first, {}, &VersionSpan::first);
+  if (above == held.end() || above->first > aside.last ||
+      differing_.contains({aside.id, above->first})) {
+    return false;
+  }
+  const sealed::Catalog catalog = Current();
+  const ListedFile* const file = catalog.Part(aside.id).Find(Kind::kRecords, 0, above->first);
+  if (file == nullptr) return false;
+  TF_ASSIGN(const auto records, workshop_.Open<sealed::Records>(*file));
+  TF_ASSIGN(const auto shared, sealed::RecordsCursor(*records, &stores_.sealed().large_piece_turn())
+                                   .Summarise(above->first));
+  const Status adopted = Adopt(aside, shared.end.header, {}, {});
+  if (adopted.code() != Code::kMismatch) TF_TRY(adopted);
+  if (!adopted.ok()) differing_.emplace(aside.id, above->first);
+  return adopted.ok();
+}
+
+Status RangeKeeper::Bridge(const Header& last, const Header& anchor, std::span<const Hash> path) {
+  // Any lower gap comes first, since an adoption keeps nothing below its own.
+  TF_TRY(Join());
+  const std::shared_ptr<const OverallMarker> marker = gate_.marker();
+  Status outcome;
+  if (View{marker}.Holds(last.version)) return outcome;
+  for (const OlderRange& aside : marker->set_aside) {
+    if (aside.last_header == HeaderHash(last)) return Adopt(aside, last, anchor, path);
+    if (aside.last != last.version) continue;
+    outcome = Error(Code::kMismatch, "the version {} that is set aside is of another history",
+                    Number(aside.last));
+  }
+  return outcome;
+}
+
+Result<ListedFile> RangeKeeper::Cut(const sealed::Catalog& part, ListedFile file,
+                                    const OlderRange& range) {
+  sealed::Description& held = file.description;
+  held.last = range.last;
+  held.last_header = range.last_header;
+  OldVersions versions(site_, workshop_, part.Series(Kind::kRecords), nullptr,
+                       [this] { return pace_.stopping(); });
+  if (held.kind == Kind::kRecords) {
+    return RemakeRecords(workshop_, file, range.first, sealed::Identity::Random(site_.runtime),
+                         versions);
+  }
+  const ListedFile* const start = part.SnapshotAt(held.shard, range.first);
+  return RemakeTable(workshop_, file, start != nullptr ? start->description.last : range.first,
+                     versions, SealerBytes(site_.options));
+}
+
+Status RangeKeeper::Adopt(const OlderRange& aside, const Header& last, const Header& anchor,
+                          std::span<const Hash> path) {
+  const sealed::Catalog catalog = Current();
+  OverallMarker before;
+  OlderRange range{0, aside.first, last.version, HeaderHash(last), last.accumulator_size};
+  {
+    TF_ASSIGN(const Gate::Pass pass, gate_.Enter());
+    before = *pass->marker;
+    TF_ASSIGN(range.bridge, ProveAncestor(*pass, last, pass->FloorAt(last.version), anchor, path));
+  }
+  range.id = UnusedRange(catalog, before);
+  OverallMarker after = before;
+  const auto rest = std::ranges::find(after.set_aside, aside);
+  if (rest == after.set_aside.end()) return {};
+  rest->first = range.last;
+  if (rest->last == range.last) after.set_aside.erase(rest);
+  const auto above = std::ranges::lower_bound(after.older, range.last, {}, &OlderRange::last);
+  if (above != after.older.begin()) range.first = std::max(range.first, std::prev(above)->last);
+  after.older.insert(above, range);
+
+  const sealed::Catalog& part = catalog.Part(aside.id);
+  sealed::CatalogChange change;
+  const auto divide = [&]() -> Status {
+    for (const ListedFile& file : part.files()) {
+      if (file.description.last <= range.last) {
+        change.moved.push_back(file);
+      } else if (file.description.first <= range.last && file.description.kind != Kind::kMarks) {
+        TF_ASSIGN(change.added.emplace_back(), Cut(part, file, range));
+      }
+    }
+    return {};
+  };
+  TF_TRY(run_(divide));
+  // A discard could not write these, so they are listed as lost ones, which peers replace.
+  for (std::uint8_t shard = 0; shard < std::uint8_t{kShardCount}; ++shard) {
+    if (sealed::StandsAlone(part, shard, range.first, range.last)) continue;
+    change.added.push_back({sealed::Identity::Random(site_.runtime),
+                            {Kind::kSnapshot, shard, last.ledger, range.first, range.first}});
+  }
+  for (std::vector<ListedFile>* files : {&change.added, &change.moved}) {
+    for (ListedFile& file : *files)
+      std::tie(file.range, file.is_set_aside) = std::pair(range.id, false);
+  }
+  TF_TRY(Publish(change, before, after));
+  for (const std::vector<ListedFile>* files : {&change.added, &change.moved}) {
+    publisher_.NoteMissing(*files);
+  }
+  site_.runtime.Log(Severity::kInfo,
+                    fmt::format("versions {} to {}, which were set aside, are served again",
+                                Number(range.first), Number(range.last)));
+  return {};
+}
+
+// The marker is the licence: only retention, an operator or a second copy takes versions out of it.
+Status RangeKeeper::Drop() {
+  const std::shared_ptr<const OverallMarker> marker = gate_.marker();
+  if (!stores_.sealed().AreOnlyRangesRead(marker->older)) return {};
+  const sealed::Catalog catalog = Current();
+  sealed::CatalogChange change;
+  const auto retire = [&](const ListedFile& file) {
+    change.retired.push_back(file.identity);
+    change.expired_through = std::max(change.expired_through, Next(file.description.last));
+  };
+  std::set<std::uint64_t> kept = {sealed::kLiveRange};
+  for (const std::vector<OlderRange>* ranges : {&marker->older, &marker->set_aside}) {
+    for (const OlderRange& range : *ranges) {
+      kept.insert(range.id);
+      std::ranges::for_each(sealed::Outside(catalog.Part(range.id), range.first, range.last),
+                            retire);
+    }
+  }
+  for (const ListedFile& file : catalog.listed()) {
+    if (!kept.contains(file.range)) retire(file);
+  }
+  return change.retired.empty() ? Status() : publisher_.Publish(change);
+}
+
+}  // namespace tallyfold

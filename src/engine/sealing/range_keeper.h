@@ -1,0 +1,67 @@
+#pragma once
+
+// The sealer's steps that change which ranges of history there are.
+//
+//   step         what one write of the overall marker then publishes
+//   Add          a batch that was filled in (history/older.h)
+//   StandAlone   snapshots at the floor, so that the live range's files can outlast its stores
+//   Join         what was set aside, up to a version that is held with the same header
+//   Bridge       the same, up to its last version, which a proof shows to be an ancestor
+//   Drop         the retirement of files that no range in the marker needs
+//
+// What a join leaves of a range stays set aside, since going back reuses version numbers. It goes
+// by itself only once the engine holds every one of its versions again.
+
+#include <set>
+#include <span>
+#include <utility>
+
+#include "engine/history/older.h"
+#include "engine/sealing/pace.h"
+#include "engine/sealing/publisher.h"
+
+namespace tallyfold {
+
+// For whoever holds the sealer's turn.
+class RangeKeeper {
+ public:
+  // Runs long work on another thread, and goes on sealing meanwhile.
+  using Runner = std::function<Status(const std::function<Status()>&)>;
+
+  RangeKeeper(StoreSet& stores, Gate& gate, Committer& committer, const sealed::Workshop& workshop,
+              Publisher& publisher, BackgroundPace& pace, Runner run);
+
+  Status Add(OlderBatch batch);
+  Status StandAlone();
+  Status Join();
+  Status Bridge(const Header& last, const Header& anchor, std::span<const Hash> path);
+  Status Drop();
+
+ private:
+  sealed::Catalog Current() const { return *stores_.sealed().catalog().Pin(); }
+  // The ranges of `after` take the place of those of `before`, unless they have changed meanwhile.
+  Status Publish(const sealed::CatalogChange& change, const OverallMarker& before,
+                 const OverallMarker& after);
+  // These two say whether they have changed the marker.
+  Result<bool> JoinOne(const OlderRange& aside);
+  Result<bool> DropIfHeld(const OlderRange& aside);
+  // Serves the range from the start of the gap that `last` lies in or ends.
+  Status Adopt(const OlderRange& aside, const Header& last, const Header& anchor,
+               std::span<const Hash> path);
+  // The part of a file that lies within the range, made again from the records.
+  Result<sealed::ListedFile> Cut(const sealed::Catalog& part, sealed::ListedFile file,
+                                 const OlderRange& range);
+
+  const Site& site_;
+  StoreSet& stores_;
+  Gate& gate_;
+  Committer& committer_;
+  const sealed::Workshop& workshop_;
+  Publisher& publisher_;
+  BackgroundPace& pace_;
+  const Runner run_;
+  std::set<std::pair<std::uint64_t, Version>>
+      differing_;  // A range, and where it has another header.
+};
+
+}  // namespace tallyfold

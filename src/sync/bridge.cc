@@ -1,0 +1,31 @@
+#include "sync/bridge.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "sync/snapshot_sync.h"
+
+namespace tallyfold {
+
+Status FetchBridges(SyncSession& session, Engine& engine) {
+  const auto fetch = [&](Version last) -> Status {
+    const std::vector<VersionSpan> held = engine.held();
+    const auto above = std::ranges::lower_bound(held, last, {}, &VersionSpan::last);
+    if (above == held.end() || above->first <= last) return {};
+    TF_ASSIGN(const Header anchor, engine.HeaderAt(above->first));
+    TF_ASSIGN(const AnchoredRecords proof, FetchRecords(session, last, anchor));
+    return engine.BridgeSetAside(proof.version.header, anchor, proof.path);
+  };
+  if (engine.statistics().set_aside.empty()) return {};
+  // The filler comes next, and must not fetch what is already here.
+  Status obstacle = engine.JoinSetAside();
+  for (const VersionSpan& range : engine.statistics().set_aside) {
+    const Status status = fetch(range.last);
+    session.pool().Reconsider();
+    const Code code = status.code();
+    if (!status.ok() && code != Code::kPruned && code != Code::kMismatch) obstacle = status;
+  }
+  return obstacle.During("proving the history that is set aside");
+}
+
+}  // namespace tallyfold
