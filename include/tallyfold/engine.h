@@ -97,6 +97,9 @@ struct EngineOptions {
   // Only the restore of a backup sets this, and it holds the directory's lock itself. For anyone
   // else a directory that such a restore has not finished has no commit point, and does not open.
   bool within_restore = false;
+  // Only for OpenReadOnly, which then shows nothing but the history that is set aside up to this
+  // version, with the certificate that it had there.
+  CommitPoint set_aside_through;
 
   bool prunes() const { return retained_versions || retained_bytes; }
 };

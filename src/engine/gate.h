@@ -52,9 +52,7 @@ struct View {
   // The part that is joined to this one's first version.
   std::optional<Part> PartBelow(const Part& part) const;
   // Otherwise it is only in sealed files.
-  bool IsLogged(Version version) const {
-    return version == marker->version() || version >= marker->log_floor();
-  }
+  bool IsLogged(Version version) const { return version >= marker->log_floor(); }
 };
 
 // Any thread may call it. Snapshots and leases share it, so it may outlive its engine.

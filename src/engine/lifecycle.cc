@@ -8,6 +8,7 @@
 #include "engine/directory/folders.h"
 #include "engine/directory/restore_record.h"
 #include "engine/history/at_stake.h"
+#include "engine/history/set_aside.h"
 #include "engine/repair/frame_source.h"
 #include "engine/sealing/sealed_ledger.h"
 
@@ -55,7 +56,9 @@ Status Lifecycle::OpenReadOnly(const OverallMarker& marker, bool marker_copy_los
   session_ = std::make_unique<Session>(Session{.stores = std::move(survey.stores)});
   report_ = std::move(survey.plan.report);
   report_.marker_copy_lost = marker_copy_lost;
-  gate_->Publish(marker);
+  const CommitPoint aside = site_->options.set_aside_through;
+  TF_ASSIGN(OverallMarker shown, aside ? MarkerOfSetAside(*session_->stores, *aside) : marker);
+  gate_->Publish(std::move(shown));
   gate_->Open(*session_->stores);
   return {};
 }

@@ -17,6 +17,7 @@ constexpr std::uint64_t kEndOfNotes = 0;
 constexpr std::uint64_t kLogSpanNote = 1;
 constexpr std::uint64_t kColdNote = 2;
 constexpr std::uint64_t kRangeNote = 3;
+constexpr std::uint64_t kCertificateNote = 4;
 
 using SeriesName = std::tuple<std::uint64_t, Kind, std::size_t>;
 
@@ -79,6 +80,10 @@ Status ReadNotes(Reader& reader, ColdFolder& cold, ListedFile* file = nullptr) {
     if (!note.ok() || !note.done() || file->range == kLiveRange) reader.Fail();
     tag = reader.ReadVarint();
   }
+  if (tag == kCertificateNote && file != nullptr) {
+    file->certificate = reader.ReadBytes();
+    tag = reader.ReadVarint();
+  }
   if (tag == kEndOfNotes) return {};
   return Error(Code::kNewerFormat, "the catalog has a note of kind {}, from a later release", tag);
 }
@@ -112,6 +117,10 @@ std::string Catalog::Encode() const {
         PutByte(note, file.is_set_aside);
         PutVarint(out, kRangeNote);
         PutBytes(out, note);
+      }
+      if (!file.certificate.empty()) {
+        PutVarint(out, kCertificateNote);
+        PutBytes(out, file.certificate);
       }
       PutVarint(out, kEndOfNotes);
     }

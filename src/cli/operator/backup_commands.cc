@@ -51,6 +51,7 @@ struct Arguments {
   std::string genesis;
   std::uint64_t memory_bytes = DefaultMemory();
   std::optional<std::uint64_t> version;
+  std::optional<std::uint64_t> set_aside;
   bool full = false;
   bool quick = false;
   bool go_back = false;
@@ -153,6 +154,9 @@ class BackupCommand {
       return Error(Code::kInvalid,
                    "give --cluster or --config for a running node, or --data for a stopped one");
     }
+    if (arguments_.set_aside && arguments_.data.empty()) {
+      return Error(Code::kInvalid, "--set-aside reads a stopped node, so give --data");
+    }
     TF_TRY(Prepare());
     context_.gave_up = [this](const Committed& later, const Committed& earlier) {
       if (!fence_) fence_ = FenceOfSource();
@@ -177,7 +181,8 @@ class BackupCommand {
                    arguments_.data);
     }
     TF_TRY(lock.status());
-    const EngineOptions data = ForThisProcess({.directory = arguments_.data});
+    EngineOptions data = ForThisProcess({.directory = arguments_.data});
+    if (arguments_.set_aside) data.set_aside_through = Version{*arguments_.set_aside};
     TF_ASSIGN(const auto engine, Engine::OpenReadOnly(data, *disk_, *runtime_));
     members_.LearnFrom(*disk_, arguments_.data);
     context_.sync.pool.patience = Duration::zero();
@@ -499,6 +504,10 @@ void AddBackupCommands(Command program, const ProgramContext& context) {
   create.AddFlag("--full", creating.full, "Add a snapshot, so that restores replay less");
   create.AddFlag("--quick", creating.quick, "Check earlier backups' files by name, and read none");
   create.Add("--since", creating.version, "Keep every version from this one on").Named("VERSION");
+  create
+      .Add("--set-aside", creating.set_aside,
+           "Read the history that is set aside up to this version")
+      .Named("VERSION");
   AddProvingOptions(create, creating);
 
   Command list = backup.Subcommand("list", "Show the backups and the versions that they restore");

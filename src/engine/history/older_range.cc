@@ -63,7 +63,7 @@ std::vector<VersionSpan> JoinRanges(std::span<const OlderRange> ranges, VersionS
     spans.back().last = span.last;
   };
   for (const OlderRange& range : ranges) add({range.first, range.last});
-  add(live);
+  if (live.first <= live.last) add(live);
   return spans;
 }
 

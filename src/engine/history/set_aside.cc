@@ -63,6 +63,35 @@ std::uint64_t UnusedRange(const sealed::Catalog& catalog, const OverallMarker& m
   return highest + 1;
 }
 
+Result<OverallMarker> MarkerOfSetAside(StoreSet& stores, Version last) {
+  TF_TRY(stores.LoadCatalog());
+  const std::shared_ptr<const sealed::Catalog> catalog = stores.sealed().catalog().Pin();
+  const OverallMarker& own = stores.opened_at();
+  for (const OlderRange& range : own.set_aside) {
+    const ListedFile* const file = catalog->Part(range.id).Find(sealed::Kind::kRecords, 0, last);
+    // The stores would answer for a version that they hold too.
+    if (range.last != last || file == nullptr || file->certificate.empty() ||
+        (own.commit_point() && last >= own.floor)) {
+      continue;
+    }
+    TF_ASSIGN(const auto records, stores.sealed().Open<sealed::Records>(*file));
+    TF_ASSIGN(const auto summary, sealed::RecordsCursor(*records).Summarise(last));
+    return OverallMarker{.phase = Phase::kLive,
+                         .identity = own.identity,
+                         .committed = {summary.end.header, file->certificate},
+                         .floor = Next(last),
+                         .older = {range}};
+  }
+  std::string ranges;
+  for (const OlderRange& range : own.set_aside) {
+    ranges += fmt::format(", {} to {}", Number(range.first), Number(range.last));
+  }
+  return Error(Code::kNotFound,
+               "no history that is set aside below the floor has a certificate of version {}. The "
+               "ranges that are set aside are: {}",
+               Number(last), ranges.empty() ? "none" : ranges.substr(2));
+}
+
 Result<std::vector<std::string>> CarryHistory(const Site& site, const OverallMarker& before,
                                               Keeping keeping, OverallMarker& empty) {
   std::vector<OlderRange> ranges = before.set_aside;

@@ -10,14 +10,17 @@
 #include <cstdint>
 #include <vector>
 
-#include "engine/marker.h"
-#include "engine/site.h"
+#include "engine/store_set.h"
 
 namespace tallyfold {
 
 // The marker's catalog, with that correction.
 Result<sealed::Catalog> ReadCatalogOf(const Site& site, const OverallMarker& marker);
 std::uint64_t UnusedRange(const sealed::Catalog& catalog, const OverallMarker& marker);
+
+// For readers only: a marker whose one range is the one that is set aside up to this version, and
+// whose floor lies above that.
+Result<OverallMarker> MarkerOfSetAside(StoreSet& stores, Version last);
 
 // Gives an Empty marker the history that stays of the one `before`, and writes nothing. If any
 // stays, the result has the paths of the sealed files that go. Otherwise they all do.

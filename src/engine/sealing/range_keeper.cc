@@ -79,7 +79,10 @@ Status RangeKeeper::StandAlone() {
     if (snapshot.ok()) change.added.push_back(*snapshot);
     if (!snapshot.ok()) failure = snapshot.status();
   }
-  if (!change.added.empty()) TF_TRY(publisher_.Publish(change));
+  if (const ListedFile* const last = catalog.Find(Kind::kRecords, 0, gate_.marker()->version())) {
+    change.moved.emplace_back(*last).certificate = gate_.marker()->committed.certificate;
+  }
+  TF_TRY(publisher_.Publish(change));
   return failure;
 }
 

@@ -92,6 +92,7 @@ void Sealer::Run() {
     for (Step& step : steps) {
       if (site_.runtime.Now() < step.retry_at) continue;
       const std::lock_guard lock(step_mutex_);
+      if (pace_.stopping()) return;
       Status status = publisher_.Settle();
       if (status.ok()) status = (this->*step.run)();
       if (!pace_.Yield().ok() || !committer_.error().ok()) return;
@@ -157,8 +158,11 @@ Status Sealer::SealToStandAlone() {
     TF_TRY(sealed);
     TF_TRY(floor_sealed);
     TF_TRY(horizons_.ReadBack(marker->log_floor(), marker->version()));
-    if (!stores_.damaged() && site_.lost_files.List().empty()) return {};
-    return Error(Code::kNotReady, "damage has yet to be mended");
+    if (stores_.damaged() || !site_.lost_files.List().empty()) {
+      return Error(Code::kNotReady, "damage has yet to be mended");
+    }
+    Stop();
+    return {};
   });
 }
 
@@ -229,6 +233,8 @@ std::invoke_result_t<Work> Sealer::BesideSealing(const Work& work) {
 Result<ListedFile> Sealer::RemakeBesideSealing(const std::function<Result<ListedFile>()>& remake) {
   return BesideSealing(remake);
 }
+
+Status Sealer::RunBesideSealing(const std::function<Status()>& work) { return BesideSealing(work); }
 
 bool Sealer::HasMuchToSeal() const {
   return stores_.MeasureLogs().written_bytes - written_when_sealed_ >= kLongLogsBytes;

@@ -27,7 +27,7 @@ class Sealer {
   // Seals what is committed and raises the horizons, on the caller's thread.
   Status SealAll();
   // These four run on the caller's thread too. The first leaves files that give every version of
-  // the live range, and need no store.
+  // the live range, and need no store, and then stops the sealer so that they stay so.
   Status SealToStandAlone();
   Status AddOlder(OlderBatch batch);
   Status Join();

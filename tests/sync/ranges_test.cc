@@ -1,0 +1,459 @@
+// History below the floor reads as it does on a node that never had a gap, whatever is done to it.
+
+#include <gmock/gmock.h>
+
+#include "base/check.h"
+#include "disk/files.h"
+#include "engine/marker.h"
+#include "engine/sealing/catalog_files.h"
+#include "support/sweep.h"
+#include "support/writes_checks.h"
+#include "sync/bridge.h"
+#include "sync/filler.h"
+#include "sync/peer_repair.h"
+#include "sync/sweep.h"
+#include "tallyfold/directory.h"
+
+namespace tallyfold {
+
+void PrintTo(const VersionSpan& span, std::ostream* out) {
+  *out << Number(span.first) << " to " << Number(span.last);
+}
+
+namespace {
+
+using sealed::Kind;
+using std::chrono::seconds;
+using testing::IsEmpty;
+using Spans = std::vector<VersionSpan>;
+
+const LedgerShape kShape{.accounts = 10, .versions = 14};
+
+VersionSpan Span(std::uint64_t first, std::uint64_t last) {
+  return {Version{first}, Version{last}};
+}
+
+class Rig {
+ public:
+  Rig(Runtime& runtime, ServingLedger& whole, std::uint64_t seed = 1)
+      : ledger(&whole), node(runtime, seed) {
+    EXPECT_OK(node.Open());
+  }
+
+  Engine& engine() { return node.engine(); }
+  EngineStatistics statistics() { return engine().statistics(); }
+  bool Await(const std::function<bool()>& done) { return Eventually(node.runtime(), done); }
+
+  Status WithPeer(const std::function<Status(SyncSession&)>& work) {
+    SyncSession session(node.runtime(), ledger->Peers(1), {});
+    return work(session);
+  }
+  // Takes a snapshot, and commits from there.
+  Status Hold(std::uint64_t first, std::uint64_t last) {
+    TF_TRY(WithPeer([&](SyncSession& session) {
+      return RestoreSnapshot(session, engine(), ledger->TargetAt(Version{first}));
+    }));
+    return ledger->Feed(engine(), Version{last});
+  }
+  Status Rejoin(std::uint64_t first, std::uint64_t last) {
+    TF_TRY(engine().Discard(Keeping::kEveryVersion));
+    return Hold(first, last);
+  }
+  Status Bridge() {
+    return WithPeer([&](SyncSession& session) { return FetchBridges(session, engine()); });
+  }
+  Status Fill() {
+    return WithPeer([&](SyncSession& session) { return FillHistory(session, engine()); });
+  }
+  bool Mend() {
+    for (int round = 0; round < 100; ++round) {
+      node.runtime().Sleep(seconds(3));
+      if (statistics().is_whole()) return true;
+      std::ignore = WithPeer([&](SyncSession& session) {
+        PeerRepair peers(session, engine().committed()->header);
+        return engine().FetchLostHistory(peers);
+      });
+    }
+    return false;
+  }
+
+  sealed::Catalog Catalog() {
+    const Hash hash = MarkerFiles::Read(node.disk(), directory())->found()->catalog;
+    return *ReadCatalog(node.disk(), directory(), hash);
+  }
+  std::vector<std::string> PathsWith(std::string_view part) {
+    std::vector<std::string> paths = *ListFiles(node.disk(), directory());
+    std::erase_if(paths, [&](const std::string& path) { return path.find(part) == path.npos; });
+    return paths;
+  }
+  void Remove(std::string_view part) {
+    ASSERT_THAT(PathsWith(part), testing::Not(IsEmpty()));
+    for (const std::string& path : PathsWith(part)) ASSERT_OK(RemoveFile(node.disk(), path));
+  }
+
+  void ExpectHolds(const Spans& spans) {
+    ASSERT_EQ(engine().held(), spans);
+    EXPECT_EQ(engine().floor(), spans.back().first);
+    Version version{0};
+    for (const VersionSpan& span : spans) {
+      for (; version < span.first; version = Next(version)) {
+        EXPECT_TRUE(HasCode(engine().ReadAt(version), Code::kPruned));
+      }
+      for (; version <= span.last && !testing::Test::HasFailure(); version = Next(version)) {
+        CompareAt(version, span.first);
+      }
+    }
+    ExpectVerifies();
+  }
+
+  void ExpectVerifies() {
+    node.Close();
+    const auto verified = VerifyDirectory(node.options(), node.disk(), node.runtime());
+    ASSERT_OK(node.Open());
+    ASSERT_OK(verified);
+    EXPECT_EQ(verified->damaged_sealed_files, 0);
+  }
+
+  ServingLedger* ledger;
+  TestNode node;
+
+ private:
+  const std::string& directory() { return node.options().directory; }
+
+  void CompareAt(Version version, Version floor) {
+    SCOPED_TRACE(Number(version));
+    const Model& model = ledger->model();
+    ASSERT_TRUE(MatchesAt(engine(), model, version));
+    const auto ours = *engine().ReadAt(version);
+    const auto theirs = *ledger->node().engine().ReadAt(version);
+    const auto same = [&](std::string_view what, const auto& read, bool may_lack = false) {
+      const auto answer = read(*ours);
+      if (may_lack && answer.status().code() == Code::kPruned) return;
+      ASSERT_TRUE(HasCode(answer, Code::kOk)) << what;
+      EXPECT_TRUE(*answer == *read(*theirs)) << what;
+    };
+    same("records", [](const Snapshot& at) { return at.ExportRecords(); });
+    same("transactions", [](const Snapshot& at) { return at.Transactions(); });
+    same("frontier", [](const Snapshot& at) { return at.Frontier(); });
+    same("chunk", [](const Snapshot& at) { return at.Export({}, 1 << 20); });
+    const auto run = ours->RecordsOnward(model.tip(), 1 << 20);
+    ASSERT_OK(run);
+    EXPECT_TRUE(run->at(0) == *theirs->ExportRecords());
+    EXPECT_OK(engine().ReadAt(run->back().header.version));
+    for (Version older{1}; older <= version; older = Next(older)) {
+      const bool may_lack = !engine().ReadAt(older).ok();
+      for (const std::uint64_t leaf : {model.header(Previous(older)).accumulator_size,
+                                       model.header(older).accumulator_size - 1}) {
+        SCOPED_TRACE(leaf);
+        same("inclusion", [&](const Snapshot& at) { return at.ProveInclusion(leaf); }, may_lack);
+        same(
+            "consistency", [&](const Snapshot& at) { return at.ProveConsistency(leaf + 1); },
+            may_lack);
+      }
+    }
+    ExpectWritesMatch(*ours, model, {.limit = 5}, floor);
+    for (const std::string& key : model.Keys()) CompareChanges(*ours, *theirs, key, floor);
+  }
+
+  // A change at the floor stands for all that came before.
+  static void CompareChanges(const Snapshot& ours, const Snapshot& theirs, const std::string& key,
+                             Version floor) {
+    std::vector<Snapshot::Change> wanted;
+    const auto all = theirs.Changes(key, 1000);
+    for (const auto& [version, value] : *all) {
+      if (version > floor || value) wanted.push_back({std::max(version, floor), value});
+      if (version <= floor) break;
+    }
+    const auto changes = ours.Changes(key, 1000);
+    ASSERT_OK(changes);
+    EXPECT_TRUE(*changes == wanted) << key;
+  }
+};
+
+void WithRig(const std::function<void(Rig&)>& body, LedgerShape shape = kShape) {
+  shape.seed += ExtraSeed();
+  Simulate(1 + ExtraSeed(), [&](Runtime& runtime) {
+    ServingLedger ledger(runtime, shape);
+    Rig rig(runtime, ledger);
+    body(rig);
+  });
+}
+
+const Spans kThreeRanges = {Span(0, 3), Span(6, 8), Span(12, 14)};
+
+void WithGaps(const std::function<void(Rig&)>& body) {
+  WithRig([&](Rig& rig) {
+    ASSERT_OK(rig.Hold(0, 3));
+    ASSERT_OK(rig.Rejoin(6, 8));
+    ASSERT_OK(rig.Rejoin(12, 14));
+    ASSERT_OK(rig.Bridge());
+    body(rig);
+  });
+}
+
+TEST(Ranges, WhatIsSetAsideIsServedOnlyOnceItIsBridgedAndJoinsWhenTheGapsAreFilled) {
+  WithRig([](Rig& rig) {
+    ASSERT_OK(rig.Hold(2, 4));
+    ASSERT_OK(rig.Rejoin(5, 5));
+    ASSERT_OK(rig.Rejoin(8, 9));
+    rig.ExpectHolds({Span(8, 9)});
+    EXPECT_EQ(rig.statistics().set_aside, (Spans{Span(2, 4), Span(5, 5)}));
+    ASSERT_OK(rig.Bridge());
+    ASSERT_OK(rig.Rejoin(12, 14));
+    EXPECT_EQ(rig.engine().held(), Spans{Span(12, 14)});
+    ASSERT_OK(rig.Bridge());
+    rig.ExpectHolds({Span(2, 4), Span(5, 5), Span(8, 9), Span(12, 14)});
+    ASSERT_OK(rig.Fill());
+    rig.ExpectHolds({Span(0, 14)});
+  });
+}
+
+TEST(Ranges, AStatementEndsAtAGapAndMayBeTakenUpBelowIt) {
+  WithGaps([](Rig& rig) {
+    const auto ours = *rig.engine().ReadAt(Version{14});
+    const auto theirs = *rig.ledger->node().engine().ReadAt(Version{14});
+    for (const std::string& key : rig.ledger->model().Keys()) {
+      EXPECT_EQ(ours->Writes(key, {})->first, Version{12});
+      EXPECT_TRUE(HasCode(ours->Writes(key, {.before = {{Version{11}, 0}}}), Code::kPruned));
+      const auto page = ours->Writes(key, {.before = {{Version{9}, 0}}});
+      ASSERT_OK(page);
+      EXPECT_EQ(page->first, Version{6});
+      const auto whole = theirs->Writes(key, {.before = {{Version{9}, 0}}, .since = Version{6}});
+      EXPECT_EQ(page->between, whole->between);
+    }
+  });
+}
+
+TEST(Ranges, AFloorThatWasRestoredWithoutItsRecordsGetsThem) {
+  WithRig([](Rig& rig) {
+    ASSERT_OK(rig.engine().BeginRestore(rig.ledger->TargetAt(Version{3})));
+    const auto source = *rig.ledger->node().engine().ReadAt(Version{3});
+    for (std::size_t shard = 0; shard < kShardCount; ++shard) {
+      const Prefix prefix = Prefix::Nth(shard, kShardBits);
+      ASSERT_OK(rig.engine().WriteChunk(prefix, (*source->Export(prefix, 1 << 20))->entries));
+    }
+    ASSERT_OK(rig.engine().FinishRestore());
+    ASSERT_OK(rig.Fill());
+    rig.ExpectHolds({Span(0, 3)});
+    ASSERT_OK(rig.ledger->Feed(rig.engine(), Version{5}));
+    rig.ExpectHolds({Span(0, 5)});
+    ASSERT_OK(rig.Rejoin(7, 7));
+    ASSERT_OK(rig.Bridge());
+    rig.ExpectHolds({Span(0, 5), Span(7, 7)});
+  });
+}
+
+TEST(Ranges, AnotherHistoryIsKeptAndNeverServed) {
+  WithRig([](Rig& rig) {
+    ASSERT_OK(rig.Hold(0, 3));
+    ASSERT_OK(rig.Rejoin(4, 7));
+    const Header own = rig.ledger->model().header(Version{3});
+    ServingLedger other(rig.node.runtime(), {.seed = 1000, .accounts = 10, .versions = 8});
+    rig.ledger = &other;
+    ASSERT_OK(rig.Rejoin(6, 8));
+    ASSERT_OK(rig.Bridge());
+    const auto anchor = *other.node().engine().ReadAt(Version{6});
+    EXPECT_TRUE(HasCode(rig.engine().BridgeSetAside(own, anchor->header(),
+                                                    *anchor->ProveInclusion(own.accumulator_size)),
+                        Code::kMismatch));
+    rig.ExpectHolds({Span(6, 8)});
+    ASSERT_OK(rig.Fill());
+    rig.node.runtime().Sleep(seconds(10));
+    rig.ExpectHolds({Span(0, 8)});
+    EXPECT_EQ(rig.statistics().set_aside, (Spans{Span(0, 3), Span(4, 7)}));
+  });
+}
+
+TEST(Ranges, WhatIsSetAsideCanBeReadOfflineAndDroppedWithNoCommitPoint) {
+  WithRig([](Rig& rig) {
+    ASSERT_OK(rig.Hold(0, 3));
+    ASSERT_OK(rig.engine().Discard(Keeping::kEveryVersion));
+    EngineOptions options = rig.node.options();
+    options.set_aside_through = Version{3};
+    const auto old = Engine::OpenReadOnly(options, rig.node.disk(), rig.node.runtime());
+    ASSERT_OK(old);
+    EXPECT_OK(CheckTestCertificate(*(*old)->committed()));
+    EXPECT_EQ((*old)->held(), Spans{Span(0, 3)});
+    for (const Version version : {Version{0}, Version{3}}) {
+      EXPECT_TRUE(MatchesAt(**old, rig.ledger->model(), version));
+    }
+    rig.node.Close();
+    options.ledger = {};
+    EXPECT_TRUE(
+        HasCode(Engine::Open(options, rig.node.disk(), rig.node.runtime()), Code::kMismatch));
+    ASSERT_OK(rig.node.Open());
+    ASSERT_OK(rig.engine().DropOlder());
+    EXPECT_THAT(rig.PathsWith(".sealed"), IsEmpty());
+  });
+}
+
+TEST(Ranges, AnEarlierSnapshotDividesTheFilesAndTheRestGoesOnceItIsHeldAgain) {
+  WithRig([](Rig& rig) {
+    ASSERT_OK(rig.Hold(0, 8));
+    ASSERT_OK(rig.Rejoin(5, 6));
+    ASSERT_TRUE(rig.Await([&] { return rig.engine().floor() == Version{0}; }));
+    rig.ExpectHolds({Span(0, 6)});
+    EXPECT_EQ(rig.statistics().set_aside, Spans{Span(5, 8)});
+    ASSERT_OK(rig.ledger->Feed(rig.engine(), Version{8}));
+    EXPECT_TRUE(rig.Await([&] {
+      return std::ranges::none_of(rig.Catalog().listed(), &sealed::ListedFile::is_set_aside);
+    }));
+    rig.ExpectHolds({Span(0, 8)});
+  });
+}
+
+TEST(Ranges, StoresThatCannotOpenLeaveTheirSealedFilesWhoseStartPeersSupply) {
+  WithRig([](Rig& rig) {
+    ASSERT_OK(rig.Hold(0, 4));
+    ASSERT_OK(rig.engine().Compact());
+    ASSERT_OK(rig.ledger->Feed(rig.engine(), Version{6}));
+    rig.node.Close();
+    rig.Remove("/events/");
+    const auto discard = [&](Keeping keeping) {
+      return DiscardDirectory(rig.node.options(), rig.node.disk(), rig.node.runtime(), keeping);
+    };
+    EXPECT_TRUE(HasCode(discard(Keeping::kEveryVersion), Code::kNotReady));
+    ASSERT_OK(discard(Keeping::kWhatCanBeSealed));
+    ASSERT_OK(rig.node.Open());
+    ASSERT_OK(rig.Hold(9, 9));
+    ASSERT_OK(rig.Bridge());
+    EXPECT_FALSE(rig.statistics().is_whole());
+    EXPECT_TRUE(HasCode((*rig.engine().ReadAt(Version{2}))->Export({}, 1 << 20), Code::kCorrupt));
+    ASSERT_TRUE(rig.Mend());
+    rig.ExpectHolds({Span(0, 4), Span(9, 9)});
+  });
+}
+
+TEST(Ranges, LostFilesOfEveryKindComeBackWithOrWithoutTheCatalog) {
+  for (const bool loses_catalog : {false, true}) {
+    WithGaps([&](Rig& rig) {
+      rig.node.Close();
+      const sealed::Catalog catalog = rig.Catalog();
+      for (const sealed::ListedFile& file : catalog.listed()) {
+        if (file.description.shard % 8 == 0) rig.Remove(NameOf(file.identity));
+      }
+      if (loses_catalog) rig.Remove("catalog");
+      ASSERT_OK(rig.node.Open());
+      ASSERT_TRUE(rig.Await([&] { return !rig.statistics().is_whole(); }));
+      EXPECT_THAT(rig.statistics().damage, IsEmpty());
+      ASSERT_TRUE(rig.Mend());
+      // Nothing says that the second range had its first version's records.
+      if (loses_catalog) ASSERT_OK(rig.Fill());
+      rig.ExpectHolds(loses_catalog ? Spans{Span(0, 14)} : kThreeRanges);
+    });
+  }
+}
+
+TEST(Ranges, ALostCatalogIsMadeAgainWithEveryRange) {
+  WithGaps([](Rig& rig) {
+    ASSERT_OK(rig.Fill());
+    ASSERT_OK(rig.Rejoin(13, 13));
+    ASSERT_OK(rig.Bridge());
+    rig.node.runtime().Sleep(seconds(10));
+    rig.node.Close();
+    rig.Remove("catalog");
+    ASSERT_OK(rig.node.Open());
+    rig.node.runtime().Sleep(seconds(10));
+    EXPECT_TRUE(rig.statistics().is_whole());
+    EXPECT_EQ(rig.statistics().sealed.stray_files, 0);
+    rig.ExpectHolds({Span(0, 13)});
+  });
+}
+
+TEST(Ranges, TheScrubFindsALostFile) {
+  WithGaps([](Rig& rig) {
+    rig.Remove(NameOf(rig.Catalog().listed().back().identity));
+    const std::uint64_t ticket = rig.engine().ReadBack(0)->ticket;
+    EXPECT_TRUE(rig.Await(
+        [&] { return rig.engine().ReadBack(ticket)->stage == ReadBackProgress::Stage::kFailed; }));
+  });
+}
+
+TEST(Ranges, AWindowPrunesWithinARangeAndADropTakesTheRest) {
+  WithGaps([](Rig& rig) {
+    const std::size_t files = rig.PathsWith(".sealed").size();
+    rig.node.options().retained_versions = 8;
+    ASSERT_OK(rig.node.Open());
+    ASSERT_TRUE(
+        rig.Await([&] { return rig.PathsWith(".sealed").size() < files - 2 * kShardCount; }));
+    rig.ExpectHolds({Span(7, 8), Span(12, 14)});
+    ASSERT_OK(rig.engine().DropOlder());
+    EXPECT_TRUE(
+        rig.Await([&] { return rig.Catalog().listed().size() == rig.Catalog().files().size(); }));
+    rig.ExpectHolds({Span(12, 14)});
+  });
+}
+
+TEST(Ranges, TheyMergeTakeSnapshotsAndMoveToTheColdFolder) {
+  const auto body = [](Rig& rig) {
+    ASSERT_OK(rig.Hold(0, 3));
+    ASSERT_OK(rig.Rejoin(24, 24));
+    rig.node.options().tuning.stack_bytes = 1;
+    ASSERT_OK(rig.node.Open());
+    ASSERT_OK(rig.Bridge());
+    const auto count = [&](Kind kind) {
+      const auto kind_of = [](const sealed::ListedFile& file) { return file.description.kind; };
+      return std::ranges::count(rig.Catalog().listed(), kind, kind_of);
+    };
+    rig.node.runtime().Sleep(seconds(30));
+    const auto snapshots = count(Kind::kSnapshot);
+    EXPECT_GT(snapshots, kShardCount);
+    rig.node.options().tuning.stack_bytes = 1 << 30;
+    ASSERT_OK(rig.node.Open());
+    ASSERT_OK(rig.Fill());
+    ASSERT_GT(count(Kind::kRecords), 2);
+    EXPECT_TRUE(rig.Await([&] { return count(Kind::kTable) == snapshots; }));
+
+    ASSERT_OK(rig.node.disk().CreateDirectory("/cold"));
+    rig.node.options().cold_directory = "/cold";
+    rig.node.options().hot_versions = 0;
+    ASSERT_OK(rig.node.Open());
+    EXPECT_TRUE(rig.Await([&] { return rig.PathsWith(".sealed").empty(); }));
+    rig.ExpectHolds({Span(0, 24)});
+  };
+  WithRig(body, {.accounts = 10, .versions = 24});
+}
+
+// Sealing has sweeps of its own, so without TALLYFOLD_SWEEP_SEED these strike only some points.
+class RangeSweep : public FaultSweep {
+ protected:
+  using Step = std::function<Status(Rig&)>;
+
+  void Run(const Step& before, const Step& during, const Step& after, const Spans& held) {
+    Simulate(1 + ExtraSeed(), [&](Runtime& runtime) {
+      ServingLedger ledger(runtime, {.accounts = 4, .versions = 4});
+      Sweep([&](Fault fault, bool& struck) {
+        fault.after *= ExtraSeed() == 0 ? 37 : 1;
+        Rig rig(runtime, ledger, fault.after);
+        ASSERT_OK(rig.Hold(0, 2));
+        ASSERT_OK(before(rig));
+        ASSERT_NO_FATAL_FAILURE(RunStruck(rig.node, fault, struck, [&] { return during(rig); }));
+        ASSERT_OK(during(rig));
+        ASSERT_OK(after(rig));
+        rig.ExpectHolds(held);
+      });
+    });
+  }
+  static Status Nothing(Rig& /*rig*/) { return {}; }
+};
+INSTANTIATE_SWEEPS(RangeSweep);
+
+TEST_P(RangeSweep, SettingAsideLosesNoVersion) {
+  const auto come_back = [](Rig& rig) -> Status {
+    TF_TRY(rig.Hold(4, 4));
+    return rig.Bridge();
+  };
+  Run(Nothing, [](Rig& rig) { return rig.engine().Discard(Keeping::kEveryVersion); }, come_back,
+      {Span(0, 2), Span(4, 4)});
+}
+
+TEST_P(RangeSweep, Bridging) {
+  Run([](Rig& rig) { return rig.Rejoin(4, 4); }, &Rig::Bridge, Nothing, {Span(0, 2), Span(4, 4)});
+}
+
+TEST_P(RangeSweep, JoiningAnEarlierSnapshot) {
+  Run([](Rig& rig) { return rig.Rejoin(1, 1); }, &Rig::Bridge, Nothing, {Span(0, 1)});
+}
+
+}  // namespace
+}  // namespace tallyfold
