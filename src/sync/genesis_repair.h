@@ -21,6 +21,7 @@ class GenesisRepair final : public RepairSource {
                                                const Hash& last_header) override;
   Result<ByteList> FetchShardRoots(std::span<const Header> headers) override;
   Result<EntryList> FetchEntries(const Header& header, const Prefix& prefix) override;
+  bool stopped() const override { return peers_ != nullptr && peers_->stopped(); }
   Version newest() const override { return peers_ != nullptr ? peers_->newest() : Version{0}; }
 
  private:

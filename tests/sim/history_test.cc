@@ -75,41 +75,61 @@ TEST(History, ANodePastTheReplayLimitReplaysAllTheSame) {
   });
 }
 
-TEST(History, ANodeWhosePeersHavePrunedKeepsWhatItHasAndSaysWhatToDo) {
+std::vector<VersionSpan> SetAsideBy(Scenario& s, NodeId node) {
+  return s.replica(node)->engine()->statistics().set_aside;
+}
+
+TEST(History, ANodeWhosePeersHavePrunedTakesASnapshotBesideWhatItHas) {
   RunWithKeepers({kD}, [](Scenario& s) {
     const Version last = LeaveBehind(s);
-    const std::uint64_t terms = s.StubStatusOf(kStub).terms_taken;
     s.Start(kD);
-    s.AwaitState(kD, ReplicaState::kStranded);
-    s.Await([&] { return s.StubStatusOf(kStub).terms_taken > terms; });
-    const std::size_t logged_bytes = s.Log().size();
-    s.Sleep(seconds(60));
-    EXPECT_EQ(s.Log().size(), logged_bytes);
-    EXPECT_EQ(s.StatusOf(kD).state, ReplicaState::kStranded);
-    EXPECT_THAT(s.StatusOf(kD).reason, HasSubstr("versions 0 to 3"));
-    EXPECT_THAT(s.StatusOf(kD).reason, HasSubstr("resync --last-copy"));
-    ExpectOldVersionReadable(s, kD, Version{2});
-    EXPECT_EQ(s.StatusOf(kA).history.ranges.front(), (HeldRange{{Version{0}, Version{3}}, 1}));
-
-    EXPECT_TRUE(HasCode(s.replica(kD)->Resync(), Code::kDenied));
-    ASSERT_OK(s.replica(kD)->Resync(kLastCopy));
     s.AwaitServing({kD}, last);
-    s.Sleep(seconds(2));
+    const auto expect_kept = [&] {
+      s.Sleep(seconds(60));
+      EXPECT_THAT(SetAsideBy(s, kD), ElementsAre(VersionSpan{Version{0}, Version{3}}));
+      EXPECT_TRUE(HasCode(s.replica(kD)->engine()->ReadAt(Version{2}), Code::kPruned));
+    };
+    expect_kept();
+    ASSERT_OK(s.replica(kD)->Resync(kLastCopy));
+    s.AwaitServing({kD}, s.Pay(kA, 1));
+    expect_kept();
     EXPECT_TRUE(s.StatusOf(kD).history.missing);
   });
 }
 
-TEST(History, AStrandedNodeGoesOnOnceAMemberWithTheHistoryIsBack) {
+TEST(History, WhatWasSetAsideIsServedOnceAMemberWithTheGapIsBack) {
   RunWithKeepers({kD, kFollower}, [](Scenario& s) {
     const Version last = LeaveBehind(s);
     s.Stop(kFollower, Ending::kClean);
     s.Sleep(seconds(40));
     s.Start(kD);
-    s.AwaitState(kD, ReplicaState::kStranded);
-    s.Start(kFollower);
     s.AwaitServing({kD}, last);
-    EXPECT_EQ(s.StatusOf(kD).counters.snapshot_syncs, 0);
+    s.Start(kFollower);
+    s.Await([&] { return FloorOf(s, kD) == Version{0}; });
+    EXPECT_THAT(s.Log(), HasSubstr("versions 0 to 3, which were set aside, are served again"));
+    ExpectOldVersionReadable(s, kD, Version{2});
     ExpectOldVersionReadable(s, kD, Version{50});
+  });
+}
+
+TEST(History, ANodeThatCannotSealIsStrandedUntilItCan) {
+  RunWithKeepers({kD}, [](Scenario& s) {
+    const Version last = LeaveBehind(s);
+    s.Start(kD);
+    s.disk(kD).Inject({.operations = Operations::kWrite,
+                       .path = ".sealed",
+                       .times = Fault::kForever,
+                       .error = Code::kDiskFull});
+    s.AwaitState(kD, ReplicaState::kStranded);
+    EXPECT_THAT(s.StatusOf(kD).reason, HasSubstr("versions 0 to 3"));
+    EXPECT_THAT(s.StatusOf(kD).reason, HasSubstr("resync --last-copy"));
+    ExpectOldVersionReadable(s, kD, Version{2});
+    EXPECT_TRUE(HasCode(s.replica(kD)->Resync(), Code::kDenied));
+    s.Sleep(seconds(60));
+    EXPECT_EQ(s.StatusOf(kA).history.ranges.front(), (HeldRange{{Version{0}, Version{3}}, 1}));
+    s.disk(kD).ClearFaults();
+    s.AwaitServing({kD}, last);
+    EXPECT_EQ(SetAsideBy(s, kD).size(), 1);
   });
 }
 

@@ -3,9 +3,35 @@
 #include <algorithm>
 #include <memory>
 
-#include "engine/history/archive.h"
-
 namespace tallyfold::sim {
+
+namespace {
+
+bool Keeps(const EngineStatistics& engine, VersionSpan wanted) {
+  std::vector<VersionSpan> spans = engine.held;
+  spans.insert(spans.end(), engine.set_aside.begin(), engine.set_aside.end());
+  std::ranges::sort(spans, {}, &VersionSpan::first);
+  for (const auto& [first, last] : spans) {
+    if (first <= wanted.first) wanted.first = std::max(wanted.first, Next(last));
+  }
+  return wanted.first > wanted.last;
+}
+
+}  // namespace
+
+void HistoryWatch::CheckOlderHistory(NodeId id, const EngineStatistics& now) {
+  if (cluster_.OptionsOf(id).engine.prunes()) return;
+  std::vector<VersionSpan>& older = replicas_[id].older;
+  for (const VersionSpan& span : older) {
+    if (Keeps(now, span)) continue;
+    cluster_.oracle().Report("H1: {} deleted some of its older {}", cluster_.genesis().Describe(id),
+                             RangeText({span.first, span.last}));
+  }
+  older = now.set_aside;
+  for (const auto& [first, last] : now.held) {
+    if (first < now.own_floor) older.push_back({first, std::min(last, *now.own_floor)});
+  }
+}
 
 void HistoryWatch::Look(NodeId id) {
   Seen& seen = replicas_[id];
@@ -18,10 +44,7 @@ void HistoryWatch::Look(NodeId id) {
   const EngineStatistics now = replica->engine()->statistics();
   const EngineOptions options = cluster_.OptionsOf(id).engine;
   seen.own_floor = now.own_floor.value_or(Version{0});
-  if (!options.prunes() && now.floor < now.own_floor) seen.had_archive = true;
-  if (seen.had_archive && !ArchiveHoldsData(ArchiveOptions(options), cluster_.files(id))) {
-    cluster_.oracle().Report("H1: {} deleted its archive", cluster_.genesis().Describe(id));
-  }
+  CheckOlderHistory(id, now);
   std::optional<VersionRange> held;
   if (now.committed) held = {now.floor.value_or(Version{0}), *now.committed};
   if (!seen.held || seen.held->last == Version{0}) {
@@ -42,7 +65,7 @@ void HistoryWatch::Look(NodeId id) {
         (options.retained_bytes && !replaced);
     if (!expired && seen.discards_due > 0) {
       --seen.discards_due;
-    } else if (!expired) {
+    } else if (!expired && !Keeps(now, {lost.first, lost.last})) {
       cluster_.oracle().Report("H1: {} deleted {} by its own decision",
                                cluster_.genesis().Describe(id), RangeText(lost));
     }

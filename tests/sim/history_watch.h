@@ -3,7 +3,7 @@
 // The oracle's check of rule H1. A replica stops holding a version only once its retention window
 // has passed it, or an operator has said so. And unless the operator gave up the last copy, a
 // resync is accepted only while another replica keeps all that it deletes. No resync deletes
-// an archive.
+// history from below the floor, nor any that is set aside.
 
 #include <map>
 #include <optional>
@@ -26,10 +26,11 @@ class HistoryWatch {
   struct Seen {
     std::uint64_t disk = 0;  // Counts its replacements.
     std::optional<VersionRange> held;
-    Version own_floor{};  // Without its archives.
-    bool had_archive = false;
-    std::size_t discards_due = 0;  // It has been asked for these, and not been seen to do them.
+    Version own_floor{};
+    std::vector<VersionSpan> older;  // Below that floor, or set aside.
+    std::size_t discards_due = 0;    // It has been asked for these, and not been seen to do them.
   };
+  void CheckOlderHistory(NodeId replica, const EngineStatistics& now);
   void CheckKeptElsewhere(NodeId replica, const VersionRange& deleted);
 
   Cluster& cluster_;

@@ -384,7 +384,8 @@ Status Storage::TryBackfill(const std::vector<NodeId>& peers) {
   if (const Status bridged = FetchBridges(*session, *engine()); mended.ok()) mended = bridged;
   if (const auto held = engine()->committed(); held && HasLostRecords()) {
     PeerRepair from_peers(*session, held->header);
-    const Status fetched = engine()->FetchLostHistory(from_peers);
+    GenesisRepair repair(&from_peers, context_.options.genesis.state, context_.runtime);
+    const Status fetched = engine()->FetchLostHistory(repair);
     if (!fetched.ok() && fetched.code() != Code::kCancelled) PostponeBackfill();
     if (mended.ok()) mended = fetched;
     session->pool().Reconsider();
