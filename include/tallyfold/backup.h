@@ -132,4 +132,11 @@ struct RestoreOptions {
 // where it stopped, or starts over if that work is damaged.
 Result<Restored> RestoreBackup(const Backups& backups, const RestoreOptions& options);
 
+// Copies the versions below a restored engine's floor from another engine, which holds that floor
+// too. It proves them, executes nothing, and may run beside commits. A later call resumes it.
+Status CopyHistory(Engine& engine, const Engine& source, Runtime& runtime);
+// The same from the archives that a release before 0.4.0 left in the directory of the engine, which
+// has these options. They are deleted once it holds all their versions, and kept after any error.
+Status ImportArchives(Engine& engine, const EngineOptions& options, Disk& disk, Runtime& runtime);
+
 }  // namespace tallyfold

@@ -27,6 +27,7 @@ struct Inspection {
   std::optional<Identity> identity;
   std::optional<Committed> committed;
   CommitPoint floor;
+  std::vector<VersionSpan> held;  // As Engine::held, with any archive that is attached.
   // The lowest version in the directory's own stores, which are all that a discard deletes.
   CommitPoint floor_on_disk;
   // What recovery would do. A store that it could not bring to the commit point without peers
@@ -40,6 +41,7 @@ Result<Inspection> InspectDirectory(const EngineOptions& options, Disk& disk, Ru
 struct Verification {
   std::optional<Committed> committed;
   CommitPoint floor;
+  std::vector<VersionSpan> held;
   std::uint64_t versions = 0;
   std::uint64_t transactions = 0;
   // One copy of the overall marker is bad. A power cut can do that, and so can a bad sector.

@@ -30,7 +30,10 @@ std::string Shortcoming(const Holding& peer, const VersionRange& needed) {
       return "is halted";
   }
   if (!peer.versions) return "holds nothing";
-  if (peer.versions->first <= needed.first && peer.versions->last >= needed.last) return {};
+  const auto covers = [&](const VersionRange& held) {
+    return held.first <= needed.first && held.last >= needed.last;
+  };
+  if (covers(*peer.versions) || std::ranges::any_of(peer.older, covers)) return {};
   return "holds only " + RangeText(*peer.versions);
 }
 
@@ -66,13 +69,29 @@ std::string RangeText(const VersionRange& range) {
   return fmt::format("versions {} to {}", Number(range.first), Number(range.last));
 }
 
+std::vector<VersionRange> Holding::Gaps(bool keeps_all) const {
+  std::vector<VersionRange> gaps;
+  CommitPoint next = keeps_all ? CommitPoint(Version{0}) : std::nullopt;
+  const auto pass = [&](const VersionRange& held) {
+    if (next && *next < held.first) gaps.push_back({*next, Previous(held.first)});
+    next = Next(held.last);
+  };
+  std::ranges::for_each(older, pass);
+  if (versions) pass(*versions);
+  return gaps;
+}
+
 std::vector<HeldRange> CountHolders(std::span<const Holding> members, Version newest) {
   std::map<Version, std::ptrdiff_t> changes{{Version{0}, 0}};
+  const auto count = [&](const VersionRange& held, bool grows) {
+    if (held.first > std::min(newest, held.last)) return;
+    ++changes[held.first];
+    if (!grows && held.last < newest) --changes[Next(held.last)];
+  };
   for (const Holding& member : members) {
     if (!member.versions || member.custody == Custody::kDiscards) continue;
-    if (member.versions->first > std::min(newest, member.versions->last)) continue;
-    ++changes[member.versions->first];
-    if (!member.serving && member.versions->last < newest) --changes[Next(member.versions->last)];
+    for (const VersionRange& held : member.older) count(held, /*grows=*/false);
+    count(*member.versions, member.serving);
   }
 
   std::vector<HeldRange> ranges;

@@ -38,7 +38,10 @@ struct Holding {
   std::optional<VersionRange> versions;  // Empty until its stores are open and have a version.
   Custody custody = Custody::kKeeps;
   bool serving = false;  // So it also holds whatever has been committed since it said this.
+  std::vector<VersionRange> older;  // What it holds below gaps, oldest first.
 
+  // Oldest first, and with the versions below all that it holds if it `keeps_all`.
+  std::vector<VersionRange> Gaps(bool keeps_all) const;
   // Whether what it holds could be fetched from it, as far as it knows.
   bool IsSound() const {
     return versions && (custody == Custody::kKeeps || custody == Custody::kPrunes);

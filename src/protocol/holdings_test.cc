@@ -29,6 +29,20 @@ TEST(Holdings, ARangeDoesNotEndWhereOneHolderTakesOverFromAnother) {
   EXPECT_THAT(CountHolders({}, Version{9}), ElementsAre(HeldRange{Range(0, 9), 0}));
 }
 
+TEST(Holdings, HistoryBelowAGapCountsAndTheGapDoesNot) {
+  const Holding holding{.versions = Range(20, 30), .older = {Range(2, 4), Range(8, 9)}};
+  EXPECT_EQ(holding.Gaps(/*keeps_all=*/true),
+            (std::vector{Range(0, 1), Range(5, 7), Range(10, 19)}));
+  EXPECT_EQ(holding.Gaps(/*keeps_all=*/false), (std::vector{Range(5, 7), Range(10, 19)}));
+  const std::vector<HeldRange> expected = {{Range(0, 1), 0},   {Range(2, 4), 1},
+                                           {Range(5, 7), 0},   {Range(8, 9), 1},
+                                           {Range(10, 19), 0}, {Range(20, 30), 1}};
+  EXPECT_EQ(CountHolders(std::vector{holding}, Version{30}), expected);
+  const std::vector<NamedHolding> peers = {{"north", holding, Header{}, false, Stage::kWhole}};
+  EXPECT_TRUE(CheckHeldElsewhere({Stake::Kind::kVersions, Range(2, 4)}, peers).ok());
+  EXPECT_EQ(CheckHeldElsewhere({Stake::Kind::kVersions, Range(2, 9)}, peers).code(), Code::kDenied);
+}
+
 TEST(Holdings, OnlyAPeerThatKeepsAllOfItAllowsADiscard) {
   const Stake stake{Stake::Kind::kVersions, Range(10, 500)};
   const std::vector<std::pair<Holding, std::string>> rows = {

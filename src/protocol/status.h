@@ -91,10 +91,10 @@ std::string_view CauseName(Stall::Cause cause);
 
 struct HistoryStatus {
   Holding own;
-  // What a node with no retention window lacks below its floor, and why it is not fetching that.
-  std::optional<VersionRange> missing;
+  // What it lacks and should hold, oldest first, and why it is not fetching that.
+  std::vector<VersionRange> gaps;
   std::string obstacle;
-  std::uint64_t paused_bytes = 0;  // Of an archive that is neither attached nor growing.
+  std::uint64_t paused_bytes = 0;  // Of an archive that it is not importing.
   // From version 0 on, among the members that it has heard of lately, itself included.
   std::vector<HeldRange> ranges;
   std::size_t members = 0;

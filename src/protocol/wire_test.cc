@@ -26,7 +26,8 @@ class Wire : public testing::Test {
 TEST_F(Wire, EveryMessageDecodesToItselfAndNoPartOfOneDoes) {
   const BlockPointer block = MakeBlock(Version{4}, {}, transactions_);
   const Stream stream{Term{2}, 77, 5};
-  const Holding holding{VersionRange{Version{1}, Version{3}}, Custody::kPrunes, true};
+  const Holding holding{
+      VersionRange{Version{1}, Version{3}}, Custody::kPrunes, true, {VersionRange{}}};
   const Badge badge = BadgeOf(genesis_, genesis_.Stub(0));
   const std::vector<Message> messages = {
       Ballot{Term{2}, Version{3}, {{certificate_.header}}, certificate_},

@@ -161,11 +161,9 @@ HistoryStatus Protocol::DescribeHistory() const {
                         .members = holdings.size(),
                         .leases = storage_.lease_holders()};
   history.paused_bytes = storage_.paused_bytes();
-  const std::optional<VersionRange>& own = history.own.versions;
-  if (own && own->first > Version{0} && !context_.options.engine.prunes()) {
-    history.missing = {Version{0}, Previous(own->first)};
+  history.gaps = history.own.Gaps(/*keeps_all=*/!context_.options.engine.prunes());
+  if (!history.gaps.empty() || history.paused_bytes > 0)
     history.obstacle = storage_.backfill_obstacle();
-  }
   return history;
 }
 

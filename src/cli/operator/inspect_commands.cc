@@ -37,12 +37,24 @@ Json ToJson(const Inspection& inspection) {
                       {"uncommitted_bytes", store.cut_bytes}});
     if (!store.damage.empty()) stores.back()["damage"] = store.damage;
   }
+  Json held = Json::array();
+  for (const auto& [first, last] : inspection.held)
+    held.push_back({{"first", Number(first)}, {"last", Number(last)}});
   const std::optional<Committed>& committed = inspection.committed;
   return {{"version", committed ? Json(Number(committed->header.version)) : Json(nullptr)},
           {"state_root", committed ? Json(ToHex(committed->header.state_root)) : Json(nullptr)},
           {"phase", PhaseName(inspection.recovery.phase)},
           {"floor", ToJson(inspection.floor)},
+          {"held", held},
           {"stores", stores}};
+}
+
+std::string SpansText(std::span<const VersionSpan> spans) {
+  std::string text;
+  for (const auto& [first, last] : spans)
+    text +=
+        fmt::format("{} {} to {}", text.empty() ? "versions" : " and", Number(first), Number(last));
+  return text;
 }
 
 void PrintTable(const Inspection& inspection) {
@@ -50,6 +62,7 @@ void PrintTable(const Inspection& inspection) {
     PrintLine(fmt::format("commit point  {}", Number(committed->header.version)));
     PrintLine(fmt::format("state root    {}", ToHex(committed->header.state_root)));
     PrintLine(fmt::format("history from  {}", ToJson(inspection.floor).dump()));
+    if (inspection.held.size() > 1) PrintLine("holds         " + SpansText(inspection.held));
   }
   PrintLine(fmt::format("phase         {}\n", PhaseName(inspection.recovery.phase)));
   PrintLine(fmt::format("{:<14}{:>10}  {}", "store", "version", "recovery would"));
@@ -116,8 +129,7 @@ Status Verify(const DirectoryOptions& options, const ProgramContext& context) {
   }
   const Header& header = verified.committed->header;
   TF_TRY(VerifyHandovers(options.directory, header));
-  PrintLine(fmt::format("whole: versions {} to {}, {} transactions, state root {}",
-                        ToJson(verified.floor).dump(), Number(header.version),
+  PrintLine(fmt::format("whole: {}, {} transactions, state root {}", SpansText(verified.held),
                         verified.transactions, ToHex(header.state_root)));
   return {};
 }

@@ -31,6 +31,8 @@ Holding HoldingOf(const v1::NodeStatus& status) {
     const v1::VersionRange& held = status.history().held();
     holding.versions = {Version{held.first()}, Version{held.last()}};
   }
+  for (const v1::VersionRange& held : status.history().older())
+    holding.older.push_back({Version{held.first()}, Version{held.last()}});
   return holding;
 }
 

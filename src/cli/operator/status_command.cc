@@ -177,14 +177,17 @@ Lines Detail(const v1::NodeStatus& status, const Activity& activity) {
   for (const auto& [holder, version] : std::map(history.leases().begin(), history.leases().end())) {
     add("leased by", fmt::format("{}: from version {}", holder, version));
   }
-  if (history.has_missing()) {
-    const std::string why =
-        status.has_backfill() ? SyncText(status.backfill()) : history.obstacle();
-    add("missing", RangeText(history.missing()) + (why.empty() ? "" : ": " + why));
-  }
+  for (const v1::VersionRange& range : history.older()) add("also holds", RangeText(range));
+  const std::string why = status.has_backfill() ? SyncText(status.backfill()) : history.obstacle();
+  const std::string because = why.empty() ? "" : ": " + why;
+  std::string gaps;
+  for (const v1::VersionRange& gap : history.gaps())
+    gaps += (gaps.empty() ? "" : " and ") + RangeText(gap);
+  if (!gaps.empty()) add("missing", gaps + because);
   if (history.paused_bytes() > 0) {
-    add("archive", FormatSize(history.paused_bytes()) +
-                       " that it does not serve, which `tallyfold history drop` deletes");
+    add("archive",
+        fmt::format("{} that it does not serve, which `tallyfold history drop` deletes{}",
+                    FormatSize(history.paused_bytes()), gaps.empty() ? because : ""));
   }
   for (const v1::HistoryStatus::Range& range : history.ranges()) {
     add("held by", fmt::format("{} of {} members: {}", range.holders(), history.members(),

@@ -52,6 +52,14 @@ Inspection OfUnfinishedRestore(const Visit& visit) {
   return inspection;
 }
 
+// An attached archive holds every version from its floor up, and some may have been imported.
+void AddArchive(const OverallMarker& archive, std::vector<VersionSpan>& held) {
+  VersionSpan newest{archive.floor, held.back().last};
+  for (; !held.empty() && held.back().last >= archive.floor; held.pop_back())
+    newest.first = std::min(newest.first, held.back().first);
+  held.push_back(newest);
+}
+
 Result<Inspection> Inspect(const Visit& visit) {
   const Status finished = CheckNoUnfinishedRestore(visit.site->options, visit.site->disk);
   if (finished.code() == Code::kNotReady) return OfUnfinishedRestore(visit);
@@ -64,12 +72,14 @@ Result<Inspection> Inspect(const Visit& visit) {
   if (visit.written) inspection.identity = marker.identity;
   if (marker.phase != Phase::kLive) return inspection;
   inspection.committed = marker.committed;
-  inspection.floor = inspection.floor_on_disk = marker.floor;
+  inspection.floor_on_disk = marker.floor;
+  inspection.held = marker.held();
   TF_ASSIGN(const auto archives, FindArchives(visit.site->disk, visit.site->options.directory));
   for (const FoundArchive& archive : archives) {
     if (!archive.attached || !archive.marker) break;
-    inspection.floor = archive.marker->floor;
+    AddArchive(*archive.marker, inspection.held);
   }
+  inspection.floor = inspection.held.back().first;
   return inspection;
 }
 
@@ -113,7 +123,7 @@ Result<Verification> Verify(const Visit& visit) {
     return Verification{};
   }
   Verification verification{.committed = marker.committed,
-                            .floor = marker.floor,
+                            .held = marker.held(),
                             .marker_copy_lost = visit.marker_copy_lost};
   TF_ASSIGN(VerifiedStores verified, VerifyStores(*visit.site, marker));
   verification.transactions = verified.transactions;
@@ -131,10 +141,12 @@ Result<Verification> Verify(const Visit& visit) {
     verified = *std::move(older);
     verification.transactions += verified.transactions - seam.transaction_count;
     verification.damaged_sealed_files += verified.damaged_sealed_files;
-    verification.floor = verified.marker.floor;
+    AddArchive(verified.marker, verification.held);
     sites.push_back(std::exchange(site, site->Archive()));
   }
-  verification.versions = Number(marker.version()) - Number(*verification.floor) + 1;
+  verification.floor = verification.held.back().first;
+  for (const auto& [first, last] : verification.held)
+    verification.versions += Number(last) - Number(first) + 1;
   return verification;
 }
 

@@ -109,6 +109,10 @@ void AddStanding(const v1::NodeStatus& status, Metrics& metrics) {
   metrics.Gauge("term", "The ordering term.", status.term());
   metrics.Gauge("linked_peers", "Peers with an open connection.",
                 std::ranges::count_if(status.peers(), &v1::PeerStatus::linked));
+  if (status.backfill().has_seconds_left()) {
+    metrics.Gauge("history_fill_seconds_left", "Until the gap that it is filling has closed.",
+                  status.backfill().seconds_left());
+  }
   if (status.has_sync() && status.sync().total() > 0) {
     metrics.Gauge("sync_progress_ratio", "How much of the sync's phase is done.",
                   static_cast<double>(status.sync().done()) / status.sync().total(),
@@ -156,10 +160,11 @@ void AddStorage(const v1::Storage& storage, Metrics& metrics) {
 void AddHistory(const v1::HistoryStatus& history, Metrics& metrics) {
   // Each member that prunes adds a range, and the oldest have the fewest holders.
   constexpr int kMostRanges = 8;
-  const v1::VersionRange& missing = history.missing();
+  std::uint64_t missing = 0;
+  for (const v1::VersionRange& gap : history.gaps()) missing += gap.last() - gap.first() + 1;
   metrics.Gauge("history_missing_versions", "Versions below its floor that it should hold.",
-                history.has_missing() ? missing.last() - missing.first() + 1 : 0);
-  metrics.Gauge("history_paused_bytes", "Size of an archive that is neither attached nor growing.",
+                missing);
+  metrics.Gauge("history_paused_bytes", "Size of an archive that it is not importing.",
                 history.paused_bytes());
   metrics.Gauge("history_members", "Members heard of lately, itself included.", history.members());
   for (const auto& [holder, version] : history.leases()) {

@@ -145,7 +145,7 @@ function showHistory(history) {
     element("p", `${range.holders} of ${history.members} members hold ${versions(range.versions)}`),
   );
   if (history.missing) {
-    lines.unshift(element("p", `This node lacks ${versions(history.missing)}. ${history.obstacle}`, "wait"));
+    lines.unshift(element("p", `This node lacks ${history.gaps.map(versions).join(" and ")}. ${history.obstacle}`, "wait"));
   }
   byId("history").replaceChildren(...lines);
 }

@@ -83,6 +83,11 @@ Census::Own Lifecycle::inventory() const {
   Census::Own own;
   // Until it has opened, it does not know whether a resync has been asked for.
   if (IsOpen(state_)) own = {opening_root(), {.versions = HeldVersions()}};
+  if (own.holding.versions) {
+    for (const auto& [first, last] : storage_.engine()->held()) {
+      if (last < own.holding.versions->first) own.holding.older.push_back({first, last});
+    }
+  }
   Custody& custody = own.holding.custody;
   if (resync_ || drop_.under_way() || Is<state::Vetting>() || Is<state::Discarding>()) {
     custody = Custody::kDiscards;

@@ -54,7 +54,12 @@ void ToMessage(const VersionRange& range, v1::VersionRange& out) {
 void ToMessage(const HistoryStatus& history, v1::HistoryStatus& out) {
   if (history.own.versions) ToMessage(*history.own.versions, *out.mutable_held());
   out.set_custody(static_cast<v1::HistoryStatus::Custody>(history.own.custody));
-  if (history.missing) ToMessage(*history.missing, *out.mutable_missing());
+  for (const VersionRange& range : history.own.older) ToMessage(range, *out.add_older());
+  for (const VersionRange& gap : history.gaps) ToMessage(gap, *out.add_gaps());
+  if (!history.gaps.empty()) {
+    ToMessage(VersionRange{history.gaps.front().first, history.gaps.back().last},
+              *out.mutable_missing());
+  }
   out.set_obstacle(history.obstacle);
   out.set_paused_bytes(history.paused_bytes);
   for (const HeldRange& range : history.ranges) {

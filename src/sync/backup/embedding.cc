@@ -1,8 +1,10 @@
 // The calls of tallyfold/backup.h, for a program that has its own transactions and certificates.
 
 #include "base/check.h"
+#include "sync/archive_import.h"
 #include "sync/backup/backup.h"
 #include "sync/engine_source.h"
+#include "sync/filler.h"
 
 namespace tallyfold {
 namespace {
@@ -62,6 +64,19 @@ Result<std::vector<BackupSummary>> VerifyBackups(const Backups& backups) {
 Result<Restored> RestoreBackup(const Backups& backups, const RestoreOptions& options) {
   TF_ASSIGN(const BackupContext context, ContextOf(backups));
   return RestoreBackup(context, options);
+}
+
+Status CopyHistory(Engine& engine, const Engine& source, Runtime& runtime) {
+  SyncSession session(runtime, OneSource(std::make_unique<EngineSource>("the engine", source)),
+                      {.pool = {.patience = {}}});
+  return FillHistory(session, engine);
+}
+
+Status ImportArchives(Engine& engine, const EngineOptions& options, Disk& disk, Runtime& runtime) {
+  return ImportArchives(engine, options, disk, runtime, [&](Sources sources) {
+    return std::make_shared<SyncSession>(runtime, std::move(sources),
+                                         SyncOptions{.pool = {.patience = {}}});
+  });
 }
 
 }  // namespace tallyfold

@@ -1,0 +1,150 @@
+#include "sync/archive_import.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/check.h"
+#include "engine/directory/folders.h"
+#include "engine/history/archive.h"
+#include "engine/history/at_stake.h"
+#include "sync/engine_source.h"
+#include "sync/filler.h"
+
+namespace tallyfold {
+namespace {
+
+class Importer {
+ public:
+  Importer(Engine& engine, const EngineOptions& options, Disk& disk, Runtime& runtime,
+           const SessionMaker& new_session)
+      : engine_(engine),
+        options_(options),
+        disk_(disk),
+        runtime_(runtime),
+        new_session_(new_session) {}
+
+  // Succeeds once the archive has nothing that the engine lacks and would retain.
+  Status Import(const FoundArchive& archive) {
+    if (!archive.marker) return CheckIsGone(archive);
+    FollowRetention();
+    if (!archive.marker->commit_point() || IsCovered(*archive.marker)) return {};
+    const Header& last = archive.marker->committed.header;
+    if (const Result<Header> own = engine_.HeaderAt(last.version); own.ok() && *own != last) {
+      return OtherHistory(last.version);
+    }
+    TF_TRY(CopyFrom(archive));
+    FollowRetention();
+    if (IsCovered(*archive.marker)) return {};
+    return Error(Code::kUnavailable, "its last version, {}, is {}", Number(last.version),
+                 last.version > engine_.statistics().committed
+                     ? "above the commit point"
+                     : "below a gap that no member has filled");
+  }
+
+ private:
+  static Status OtherHistory(Version version) {
+    return Error(Code::kMismatch,
+                 "it is left from before a restore or a resync, and its version {} is of another "
+                 "history",
+                 Number(version));
+  }
+
+  void FollowRetention() {
+    const std::vector<VersionSpan> held = engine_.held();
+    if (held.empty()) return;
+    const std::uint64_t end = Number(held.back().last) + 1;
+    retained_from_ = Version{end - std::min(end, options_.retained_versions.value_or(end))};
+    // Filling goes upwards, so only pruning leaves a range that joins the next and lacks its start.
+    if (options_.retained_bytes && joined_from_ && held.front().first > joined_from_)
+      retained_from_ = std::max(retained_from_, held.front().first);
+  }
+
+  Status CheckIsGone(const FoundArchive& archive) const {
+    const EngineOptions level{.directory = archive.directory};
+    if (ArchiveMayBeAway(level, disk_)) {
+      return Error(Code::kUnavailable,
+                   "it is away: mount its volume, or remove it if that is lost");
+    }
+    if (!ArchiveHoldsData(level, disk_)) return {};
+    return Error(Code::kCorrupt, "its overall marker cannot be read");
+  }
+
+  bool IsCovered(const OverallMarker& archived) const {
+    return archived.version() < retained_from_ ||
+           HoldsUpTo(engine_, std::max(archived.floor, retained_from_), archived.committed.header);
+  }
+
+  // An archive can prove its versions only to one that it shares with the engine.
+  Status CopyFrom(const FoundArchive& archive) {
+    const std::vector<VersionSpan> held = engine_.held();
+    const auto above = std::ranges::find_if(held, [&](const VersionSpan& span) {
+      return archive.marker->floor < span.first && span.first <= archive.marker->version();
+    });
+    if (above == held.end()) return {};
+    EngineOptions options = ArchiveOptions(options_);
+    options.directory = archive.directory;
+    TF_ASSIGN(const std::unique_ptr<Engine> source,
+              Engine::OpenReadOnly(std::move(options), disk_, runtime_));
+    TF_ASSIGN(const Header own, engine_.HeaderAt(above->first));
+    TF_ASSIGN(const Header archived, source->HeaderAt(above->first));
+    if (own != archived) return OtherHistory(above->first);
+
+    const std::shared_ptr<SyncSession> session =
+        new_session_(OneSource(std::make_unique<EngineSource>(archive.directory, *source)));
+    const Status filled =
+        FillHistory(*session, engine_, {.despite_retention = true, .from = retained_from_});
+    // The session may outlast the source, which its renewals would call.
+    session->ReleaseLease();
+    TF_TRY(filled);
+    if (HoldsUpTo(engine_, Previous(own.version), own))
+      joined_from_ = std::max(archive.marker->floor, retained_from_);
+    return {};
+  }
+
+  Engine& engine_;
+  const EngineOptions& options_;
+  Disk& disk_;
+  Runtime& runtime_;
+  const SessionMaker& new_session_;
+  Version retained_from_{};
+  CommitPoint joined_from_;  // Where the last range that it has completed began.
+};
+
+}  // namespace
+
+bool HoldsUpTo(const Engine& engine, Version first, const Header& last) {
+  const auto covers = [&](const VersionSpan& span) {
+    return span.first <= first && last.version <= span.last;
+  };
+  if (std::ranges::none_of(engine.held(), covers)) return false;
+  const Result<Header> own = engine.HeaderAt(last.version);
+  return own.ok() && *own == last;
+}
+
+Status ImportArchives(Engine& engine, const EngineOptions& options, Disk& disk, Runtime& runtime,
+                      const SessionMaker& new_session) {
+  TF_ASSIGN(const std::vector<FoundArchive> archives, FindArchives(disk, options.directory));
+  if (archives.empty()) return {};
+  const Identity identity{options.ledger, options.validators};
+  if (!engine.committed())
+    return Error(Code::kNotReady, "the engine has no version to import behind");
+  TF_TRY(CheckArchivesAreOwn(archives, identity));
+
+  Importer importer(engine, options, disk, runtime, new_session);
+  for (const FoundArchive& archive : archives) {
+    const Status imported = importer.Import(archive);
+    if (imported.ok()) continue;
+    return Error(imported.code(), "it keeps {}, and cannot import it now: {}", archive.directory,
+                 imported.message());
+  }
+  if (!engine.statistics().is_whole()) {
+    return Error(Code::kUnavailable, "it keeps {} until its own damage is mended",
+                 archives.front().directory);
+  }
+  TF_TRY(archives.front().attached ? engine.DropArchive() : RemoveArchive(options, disk, identity));
+  runtime.Log(Severity::kInfo,
+              fmt::format("sync: {} is no longer needed", archives.front().directory));
+  return {};
+}
+
+}  // namespace tallyfold

@@ -1,0 +1,29 @@
+#pragma once
+
+// Moves the archives of an earlier release (engine/history/archive.h) into the engine's own sealed
+// files. An archive may be the last copy of its versions, so it is only read, as the filler's
+// source, and needs no peer if it ends with a version that the engine holds.
+//
+//   crash during   the next call
+//   filling        resumes after the last batch that was published
+//   deleting       finds that the engine holds every version, and deletes the rest (H1)
+
+#include <functional>
+#include <memory>
+
+#include "sync/session.h"
+#include "tallyfold/engine.h"
+
+namespace tallyfold {
+
+using SessionMaker = std::function<std::shared_ptr<SyncSession>(Sources)>;
+
+// `options` are the engine's. Success means that no archive is left, or that the engine is deleting
+// them. Otherwise all are kept, and the error says why. The thread rules are FillHistory's.
+Status ImportArchives(Engine& engine, const EngineOptions& options, Disk& disk, Runtime& runtime,
+                      const SessionMaker& new_session);
+
+// Whether the engine holds every version from `first` to this header's, and has that header.
+bool HoldsUpTo(const Engine& engine, Version first, const Header& last);
+
+}  // namespace tallyfold
