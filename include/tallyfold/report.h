@@ -27,7 +27,6 @@ const std::vector<std::string>& StoreNames();
 // Committed bytes that are missing or fail their checks.
 struct Damage {
   // A store's name, or "state" or "ledger" if it is not known which of those stores is at fault.
-  // The archive's start with "archive/".
   std::string store;
   std::string cause;
   // The bytes, as far as they are known. A length of zero stands for the whole file.
@@ -74,6 +73,7 @@ struct SealedStatistics {
   std::uint64_t files = 0;
   std::uint64_t disk_bytes = 0;
   std::uint64_t cold_bytes = 0;   // Those of them that are in the cold directory.
+  std::uint64_t older_bytes = 0;  // Those below its own floor, or set aside.
   std::uint64_t stray_files = 0;  // No catalog names them, so they are neither read nor deleted.
   std::uint64_t reads = 0;        // The answers that they have given since the last recovery.
   Status cold_error;              // Why the cold directory cannot be read, or takes no files.
@@ -121,9 +121,9 @@ struct EngineStatistics {
   std::vector<VersionSpan> held;       // As Engine::held.
   std::vector<VersionSpan> set_aside;  // See Engine::Discard.
   CommitPoint floor;
-  // It has an archive that it cannot open, which may hold any of the versions below `floor`.
+  // It has yet to import an earlier release's archive, which may hold any version below `floor`.
   bool archive_unopened = false;
-  CommitPoint own_floor;  // The floor without its archives.
+  CommitPoint own_floor;  // The floor without the older history below its last snapshot.
   std::vector<StoreStatistics> stores;
   std::uint64_t disk_bytes = 0;
   std::uint64_t key_count = 0;  // An estimate.

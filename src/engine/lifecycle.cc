@@ -7,6 +7,7 @@
 #include "disk/files.h"
 #include "engine/directory/folders.h"
 #include "engine/directory/restore_record.h"
+#include "engine/history/archive.h"
 #include "engine/history/at_stake.h"
 #include "engine/history/set_aside.h"
 #include "engine/repair/frame_source.h"
@@ -244,12 +245,15 @@ Status Lifecycle::BeginSession(const RecoveryRequest& request) {
 Status Lifecycle::DropArchive() {
   const std::lock_guard restart_lock(restart_mutex_);
   TF_ASSIGN(Session* const session, Writable(Phase::kLive));
-  if (gate_->marker()->archive == ArchiveState::kAttached) {
-    TF_ASSIGN(const auto archives, FindArchives(site_->disk, site_->options.directory));
-    TF_TRY(CheckArchivesAreOwn(archives, site_->identity()));
-  }
-  TF_TRY(session->committer->Amend([](OverallMarker& marker) {
-    if (marker.archive == ArchiveState::kAttached) marker.archive = ArchiveState::kDropped;
+  if (gate_->marker()->archive != ArchiveState::kAttached) return {};
+  TF_ASSIGN(const auto archives, FindArchives(site_->disk, site_->options.directory));
+  TF_TRY(CheckArchivesAreOwn(archives, site_->identity()));
+  // Calling one dropped that is not there would delete it if it came back in time.
+  const bool is_there = (!archives.empty() && archives.front().marker) ||
+                        ArchiveHoldsData(ArchiveOptions(site_->options), site_->disk);
+  TF_TRY(session->committer->Amend([&](OverallMarker& marker) {
+    if (marker.archive == ArchiveState::kAttached)
+      marker.archive = is_there ? ArchiveState::kDropped : ArchiveState::kNone;
   }));
   const std::lock_guard lock(mutex_);
   if (session->upkeep != nullptr) session->upkeep->Wake();

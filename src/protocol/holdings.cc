@@ -54,9 +54,9 @@ VersionRange Needed(const Stake& stake, std::span<const NamedHolding> peers) {
 // As above, and also if the peer has not shown the same history.
 std::string Shortcoming(const Stake& stake, const NamedHolding& peer, const VersionRange& needed) {
   std::string shortcoming = Shortcoming(peer.holding, needed);
-  if (!shortcoming.empty() || stake.kind != Stake::Kind::kVersions || peer.header == stake.header) {
-    return shortcoming;
-  }
+  if (!shortcoming.empty() || stake.kind != Stake::Kind::kVersions) return shortcoming;
+  const Hash wanted = stake.header_hash.value_or(HeaderHash(stake.header));
+  if (peer.header && HeaderHash(*peer.header) == wanted) return {};
   return fmt::format("{} version {}",
                      peer.header ? "has another history at" : "did not show its header of",
                      Number(stake.header.version));

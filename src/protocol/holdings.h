@@ -70,6 +70,7 @@ struct Stake {
   // Of the last of them, or of a later version. After a ledger has gone back, the same numbers may
   // stand for another history, and only the header tells.
   Header header;
+  std::optional<Hash> header_hash;  // If set, it stands for all of that header but its version.
 };
 Stake StakeOf(CommitPoint floor, const std::optional<Committed>& committed);
 

@@ -94,7 +94,8 @@ struct HistoryStatus {
   // What it lacks and should hold, oldest first, and why it is not fetching that.
   std::vector<VersionRange> gaps;
   std::string obstacle;
-  std::uint64_t paused_bytes = 0;  // Of an archive that it is not importing.
+  std::vector<VersionSpan> set_aside;  // As in EngineStatistics.
+  std::uint64_t paused_bytes = 0;      // Of an archive that it is not importing.
   // From version 0 on, among the members that it has heard of lately, itself included.
   std::vector<HeldRange> ranges;
   std::size_t members = 0;

@@ -161,6 +161,7 @@ HistoryStatus Protocol::DescribeHistory() const {
                         .members = holdings.size(),
                         .leases = storage_.lease_holders()};
   history.paused_bytes = storage_.paused_bytes();
+  if (storage_.engine() != nullptr) history.set_aside = storage_.engine()->statistics().set_aside;
   history.gaps = history.own.Gaps(/*keeps_all=*/!context_.options.engine.prunes());
   if (!history.gaps.empty() || history.paused_bytes > 0)
     history.obstacle = storage_.backfill_obstacle();

@@ -246,7 +246,8 @@ Status Resync(const AdminArguments& arguments) {
   }
   const std::string consequence = fmt::format(
       "This deletes all state and history that {} holds in {}{}, and any halt record. It keeps its "
-      "keys, its vote log and any archive, and serves nothing until it has synced from its peers.",
+      "keys, its vote log and its older history, and serves nothing until it has synced from its "
+      "peers.",
       node.name(), node.where(), arguments.last_copy ? ", even if no peer has a copy" : "");
   std::string pause;
   if (const std::optional<std::string> why =
@@ -317,9 +318,10 @@ void AddAdminCommands(Command program) {
                  "Go ahead even if no peer keeps the history that this deletes");
 
   Command history = program.Group("history", "Manage a node's older history");
-  Command drop = history.Subcommand("drop", "Delete an archive that a running node does not serve");
+  Command drop = history.Subcommand("drop", "Delete a running node's history below a gap");
   const std::shared_ptr<AdminArguments> drop_arguments = Declare(drop, DropHistory);
-  drop.AddFlag("--attached", drop_arguments->attached, "Delete those that it serves too");
+  drop.AddFlag("--attached", drop_arguments->attached,
+               "Delete all that lies below its last snapshot");
   drop.AddFlag("--yes", drop_arguments->yes, "Do not ask");
   drop.AddFlag("--last-copy", drop_arguments->last_copy,
                "Go ahead even if no peer keeps the history that this deletes");

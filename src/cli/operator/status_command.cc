@@ -178,6 +178,8 @@ Lines Detail(const v1::NodeStatus& status, const Activity& activity) {
     add("leased by", fmt::format("{}: from version {}", holder, version));
   }
   for (const v1::VersionRange& range : history.older()) add("also holds", RangeText(range));
+  for (const v1::VersionRange& range : history.set_aside())
+    add("set aside", RangeText(range) + ", until shown to be of this history");
   const std::string why = status.has_backfill() ? SyncText(status.backfill()) : history.obstacle();
   const std::string because = why.empty() ? "" : ": " + why;
   std::string gaps;

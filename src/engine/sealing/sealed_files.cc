@@ -149,6 +149,7 @@ SealedStatistics SealedFiles::Statistics(Version floor) const {
   if (point > floor) statistics.point = point;
   for (const sealed::ListedFile& file : catalog->listed()) {
     statistics.disk_bytes += file.file_bytes;
+    if (file.range != sealed::kLiveRange) statistics.older_bytes += file.file_bytes;
     if (file.is_cold()) statistics.cold_bytes += file.file_bytes;
   }
   return statistics;

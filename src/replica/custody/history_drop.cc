@@ -65,12 +65,14 @@ void HistoryDrop::Drive(Time now) {
 // The peers may have taken hours, in which a resync has run or another volume has been mounted.
 Status HistoryDrop::CarryOut(const Plan& plan) {
   TF_ASSIGN(const Plan now, Survey(plan.request));
-  const auto same_header = [](const Stake& a, const Stake& b) { return a.header == b.header; };
-  if (now.outermost.attached != plan.outermost.attached || now.description != plan.description ||
+  const auto same_header = [](const Stake& a, const Stake& b) {
+    return a.header == b.header && a.header_hash == b.header_hash;
+  };
+  if (now.description != plan.description ||
       !std::ranges::equal(now.stakes, plan.stakes, same_header)) {
-    return Error(Code::kCancelled, "its archives changed meanwhile, so it has dropped nothing");
+    return Error(Code::kCancelled, "its history changed meanwhile, so it has dropped nothing");
   }
-  return storage_.DropArchive(plan.outermost);
+  return storage_.DropHistory(now.archive, now.ranges_below);
 }
 
 void HistoryDrop::Cancel(const Status& cause) {
@@ -90,15 +92,48 @@ void HistoryDrop::End(const Done& done, Result<std::string> outcome) {
 }
 
 Result<HistoryDrop::Plan> HistoryDrop::Survey(DropRequest request) const {
+  TF_TRY(storage_.CheckDirectory());
+  Plan plan{.request = request};
+  TF_TRY(AddArchives(plan));
+  TF_TRY(AddRanges(plan));
+  if (plan.stakes.empty()) {
+    return Error(Code::kNotFound, "{} has no older history{}", context_.options.engine.directory,
+                 request.attached ? "" : " but any that joins the rest, which takes --attached");
+  }
+  if (request.last_copy) plan.stakes = {Stake{Stake::Kind::kNothing}};
+  return plan;
+}
+
+Status HistoryDrop::AddRanges(Plan& plan) const {
+  TF_ASSIGN(const MarkerFiles files,
+            MarkerFiles::Read(context_.disk, context_.options.engine.directory));
+  if (!files.found()) return {};
+  const OverallMarker& marker = *files.found();
+  const Version below = plan.request.attached || !marker.commit_point()
+                            ? Version{UINT64_MAX}
+                            : marker.held().back().first;
+  for (const auto* const ranges : {&marker.older, &marker.set_aside}) {
+    for (const OlderRange& range : *ranges) {
+      if (range.last >= below) continue;
+      plan.ranges_below = below;
+      plan.stakes.push_back({.kind = Stake::Kind::kVersions,
+                             .versions = {range.first, range.last},
+                             .header = {.version = range.last},
+                             .header_hash = range.last_header});
+      if (!plan.description.empty()) plan.description += " and ";
+      plan.description += RangeText(plan.stakes.back().versions);
+    }
+  }
+  return {};
+}
+
+Status HistoryDrop::AddArchives(Plan& plan) const {
+  const DropRequest& request = plan.request;
   Disk& disk = context_.disk;
   const std::string& directory = context_.options.engine.directory;
-  TF_TRY(storage_.CheckDirectory());
   TF_ASSIGN(const std::vector<FoundArchive> archives,
             (request.attached ? FindArchives : FindUnattachedArchives)(disk, directory));
-  if (archives.empty()) {
-    return Error(Code::kNotFound, "{} has no archive{}", directory,
-                 request.attached ? "" : " but any that it serves, which takes --attached");
-  }
+  if (archives.empty()) return {};
   if (request.attached) {
     const auto empty_volume = request.last_copy ? EmptyVolume::kIsNew : EmptyVolume::kMayBeAway;
     TF_TRY(CheckArchivesArePresent(disk, directory, empty_volume));
@@ -106,17 +141,17 @@ Result<HistoryDrop::Plan> HistoryDrop::Survey(DropRequest request) const {
   const Genesis& genesis = context_.options.genesis;
   TF_TRY(CheckArchivesAreOwn(archives, {genesis.LedgerHash(), genesis.ValidatorsHash()}));
 
-  Plan plan{.request = request, .outermost = archives.front()};
+  plan.archive = archives.front();
   std::vector<std::string> contents;
   for (const FoundArchive& archive : archives) {
-    plan.stakes.push_back(request.last_copy ? Stake{Stake::Kind::kNothing} : StakeIn(archive));
+    plan.stakes.push_back(StakeIn(archive));
     contents.push_back(ContentsOf(archive));
   }
-  const Result<std::uint64_t> bytes = ArchiveBytes(disk, plan.outermost.directory);
+  const Result<std::uint64_t> bytes = ArchiveBytes(disk, plan.archive->directory);
   plan.description =
-      fmt::format("{} in {}{}", fmt::join(contents, " and "), plan.outermost.directory,
+      fmt::format("{} in {}{}", fmt::join(contents, " and "), plan.archive->directory,
                   bytes.ok() ? fmt::format(" ({})", FormatSize(*bytes)) : "");
-  return plan;
+  return {};
 }
 
 }  // namespace tallyfold::replica

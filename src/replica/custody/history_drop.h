@@ -1,14 +1,13 @@
 #pragma once
 
-// An operator's `history drop`, the only command that deletes an archive (H1).
+// An operator's `history drop`, the only command that deletes older history (H1).
 //
 //   step       the node                                          after a crash
 //   surveying  stops filling in, and tells its peers that it     the command is forgotten
 //              is discarding
 //   checking   asks them who keeps what it would delete          the same
-//   deleting   gives attached archives up in its marker, and     the next start deletes those.
-//   Peers
-//              then unlinks the files                            never counted on the others
+//   deleting   gives the history up in its marker, and then      the next start deletes them
+//              unlinks the files
 //
 // No step takes disk space.
 
@@ -42,7 +41,8 @@ class HistoryDrop {
  private:
   struct Plan {
     DropRequest request;
-    FoundArchive outermost;
+    std::optional<FoundArchive> archive;  // The outermost that goes.
+    CommitPoint ranges_below;             // As for Engine::DropOlder, if any range goes.
     std::vector<Stake> stakes;
     std::string description;
   };
@@ -52,8 +52,10 @@ class HistoryDrop {
     DiscardCheck check;
   };
 
-  // These three run off the loop.
+  // These run off the loop.
   Result<Plan> Survey(DropRequest request) const;
+  Status AddArchives(Plan& plan) const;
+  Status AddRanges(Plan& plan) const;
   Status CarryOut(const Plan& plan);
   void End(const Done& done, Result<std::string> outcome);
 

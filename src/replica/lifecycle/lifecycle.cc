@@ -92,6 +92,8 @@ void Lifecycle::Drive(Time now) {
     Apply(event::Tick{});
   }
   if (Is<state::Serving>()) Settle(now);
+  if (IsRunning(state_) && !drop_.under_way() && !std::exchange(has_run_, true))
+    jobs_.Post([this] { storage_.BeginImport(); });
   storage_.SetSharing(IsOpen(state_) && !halt());
 }
 
@@ -437,7 +439,7 @@ void Lifecycle::Do(const action::HaltAsDamaged& action) {
 }
 
 // After it has caught up, and again whenever some member holds history that it lacks, or
-// it has an archive that a window may have passed.
+// it has an earlier release's archive.
 void Lifecycle::Settle(Time now) {
   if (now < settle_at_ || drop_.under_way() || !census_.IsInformed(now)) return;
   const bool first = settle_at_ == Time::min();
@@ -446,7 +448,7 @@ void Lifecycle::Settle(Time now) {
     return member.versions && member.versions->first < floor;
   };
   const std::vector<Holding> holdings = census_.Holdings();
-  if (!first && storage_.paused_bytes() == 0 && !storage_.HasLostRecords() &&
+  if (!first && !storage_.HasArchive() && !storage_.HasLostRecords() &&
       std::ranges::none_of(holdings, reaches_lower))
     return;
   jobs_.Post([this, peers = context_.LikelySources()] { storage_.Settle(peers); });

@@ -145,6 +145,7 @@ class Lifecycle {
   bool is_whole_ = false;  // At the last inspection.
   Time inspect_at_ = Time::min();
   Time make_room_at_ = Time::min();
+  bool has_run_ = false;
   Time settle_at_ = Time::min();
   EventLoop jobs_;
   HistoryDrop drop_{context_, census_, storage_, jobs_};

@@ -12,6 +12,7 @@
 #include "replica/lifecycle/restored_node.h"
 #include "replica/lifecycle/resync_request.h"
 #include "settlement/ledger_view.h"
+#include "sync/archive_import.h"
 #include "sync/bridge.h"
 #include "sync/filler.h"
 #include "sync/genesis_repair.h"
@@ -95,6 +96,10 @@ std::string Storage::backfill_obstacle() const {
 
 bool Storage::HasLostRecords() const {
   return std::ranges::any_of(engine()->statistics().lost_history, &LostHistory::MayNeedPeers);
+}
+
+bool Storage::HasArchive() const {
+  return paused_bytes_ > 0 || engine()->statistics().archive_unopened;
 }
 
 void Storage::Cancel(bool for_good) {
@@ -250,6 +255,7 @@ void Storage::Settle(std::vector<NodeId> peers) {
   lock.unlock();
   if (finished) finished->ReleaseLease();
   ExpireArchives();
+  if (!backfilling && HasArchive()) return StartBackfill();
   // All that a node with a window keeps from below its floor is the proof of version 0.
   const bool lacks_older = !backfilling && engine()->floor() > Version{0} &&
                            (!options_.prunes() || engine()->held().size() > 1 ||
@@ -257,35 +263,48 @@ void Storage::Settle(std::vector<NodeId> peers) {
   if (backfilling ||
       !(lacks_older || HasLostRecords() || !engine()->statistics().set_aside.empty()))
     return;
+  StartBackfill();
+}
 
+void Storage::BeginImport() {
+  if (backfill_thread_ == nullptr && engine()->statistics().archive_unopened) StartBackfill();
+}
+
+void Storage::StartBackfill() {
   StopBackfill();
-  lock.lock();
-  backfill_cancelled_ = false;
-  lock.unlock();
+  {
+    const std::lock_guard lock(mutex_);
+    backfill_cancelled_ = false;
+  }
   backfill_thread_ = context_.runtime.Spawn("backfill", [this] { RunBackfill(); });
 }
 
-Status Storage::DropArchive(const FoundArchive& archive) {
+Status Storage::DropHistory(const std::optional<FoundArchive>& archive, CommitPoint ranges_below) {
   TF_TRY(CheckDirectory());
+  if (engine() == nullptr && (ranges_below || archive->attached)) {
+    return Error(Code::kNotReady,
+                 "its stores are not open, so the history that they list must stay");
+  }
   // A full disk may keep the engine from opening, which would have made these two checks (H7).
   std::unique_ptr<DirectoryLock> lock;
   if (engine() == nullptr) {
     TF_ASSIGN(lock, context_.disk.Lock(options_.directory));
     TF_TRY(VisitDirectory(options_, context_.disk, context_.runtime).status());
   }
-  const Result<std::uint64_t> bytes = ArchiveBytes(context_.disk, archive.directory);
-  if (!archive.attached) {
-    TF_TRY(RemoveArchive({.directory = archive.holder}, context_.disk,
-                         {options_.ledger, options_.validators}));
-  } else if (engine() == nullptr || engine()->statistics().own_floor <= Version{0}) {
-    return Error(Code::kNotReady, "its stores are not open, so an attached archive must stay");
-  } else {
-    TF_TRY(engine()->DropArchive());
+  std::uint64_t bytes = 0;
+  if (archive) {
+    TF_TRY(archive->attached ? engine()->DropArchive()
+                             : RemoveArchive({.directory = archive->holder}, context_.disk,
+                                             {options_.ledger, options_.validators}));
   }
-  dropped_bytes_ = bytes.ok() ? *bytes : 0;
+  if (ranges_below) {
+    bytes = engine()->statistics().sealed.older_bytes;
+    TF_TRY(engine()->DropOlder(*ranges_below));
+  }
+  dropped_bytes_ = bytes;
   postponements_ = 0;
   backfill_at_ = Time::min();
-  paused_bytes_ = 0;
+  MeasurePausedArchive();
   const std::lock_guard obstacle_lock(mutex_);
   backfill_obstacle_.clear();
   return {};
@@ -307,7 +326,7 @@ void Storage::MeasurePausedArchive() {
     paused_bytes_ = 0;
     return;
   }
-  const auto archives = FindUnattachedArchives(context_.disk, options_.directory);
+  const auto archives = FindArchives(context_.disk, options_.directory);
   if (!archives.ok()) return;
   const Result<std::uint64_t> bytes =
       archives->empty() ? std::uint64_t{0}
@@ -315,15 +334,13 @@ void Storage::MeasurePausedArchive() {
   if (bytes.ok()) paused_bytes_ = *bytes;
 }
 
-Storage::Session Storage::NewSession(Session& slot, const std::vector<NodeId>& peers,
-                                     std::uint64_t memory_bytes, std::size_t requests,
-                                     int patience) {
+Storage::Session Storage::NewSession(Session& slot, Sources sources, std::uint64_t memory_bytes,
+                                     std::size_t requests, int patience) {
   SyncOptions options{.memory_bytes = memory_bytes, .requests = requests};
   if (&slot == &sync_) options.may_renew = [this] { return advancing_.load(); };
   options.pool.first_timeout = 4 * context_.timing.takeover;
   options.pool.patience = patience * context_.timing.takeover;
-  Session session = std::make_shared<SyncSession>(
-      context_.runtime, PeerSources(context_.messenger.transport(), peers), options);
+  Session session = std::make_shared<SyncSession>(context_.runtime, std::move(sources), options);
 
   Session replaced;  // Destroying a session may block.
   const std::lock_guard lock(mutex_);
@@ -333,8 +350,9 @@ Storage::Session Storage::NewSession(Session& slot, const std::vector<NodeId>& p
 }
 
 Storage::Session Storage::NewSyncSession(const std::vector<NodeId>& peers, int patience) {
-  return NewSession(sync_, peers, options_.memory_bytes / 4,
-                    std::clamp<std::size_t>(2 * options_.threads, 2, 32), patience);
+  return NewSession(sync_, PeerSources(context_.messenger.transport(), peers),
+                    options_.memory_bytes / 4, std::clamp<std::size_t>(2 * options_.threads, 2, 32),
+                    patience);
 }
 
 Status Storage::CheckSnapshot(const Committed& committed) const {
@@ -356,9 +374,8 @@ void Storage::RunBackfill() {
   std::unique_lock lock(mutex_);
   Time due = std::max(backfill_at_, context_.runtime.Now());
   while (!backfill_ended_->WaitUntil(lock, due, [this] { return backfill_cancelled_; })) {
-    const std::vector<NodeId> peers = backfill_peers_;
     lock.unlock();
-    const Status status = TryBackfill(peers);
+    const Status status = ImportAndFetch();
     const bool falls_short = status.ok() && !options_.prunes() && engine()->floor() > Version{0};
     const std::string obstacle(falls_short ? kNoSource : status.message());
     const bool cancelled = status.code() == Code::kCancelled;
@@ -375,8 +392,37 @@ void Storage::RunBackfill() {
   lock.unlock();               // Destroying a session may block.
 }
 
+Status Storage::ImportArchives() {
+  if (!HasArchive()) return {};
+  const auto new_session = [this](Sources archive) {
+    paused_bytes_ = 0;
+    return NewSession(backfill_, std::move(archive), options_.memory_bytes / 32, 2, kShortPatience);
+  };
+  Status imported =
+      tallyfold::ImportArchives(*engine(), options_, context_.disk, context_.runtime, new_session);
+  MeasurePausedArchive();
+  return imported;
+}
+
+// Peers may give what the archive has lost, or the versions that lie between it and the floor.
+Status Storage::ImportAndFetch() {
+  Status imported = ImportArchives();
+  std::unique_lock lock(mutex_);
+  const std::optional<std::vector<NodeId>> peers = backfill_peers_;
+  lock.unlock();
+  if (!peers || imported.code() == Code::kCancelled) return imported;
+  const std::vector<VersionSpan> held = engine()->held();
+  const CommitPoint floor = engine()->floor();
+  Status fetched = TryBackfill(*peers);
+  if (imported.ok() || fetched.code() == Code::kCancelled) return fetched;
+  if (engine()->floor() != floor || engine()->held().size() != held.size())
+    imported = ImportArchives();
+  return imported.ok() ? fetched : imported;
+}
+
 Status Storage::TryBackfill(const std::vector<NodeId>& peers) {
-  const Session session = NewSession(backfill_, peers, options_.memory_bytes / 32, 2, kPatience);
+  const Session session = NewSession(backfill_, PeerSources(context_.messenger.transport(), peers),
+                                     options_.memory_bytes / 32, 2, kPatience);
   Status mended;
   if (OpeningProofIsDamaged(context_.disk, options_.directory)) {
     mended = FetchOpeningAgain(*engine(), *session);

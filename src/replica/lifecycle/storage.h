@@ -50,11 +50,13 @@ class Storage {
   SyncProgress backfill_progress() const;
   // Why it is not fetching the history below its floor. Empty while it is, or is about to.
   std::string backfill_obstacle() const;
+  // Whether it has an archive to import. The engine is open.
+  bool HasArchive() const;
   // Whether it has sealed records to fetch again. The engine is open.
   bool HasLostRecords() const;
   // False for a while after an attempt has failed.
   bool can_set_aside(Time now) const { return now >= set_aside_at_.load(); }
-  // The size of an archive that is neither attached nor growing.
+  // The size of an earlier release's archive, unless that is being imported.
   std::uint64_t paused_bytes() const { return paused_bytes_.load(); }
   // Ends any job that is waiting for peers. Cancel(true) also ends a repair, and later jobs end at
   // once.
@@ -87,15 +89,17 @@ class Storage {
   void Settle(std::vector<NodeId> peers);
   // Until the next call to Settle.
   void StopBackfill();
-  // Carries out an operator's drop of this archive and those inside it.
-  Status DropArchive(const FoundArchive& archive);
+  // Starts to import an earlier release's archive, which peers may need before it has caught up.
+  void BeginImport();
+  // Carries out an operator's drop of this archive, those inside it, and these older ranges.
+  Status DropHistory(const std::optional<FoundArchive>& archive, CommitPoint ranges_below);
 
  private:
   using Session = std::shared_ptr<SyncSession>;
 
   // Puts a new session in `slot`, where Cancel and the progress reports find it. Its patience with
   // silent peers counts takeover times.
-  Session NewSession(Session& slot, const std::vector<NodeId>& peers, std::uint64_t memory_bytes,
+  Session NewSession(Session& slot, Sources sources, std::uint64_t memory_bytes,
                      std::size_t requests, int patience);
   Session NewSyncSession(const std::vector<NodeId>& peers, int patience);
   Status CheckSnapshot(const Committed& committed) const;
@@ -103,7 +107,10 @@ class Storage {
   Status SetAside();
   void ExpireArchives();
   void MeasurePausedArchive();
+  Status ImportArchives();
+  void StartBackfill();
   void RunBackfill();
+  Status ImportAndFetch();
   Status TryBackfill(const std::vector<NodeId>& peers);
   void PostponeBackfill();
   void CancelBackfill();  // Needs mutex_.
@@ -128,7 +135,7 @@ class Storage {
   Session sync_;
   Session backfill_;
   std::string backfill_obstacle_;
-  std::vector<NodeId> backfill_peers_;
+  std::optional<std::vector<NodeId>> backfill_peers_;  // Empty until it has settled.
   bool backfill_cancelled_ = false;
   const std::unique_ptr<Condition> backfill_ended_;
   std::unique_ptr<Thread> backfill_thread_;

@@ -56,6 +56,8 @@ void ToMessage(const HistoryStatus& history, v1::HistoryStatus& out) {
   out.set_custody(static_cast<v1::HistoryStatus::Custody>(history.own.custody));
   for (const VersionRange& range : history.own.older) ToMessage(range, *out.add_older());
   for (const VersionRange& gap : history.gaps) ToMessage(gap, *out.add_gaps());
+  for (const auto& [first, last] : history.set_aside)
+    ToMessage(VersionRange{first, last}, *out.add_set_aside());
   if (!history.gaps.empty()) {
     ToMessage(VersionRange{history.gaps.front().first, history.gaps.back().last},
               *out.mutable_missing());
