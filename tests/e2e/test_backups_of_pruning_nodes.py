@@ -4,9 +4,8 @@ import itertools
 import shutil
 
 import pytest
-from harness import MISMATCH, UNAVAILABLE, open_account, tallyfold, wait_for
+from harness import MISMATCH, open_account, tallyfold, wait_for
 from saved_data import unpack
-from test_sync import wipe
 
 CORRUPT = 10
 NAMES = map(str, itertools.count())
@@ -130,24 +129,6 @@ def test_a_gap_since_the_last_permits_is_joined(make_cluster, tmp_path):
     cluster.down()
     create = ("backup", "create", "--data", cluster.directory / "v0/data", "--to", backups)
     assert "are not backed up" in tallyfold(*create, code=None).stderr
-
-
-def test_versions_in_an_archive_that_is_away_are_not_called_pruned(make_cluster, tmp_path):
-    cluster, backups = make_cluster(validators=1, followers=1), tmp_path / "backups"
-    commit(cluster)
-    cluster.run("backup", "create", "--to", backups)
-    cluster.submit([[open_account(next(NAMES), 1)] for _ in range(100)], "--as-blocks")
-    wipe(cluster, "f0")
-    cluster.start("f0")
-    data = cluster.directory / "f0/data"
-    wait_for(lambda: "history now reaches back to version 0" in cluster.log("f0"), "the archive")
-    cluster.stop("f0")
-    (data / "archive").rename(tmp_path / "away")
-    create = ("backup", "create", "--data", data, "--to", backups)
-    assert "--since 2" in tallyfold(*create, code=UNAVAILABLE).stderr
-    (tmp_path / "away").rename(data / "archive")
-    tallyfold(*create, "--since", 2)
-    tallyfold("restore", "--from", backups, "--data", tmp_path / "restored", "--version", 50)
 
 
 def interrupt_last(backups):

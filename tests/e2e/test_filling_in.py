@@ -9,7 +9,7 @@ import pytest
 from harness import BINARY, wait_for
 from test_history import await_pruning, edit
 from test_readers import MIB, SANITIZED
-from test_sync import data_of, floor_of, open_accounts, pay_bob, status_of, wipe
+from test_sync import data_of, floor_of, make_gap, open_accounts, pay_bob, status_of, wipe
 
 
 def puts(keys, value_bytes):
@@ -51,12 +51,12 @@ def test_a_disk_that_was_full_for_a_moment_does_not_end_the_filling_in(make_clus
     open_accounts(cluster)
     pay_bob(cluster, 300)
     last = cluster.converge()["version"]
-    cluster.fault("f0", "hold op=create path=/archive")
-    cluster.run("resync", "--node", "f0", "--yes")
-    wait_for(lambda: floor_of(cluster, "f0") == last, "f0 to sync")
-    cluster.fault("f0", "fail op=write path=archive/events error=full")
+    make_gap(cluster, "f0")
+    assert floor_of(cluster, "f0") == last
+    cluster.fault("f0", "fail op=write path=.sealed error=full times=forever")
     cluster.fault("f0", "release")
     wait_for(lambda: "space that commits need" in cluster.log("f0"), "the write to fail")
+    cluster.fault("f0", "clear")
     wait_for(lambda: floor_of(cluster, "f0") == 0, "the older history")
 
 
@@ -72,9 +72,8 @@ def test_the_cache_gives_way_to_a_large_block_of_older_history(make_cluster):
     cluster.stop("f0")
     cluster.start("f0")
     cluster.wait_for_state("f0", "serving")
-    cluster.fault("f0", "hold op=create path=/archive")
-    cluster.run("resync", "--node", "f0", "--yes")
-    wait_for(lambda: floor_of(cluster, "f0") == last, "f0 to sync")
+    make_gap(cluster, "f0")
+    assert floor_of(cluster, "f0") == last
     cluster.wait_for_state("f0", "serving")
     load = ("--rate", 2000, "--read-rate", 20_000, "--seconds", 9, "--skew", "uniform", "--quiet")
     cluster.run("load", "--node", "f0", *load)

@@ -13,7 +13,7 @@ import json
 import shutil
 
 import pytest
-from harness import LOCKED, tallyfold, transfer
+from harness import LOCKED, tallyfold, transfer, wait_for
 from saved_data import checksum, formats_of, inspect, install, network_of, unpack
 from test_folder_owners import adopt_as_told
 from test_volumes import files_in
@@ -47,6 +47,7 @@ def test_a_network_goes_on_with_no_adoption(saved, make_cluster):
     network.up()
     assert network.converge()["state_root"] == ledger["state_root"]
     assert network.submit([[transfer("alice", "bob", 1)]])[0]["version"] == 76
+    wait_for(lambda: not (network.directory / "f0/data/archive").exists(), "the import")
     for name in members:
         assert network.balance("bob", "--node", name) == 75
         assert network.balance("bob", "--node", name, "--version", 10) == 9

@@ -4,9 +4,10 @@ import re
 import shutil
 
 import pytest
-from harness import DENIED, MISMATCH, NOT_READY, spawn, tallyfold, wait_for
+from harness import DENIED, MISMATCH, NOT_READY, PRUNED, spawn, tallyfold, wait_for
+from saved_data import inspect
 from test_monitoring import fetch
-from test_sync import data_of, floor_of, open_accounts, pay_bob, status_of, wipe
+from test_sync import data_of, floor_of, make_gap, open_accounts, pay_bob, status_of, wipe
 
 
 def edit(path, pattern, replacement):
@@ -15,12 +16,14 @@ def edit(path, pattern, replacement):
     path.write_text(text)
 
 
-def with_keepers(make_cluster, *keepers, sealing=True):
+def with_keepers(make_cluster, *keepers, sealing=True, followers=0):
     """A cluster in which all the other validators retain 20 versions.
 
     A keeper that has sealed a version can mend its records with no peer.
     """
-    cluster = make_cluster("--retain", 20, "--segment-size", "64KiB")
+    cluster = make_cluster(
+        "--retain", 20, "--segment-size", "64KiB", "--allow-faults", followers=followers
+    )
     for name in keepers:
         cluster.stop(name)
         setting = "" if sealing else 'seal_interval = "1h"'
@@ -59,38 +62,63 @@ def test_a_flipped_bit_costs_the_only_keeper_one_version(make_cluster):
     cluster.run("transaction", first + 79, 0, "--prove", "--node", "v0")
 
 
-def test_a_keeper_behind_its_peers_floors_waits_for_its_operator(make_cluster, tmp_path):
-    cluster = with_keepers(make_cluster, "v0")
+def test_a_keeper_that_was_away_keeps_its_history_and_fills_its_gap(make_cluster, tmp_path):
+    cluster = with_keepers(make_cluster, "v0", "f0", followers=1)
+    pay_bob(cluster, 9)
     cluster.converge()
     cluster.stop("v0")
-    pay_bob(cluster, 200)
-    await_pruning(cluster, 100)
+    for _ in range(10):
+        last = pay_bob(cluster, 10) + 9
+        wait_for(lambda last=last: cluster.nodes()["f0"]["version"] >= last, "f0 to keep up")
+    await_pruning(cluster, 60)
+    cluster.stop("f0")
     cluster.start("v0")
-    cluster.wait_for_state("v0", "stranded")
-    assert "resync --last-copy" in cluster.nodes()["v0"]["reason"]
-    assert floor_of(cluster, "v0") == 0
+    cluster.wait_for_state("v0", "serving")
+    assert cluster.balance("bob", "--node", "v0") == 109
+    shown = cluster.run("status", "--node", "v0").stdout
+    assert re.search(r"^set aside +versions 0 to 10,", shown, re.MULTILINE)
+    assert re.search(r"^missing +versions 0 to", shown, re.MULTILINE)
+    cluster.run("get", "account", "bob", "--node", "v0", "--version", 30, code=PRUNED)
+    refused = cluster.run("history", "drop", "--node", "v0", "--yes", code=DENIED)
+    assert "versions 0 to 10" in refused.stderr
 
-    assert "versions 0 to 1" in resync(cluster, "v0", code=DENIED).stderr
+    cluster.fault("v0", "fail op=create path=.sealed error=full times=forever")
+    cluster.start("f0")
+    older = wait_for(lambda: status_of(cluster, "v0")["history"]["older"], "the bridge")
+    assert [(int(held["first"]), int(held["last"])) for held in older] == [(0, 10)]
+    assert int(status_of(cluster, "v0")["history"]["gaps"][0]["first"]) == 11
+    assert inspect(data_of(cluster, "v0"))["held"][0] == {"first": 0, "last": 10}
+    assert cluster.balance("bob", "--node", "v0", "--version", 5) == 4
+    assert cluster.balance("bob", "--version", 30) == 29
+
+    cluster.fault("v0", "clear")
+    wait_for(lambda: floor_of(cluster, "v0") == 0, "the gap to close")
+    for version in (5, 11, 30):
+        assert cluster.balance("bob", "--node", "v0", "--version", version) == version - 1
+        cluster.run("transaction", version, 0, "--prove", "--node", "v0")
     cluster.stop("v0")
-    assert "v1 prunes" in resync(cluster, "v0", code=DENIED).stderr
-    kept = ("--data", data_of(cluster, "v0"), "--since", 0, "--to", tmp_path / "backup")
-    tallyfold("backup", "create", *kept)
-    resync(cluster, "v0", "--last-copy")
-    cluster.start("v0")
-    cluster.converge()
-    assert cluster.balance("bob", "--node", "v0") == 200
+    assert "versions 0 to 110" in tallyfold("verify", "--data", data_of(cluster, "v0")).stdout
+    tallyfold(
+        "backup",
+        "create",
+        "--data",
+        data_of(cluster, "v0"),
+        "--since",
+        0,
+        "--to",
+        tmp_path / "backup",
+    )
+    tallyfold("restore", "--from", tmp_path / "backup", "--data", tmp_path / "old", "--version", 30)
 
 
-def test_resyncs_in_turn_stop_at_the_last_copy_and_status_shows_it(make_cluster):
+def test_discards_in_turn_stop_at_the_last_copy_and_status_shows_it(make_cluster):
     cluster = make_cluster("--allow-faults")
     open_accounts(cluster)
     pay_bob(cluster, 80)
     last = cluster.converge()["version"]
     for name in ("v0", "v1", "v2"):
-        cluster.fault(name, "hold op=write path=/archive/")
-        resync(cluster, name)
-        wait_for(lambda name=name: floor_of(cluster, name) == last, f"{name} to sync")
-        cluster.wait_for_state(name, "serving")
+        make_gap(cluster, name)
+        assert floor_of(cluster, name) == last
     assert f"versions 0 to {last}" in resync(cluster, "v3", code=DENIED).stderr
 
     def metrics():
@@ -130,13 +158,12 @@ def test_filling_in_history_leaves_a_small_disk_to_the_commits(cluster):
     open_accounts(cluster)
     pay_bob(cluster, 300)
     last = cluster.converge()["version"]
-    whole_bytes = int(status_of(cluster, "f0")["storage"]["disk_bytes"])
-    cluster.fault("f0", "hold op=create path=/archive")
-    resync(cluster, "f0")
-    wait_for(lambda: floor_of(cluster, "f0") == last, "f0 to sync")
-    cluster.wait_for_state("f0", "serving")
-    synced_bytes = sum(path.stat().st_size for path in data_of(cluster, "f0").rglob("*"))
-    cluster.fault("f0", f"quota bytes={synced_bytes + whole_bytes // 2}")
+    make_gap(cluster, "f0")
+    assert floor_of(cluster, "f0") == last
+    data = data_of(cluster, "f0")
+    wait_for(lambda: not any(data.glob("state_*/*.sealed")), "the dropped files to go")
+    synced_bytes = sum(path.stat().st_size for path in data.rglob("*"))
+    cluster.fault("f0", f"quota bytes={synced_bytes + (900 << 10)}")
     cluster.fault("f0", "release")
 
     def obstacle():
@@ -146,9 +173,6 @@ def test_filling_in_history_leaves_a_small_disk_to_the_commits(cluster):
     pay_bob(cluster, 3)
     cluster.converge()
     assert "history drop" in cluster.run("status", "--node", "f0").stdout
-    cluster.run("history", "drop", "--node", "f0", "--yes")
-    pay_bob(cluster, 20)
-    cluster.converge()
     assert "disk_full" not in cluster.log("f0")
     cluster.fault("f0", "quota")
     wait_for(lambda: floor_of(cluster, "f0") == 0, "the older history")

@@ -3,7 +3,6 @@
 import re
 import shutil
 
-import pytest
 from harness import DENIED, LOCKED, MISMATCH, NOT_FOUND, open_account, tallyfold, wait_for
 from test_sync import status_of
 
@@ -76,46 +75,6 @@ def test_a_lagging_follower_does_not_vouch_for_stores_that_cannot_be_read(make_c
     wait_for(lambda: cluster.nodes()["f0"]["version"] == 1, "f0 to open its stores")
     for command in (("resync",), ("restore", "--from", tmp_path / "backups")):
         cluster.run(*command, "--node", "v0", "--yes", code=DENIED)
-
-
-def test_an_archive_that_has_lost_its_markers_outlasts_a_restore(make_cluster, tmp_path):
-    cluster = make_cluster(validators=1, followers=1)
-    pay(cluster, "account", 100)
-    cluster.run("backup", "create", "--to", tmp_path / "backups")
-    cluster.run("resync", "--node", "f0", "--yes")
-    wait_for(lambda: "history now reaches back to version 0" in cluster.log("f0"), "the archive")
-    cluster.down()
-    for marker in cluster.directory.glob("f0/data/archive/marker.*"):
-        marker.unlink()
-    restore = ("restore", "--from", tmp_path / "backups", "--node", "f0", "--yes")
-    archived = sorted(cluster.directory.glob("f0/data/archive/*/*"))
-    cluster.run(*restore)
-    assert archived and sorted(cluster.directory.glob("f0/data/archive/*/*")) == archived
-
-
-@pytest.mark.parametrize("linked", ["before it is built", "afterwards", "only one store"])
-def test_a_drill_on_a_copy_spares_the_originals_linked_archive(make_cluster, tmp_path, linked):
-    cluster = make_cluster(validators=1, followers=1)
-    pay(cluster, "account", 100)
-    cluster.run("backup", "create", "--to", tmp_path / "backups")
-    data, cold = cluster.directory / "f0/data", tmp_path / "cold"
-    if linked == "before it is built":
-        cold.mkdir()
-        (data / "archive").symlink_to(cold)
-    cluster.run("resync", "--node", "f0", "--yes")
-    wait_for(lambda: "history now reaches back to version 0" in cluster.log("f0"), "the archive")
-    cluster.down()
-    if linked != "before it is built":
-        moved = data / ("archive" if linked == "afterwards" else "archive/events")
-        moved.rename(cold)
-        moved.symlink_to(cold)
-        cluster.up()
-        cluster.down()
-
-    shutil.copytree(data, tmp_path / "drill", symlinks=True)
-    restore = ("restore", "--from", tmp_path / "backups", "--yes", "--last-copy")
-    tallyfold(*restore, "--data", tmp_path / "drill", code=LOCKED)
-    assert "versions 0 to 100" in tallyfold("verify", "--data", data).stdout
 
 
 def test_a_copy_is_verified_by_its_own_stores_alone(make_cluster, tmp_path):

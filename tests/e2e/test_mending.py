@@ -5,7 +5,6 @@ import signal
 
 from control_group import memory_group
 from harness import (
-    DENIED,
     INVALID,
     LOCKED,
     PATIENCE_SECONDS,
@@ -15,8 +14,8 @@ from harness import (
     tallyfold,
     wait_for,
 )
-from test_history import await_pruning, edit, resync, with_keepers
-from test_sync import data_of, floor_of, open_accounts, pay_bob, status_of, wipe
+from test_history import await_pruning, edit, with_keepers
+from test_sync import data_of, floor_of, open_accounts, pay_bob, status_of
 from test_volumes import add_below, mount  # noqa: F401
 
 
@@ -122,29 +121,6 @@ def test_a_shard_is_mended_though_the_peers_have_pruned_its_floor(make_cluster):
     assert "fetching a snapshot" not in cluster.log("f0")
     cluster.stop("f0")
     tallyfold("verify", "--data", data_of(cluster, "f0"))
-
-
-def test_a_drop_does_not_take_an_archive_that_it_cannot_open_for_nothing(make_cluster):
-    cluster = make_cluster("--allow-faults")
-    open_accounts(cluster)
-    pay_bob(cluster, 80)
-    cluster.converge()
-    wipe(cluster, "v3")
-    cluster.start("v3")
-    archive = data_of(cluster, "v3") / "archive"
-    wait_for(lambda: archive.exists() and floor_of(cluster, "v3") == 0, "v3 to fill in")
-    for name in ("v0", "v1", "v2"):
-        cluster.fault(name, "hold op=write path=/archive/")
-        resync(cluster, name)
-        wait_for(lambda name=name: floor_of(cluster, name) == 81, f"{name} to sync")
-        cluster.wait_for_state(name, "serving")
-    cluster.stop("v3")
-    shutil.rmtree(archive / "events")
-    cluster.start("v3")
-    cluster.wait_for_state("v3", "serving")
-    drop = ("history", "drop", "--attached", "--node", "v3", "--yes")
-    assert "versions 0 to 81" in cluster.run(*drop, code=DENIED).stderr
-    assert list((archive / "transactions").glob("*.log"))
 
 
 def test_diff_does_not_call_a_running_node_damaged(make_cluster):

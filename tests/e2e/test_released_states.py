@@ -67,6 +67,7 @@ def test_a_network_starts_on_each_and_finishes_what_was_under_way(saved, ledger,
     for name in FOLLOWERS:
         assert network.balance("bob", "--node", name) == ledger["version"]
         assert "fetching a snapshot of version" not in network.log(name)
+    wait_for(lambda: not (network.directory / "f0/data/archive").exists(), "the import")
     assert network.balance("bob", "--node", "f0", "--version", 10) == 9
 
     def repaired():

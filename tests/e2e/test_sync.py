@@ -29,6 +29,26 @@ def floor_of(cluster, name):
     return None if floor is None else int(floor)
 
 
+def resync_fully(cluster, name):
+    """Returns once the node serves from a new snapshot, and holds all the older history again."""
+
+    def snapshots():
+        return cluster.log(name).count("fetching a snapshot")
+
+    before = snapshots()
+    cluster.run("resync", "--node", name, "--yes")
+    wait_for(lambda: snapshots() > before, f"{name} to sync")
+    cluster.wait_for_state(name, "serving")
+    wait_for(lambda: floor_of(cluster, name) == 0, "the older history")
+
+
+def make_gap(cluster, name):
+    """Leaves the node only the newest version, until its faults are released."""
+    resync_fully(cluster, name)
+    cluster.fault(name, "hold op=create path=.sealed")
+    cluster.run("history", "drop", "--attached", "--node", name, "--yes")
+
+
 def pay_bob(cluster, times):
     """Commits one version for each payment of 1, and returns the first of them."""
     blocks = [[transfer("alice", "bob", 1)] for _ in range(times)]

@@ -14,7 +14,7 @@ Version 1 opens alice and bob, and each later one pays bob 1. That of 0.3.1 once
 import json
 
 import pytest
-from harness import MISMATCH, tallyfold, transfer
+from harness import MISMATCH, tallyfold, transfer, wait_for
 from saved_data import formats_of, inspect, install, network_of, unpack
 
 MEMBERS = {"v0": "validator", "f0": "archived", "f1": "pruned", "f2": "draft"}
@@ -40,6 +40,7 @@ def test_a_network_goes_on_from_each_and_earlier_releases_then_refuse_them(saved
     for name in MEMBERS:
         assert network.balance("bob", "--node", name) == ledger["version"]
         assert "fetching a snapshot of version" not in network.log(name)
+    wait_for(lambda: not (network.directory / "f0/data/archive").exists(), "the import")
     assert network.balance("bob", "--node", "f0", "--version", 10) == 9
     network.down()
     for name in MEMBERS:

@@ -1,10 +1,7 @@
 """What operators and accidents do to one node's data."""
 
-import os
 import shutil
 import time
-from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from random import Random
 
@@ -38,16 +35,12 @@ def resync_in_turn(world: World, random: Random) -> None:
     keepers = world.holdings.keepers()
     for node in random.sample(sorted(keepers), len(keepers)):
         own = plant_file(world.cluster.data(node))
-        # Filling in so short a history would otherwise end before the next node is told.
-        world.cluster.fault(node, "slow path=archive op=sync delay=100ms")
-        with _keeping_archive(world, node), harming(world, node, "resync"):
+        with harming(world, node, "resync"):
             # It may refuse, when it has the last copy of something.
             if world.program.run("resync", *world.cluster.at(node), "--yes").code == Exit.OK:
                 _wait_until_resynced(world, node)
         world.harmed -= {node}
         require(own.exists(), "own-files", f"a resync deleted {own}")
-    for node in keepers:
-        world.cluster.fault(node, "clear")
     _check_still_held(world, random, min(keepers.values()))
 
 
@@ -126,17 +119,6 @@ def plant_file(directory: Path) -> Path:
     file = directory / "operator-notes.txt"
     file.write_text("Do not delete.\n")
     return file
-
-
-@contextmanager
-def _keeping_archive(world: World, node: str) -> Iterator[None]:
-    """The files are held open, so that one which was deleted and fetched again shows."""
-    logs = world.cluster.data(node).glob("archive/transactions/*.log")
-    with ExitStack() as stack:
-        files = [stack.enter_context(log.open("rb")) for log in logs if world.floor(node) == 0]
-        yield
-        kept = all(os.fstat(file.fileno()).st_nlink for file in files)
-        require(kept, "history", f"a resync deleted the archive of {node}")
 
 
 def _wait_until_resynced(world: World, *nodes: str) -> None:

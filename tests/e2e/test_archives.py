@@ -1,0 +1,176 @@
+"""Archives in format 4, which nothing can write any more. They must open whole.
+
+All are of one ledger with a single validator, whose throwaway key is saved with them. Version 1
+opens alice and bob, and each later one up to 420 pays bob 1. The followers synced at version 420.
+
+    validator   the validator, which has pruned all but the last few versions
+    sealed      a follower whose archive has every version, in sealed files
+    pruned      a follower whose archive has what the validator does
+    nested      the same, with the rest in a second archive inside the first
+    unfinished  a follower that was killed while it built its archive
+"""
+
+import contextlib
+import json
+import re
+import shutil
+
+import pytest
+from harness import DENIED, LOCKED, NOT_FOUND, UNAVAILABLE, tallyfold, wait_for
+from machine import mount_until
+from saved_data import inspect, install, network_of, unpack
+from test_sync import data_of, floor_of, status_of
+from test_volumes import add_below
+
+AGREED = ("--node", "f0", "--yes", "--last-copy")
+
+
+@pytest.fixture
+def saved(tmp_path):
+    return unpack("format-4-archives", tmp_path / "saved")
+
+
+@pytest.fixture
+def network(saved, make_cluster):
+    """It is stopped, and the archive of f0 is the last copy of most versions."""
+    network = network_of(saved, make_cluster, followers=1)
+    install(saved / "validator", network, "v0")
+    install(saved / "sealed", network, "f0")
+    return network
+
+
+@pytest.fixture
+def archive(network):
+    return data_of(network, "f0") / "archive"
+
+
+@pytest.fixture
+def restore(saved, tmp_path):
+    tallyfold("backup", "create", "--data", saved / "validator", "--to", tmp_path / "backups")
+    return ("restore", "--from", tmp_path / "backups")
+
+
+@pytest.mark.parametrize("state", ["sealed", "pruned", "nested"])
+def test_the_last_copy_is_imported_and_then_passed_on(saved, network, archive, state):
+    first = json.loads((saved / "ledger.json").read_text())["pruned_floor"] * (state == "pruned")
+    data = install(saved / state, network, "f0")
+    whole = tallyfold("verify", "--data", data).stdout
+    assert f"versions {first} to 420" in whole
+    network.up()
+    wait_for(lambda: not archive.exists(), "the import")
+    for version in (first + 2, 419):
+        assert network.balance("bob", "--node", "f0", "--version", version) == version - 1
+        network.run("transaction", version, 0, "--prove", "--node", "f0")
+    wait_for(lambda: floor_of(network, "v0") == first, "v0 to fill in")
+    network.down()
+    assert tallyfold("verify", "--data", data).stdout == whole
+
+
+def test_an_unfinished_one_is_kept_and_reported_until_a_window_passes_it(saved, network, archive):
+    install(saved / "unfinished", network, "f0")
+    last = inspect(archive)["version"]
+    network.up()
+    wait_for(lambda: "below a gap" in network.run("status", "--node", "f0").stdout, "the report")
+    assert int(status_of(network, "f0")["history"]["paused_bytes"]) > 0
+    refused = network.run("history", "drop", "--node", "f0", "--yes", code=DENIED)
+    assert f"versions 0 to {last}" in refused.stderr
+    network.stop("f0")
+
+    add_below(network.directory / "f0/node.toml", "data_dir =", "retain_versions = 20")
+    network.start("f0")
+    wait_for(lambda: not archive.exists(), "the archive to go")
+    assert network.balance("bob", "--node", "f0") == 419
+
+
+def test_nothing_is_discarded_or_called_pruned_while_it_is_away(
+    network, archive, restore, tmp_path
+):
+    volume = tmp_path / "volume"
+    archive.rename(tmp_path / "unmounted")
+    archive.symlink_to(volume)
+    for command in (restore, ("resync",)):
+        assert "mount its volume" in network.run(*command, *AGREED, code=NOT_FOUND).stderr
+    network.up()
+    network.run("resync", *AGREED, code=NOT_FOUND)
+    old = ("--node", "f0", "--version", 10)
+    network.run("get", "account", "bob", *old, "--timeout", "1s", code=UNAVAILABLE)
+
+    (tmp_path / "unmounted").rename(volume)
+    wait_for(lambda: not any(volume.glob("marker.*")), "the import")
+    assert network.balance("bob", *old) == 9
+    network.run("resync", *AGREED)
+
+
+@pytest.mark.parametrize("sandbox", ["systemd", "container"])
+def test_only_the_operator_can_call_an_empty_volume_new(network, archive, restore, sandbox):
+    shutil.rmtree(archive)
+    archive.mkdir()
+    network.start("v0")
+    network.wait_for_state("v0", "serving")
+    # A container's own files are on another device than the folders that it is given.
+    is_bound = sandbox == "systemd"
+    source = ("--bind", archive) if is_bound else ("-t", "tmpfs", "none")
+    with contextlib.ExitStack() as stack:
+        mount_until(stack, *source, archive)
+        for command in (restore, ("resync",)):
+            network.run(*command, *(AGREED if is_bound else AGREED[:-1]), code=NOT_FOUND)
+        assert not list(archive.iterdir())
+        if not is_bound:
+            network.run("resync", *AGREED)
+
+
+def test_one_that_has_lost_its_markers_outlasts_a_restore(network, archive, restore):
+    for marker in archive.glob("marker.*"):
+        marker.unlink()
+    archived = sorted(archive.glob("*/*"))
+    network.run(*restore, *AGREED)
+    network.up()
+    wait_for(lambda: "marker cannot be read" in network.log("f0"), "the report")
+    assert archived and sorted(archive.glob("*/*")) == archived
+
+
+def test_a_drop_does_not_take_one_that_it_cannot_open_for_nothing(saved, network, archive):
+    install(saved / "nested", network, "f0")
+    shutil.rmtree(archive / "archive/events")
+    network.up()
+    wait_for(lambda: "cannot import it now" in network.log("f0"), "the report")
+    drop = ("history", "drop", "--attached", "--node", "f0", "--yes")
+    assert "versions 0 to" in network.run(*drop, code=DENIED).stderr
+    assert list(archive.glob("archive/transactions/*.log"))
+    network.run(*drop, "--last-copy")
+    wait_for(lambda: not archive.exists(), "the archive to go")
+
+
+@pytest.mark.parametrize("linked", ["archive", "archive/events"])
+def test_a_drill_on_a_copy_spares_the_originals_linked_one(
+    saved, network, restore, tmp_path, linked
+):
+    data = install(saved / "unfinished", network, "f0")
+    whole = tallyfold("verify", "--data", data / "archive").stdout
+    (data / linked).rename(tmp_path / "volume")
+    (data / linked).symlink_to(tmp_path / "volume")
+    network.up()
+    network.down()
+    shutil.copytree(data, tmp_path / "drill", symlinks=True)
+    tallyfold(*restore, "--yes", "--last-copy", "--data", tmp_path / "drill", code=LOCKED)
+    assert tallyfold("verify", "--data", data / "archive").stdout == whole
+
+
+def test_an_older_copy_keeps_what_a_newer_one_put_in_it(saved, network, archive, restore, tmp_path):
+    archive.rename(tmp_path / "volume")
+    install(saved / "validator", network, "f0")
+    archive.symlink_to(tmp_path / "volume")
+    network.run(*restore, *AGREED)
+    assert "versions 0 to 420" in tallyfold("verify", "--data", tmp_path / "volume").stdout
+
+
+def test_a_backup_does_not_call_its_versions_pruned(saved, network, archive, tmp_path):
+    create = ("backup", "create", "--to", tmp_path / "backups", "--data")
+    tallyfold(*create, saved / "unfinished/archive")
+    since = tallyfold(*create, archive.parent, code=UNAVAILABLE).stderr.split("--since ")[1]
+    network.up()
+    wait_for(lambda: not archive.exists(), "the import")
+    network.down()
+    tallyfold(*create, archive.parent, "--since", re.match(r"\d+", since)[0])
+    restored = ("--data", tmp_path / "restored", "--version", 390)
+    tallyfold("restore", "--from", tmp_path / "backups", *restored)

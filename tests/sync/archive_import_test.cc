@@ -1,0 +1,216 @@
+#include <gmock/gmock.h>
+
+#include "base/check.h"
+#include "disk/files.h"
+#include "engine/marker.h"
+#include "support/test_ledger.h"
+#include "sync/sweep.h"
+#include "tallyfold/backup.h"
+
+namespace tallyfold {
+namespace {
+
+using testing::HasSubstr;
+
+// Leaves a closed engine with these versions, on the node's disk.
+Status Build(TestNode& node, const EngineOptions& options, ServingLedger& ledger, Version first,
+             Version last) {
+  TF_ASSIGN(const auto engine, Engine::Open(options, node.disk(), node.runtime()));
+  if (first == Version{0}) {
+    TF_TRY(engine->Initialize(ledger.genesis()).status());
+  } else {
+    SyncSession session(node.runtime(), ledger.Peers(1), SmallSyncOptions());
+    TF_TRY(engine->BeginRestore(ledger.TargetAt(first)));
+    TF_TRY(RestoreSnapshot(session, *engine, ledger.TargetAt(first)));
+  }
+  return ledger.Feed(*engine, last);
+}
+
+// Opens a node at the first floor, which has an attached archive down to each of the others.
+Status OpenArchived(TestNode& node, ServingLedger& ledger, const std::vector<Version>& floors) {
+  EngineOptions level = node.options();
+  level.retained_versions = level.retained_bytes = std::nullopt;
+  Version last = ledger.model().tip();
+  for (const Version floor : floors) {
+    TF_TRY(Build(node, level, ledger, floor, std::exchange(last, floor)));
+    if (floor != floors.back()) TF_TRY(MarkArchiveAttached(node.disk(), level.directory));
+    level = ArchiveOptions(level);
+  }
+  return node.Open();
+}
+
+Status Import(TestNode& node) {
+  return ImportArchives(node.engine(), node.options(), node.disk(), node.runtime());
+}
+
+std::string ArchiveOf(TestNode& node) { return ArchiveOptions(node.options()).directory; }
+
+bool ArchiveGoes(TestNode& node) {
+  return Eventually(node.runtime(), [&] {
+    const auto files = ListFiles(node.disk(), ArchiveOf(node));
+    return !files.ok() || files->empty();
+  });
+}
+
+CommitPoint LastArchived(TestNode& node) {
+  const auto verified =
+      VerifyDirectory(ArchiveOptions(node.options()), node.disk(), node.runtime());
+  return verified.ok() && verified->committed ? CommitPoint(verified->committed->header.version)
+                                              : std::nullopt;
+}
+
+class ImportSweep : public FaultSweep {};
+INSTANTIATE_SWEEPS(ImportSweep);
+
+TEST_P(ImportSweep, TheLastCopyIsNeverLostOrCalledPruned) {
+  Simulate(1, [&](Runtime& runtime) {
+    ServingLedger ledger(runtime, {.accounts = 20, .versions = 4});
+    TestNode image(runtime, 1);
+    ASSERT_OK(OpenArchived(image, ledger, {Version{3}, Version{0}}));
+    image.Close();
+    Sweep([&](const Fault& fault, bool& struck) {
+      TestNode node(runtime, fault.after);
+      const std::string& directory = node.options().directory;
+      ASSERT_OK(CopyAll(image.disk(), directory, node.disk(), directory));
+      ASSERT_OK(node.Open());
+      ASSERT_NO_FATAL_FAILURE(RunStruck(node, fault, struck, [&] {
+        Status imported = Import(node);
+        if (imported.ok()) ArchiveGoes(node);
+        return imported;
+      }));
+      EXPECT_NE(node.engine().ReadAt(Version{1}).status().code(), Code::kPruned);
+      ASSERT_OK(Import(node));
+      ASSERT_TRUE(ArchiveGoes(node));
+      ASSERT_OK(node.PowerCycle());
+      EXPECT_TRUE(HoldsFrom(node, ledger.model(), Version{0}));
+    });
+  });
+}
+
+TEST(ArchiveImport, NestedAndPrunedOnesNeedNoPeer) {
+  Simulate(1, [&](Runtime& runtime) {
+    ServingLedger ledger(runtime, {.accounts = 20, .versions = 30});
+    TestNode node(runtime, 1);
+    ASSERT_OK(OpenArchived(node, ledger, {Version{28}, Version{8}, Version{3}}));
+    EXPECT_TRUE(HasCode(node.engine().ReadAt(Version{5}), Code::kUnavailable));
+    ASSERT_OK(Import(node));
+    EXPECT_TRUE(ArchiveGoes(node));
+    EXPECT_TRUE(HoldsFrom(node, ledger.model(), Version{3}));
+  });
+}
+
+TEST(ArchiveImport, AFullDiskOnlyDelaysIt) {
+  Simulate(1, [&](Runtime& runtime) {
+    ServingLedger ledger(runtime, {.accounts = 20, .versions = 8});
+    TestNode node(runtime, 1);
+    ASSERT_OK(OpenArchived(node, ledger, {Version{6}, Version{0}}));
+    ASSERT_OK(node.disk().SetQuota(*node.disk().Usage()));
+    EXPECT_TRUE(HasCode(Import(node), Code::kDiskFull));
+    EXPECT_TRUE(HasCode(node.engine().ReadAt(Version{5}), Code::kUnavailable));
+    ASSERT_OK(node.disk().SetQuota({}));
+    ASSERT_OK(Import(node));
+    EXPECT_TRUE(HoldsFrom(node, ledger.model(), Version{0}));
+  });
+}
+
+TEST(ArchiveImport, AWindowThatStartsWithinItTakesOnlyWhatItRetains) {
+  Simulate(1, [&](Runtime& runtime) {
+    ServingLedger ledger(runtime, {.accounts = 20, .versions = 30});
+    TestNode node(runtime, 1);
+    node.options().retained_versions = 11;
+    ASSERT_OK(OpenArchived(node, ledger, {Version{28}, Version{8}, Version{0}}));
+    ASSERT_OK(Import(node));
+    EXPECT_TRUE(ArchiveGoes(node));
+    EXPECT_TRUE(HoldsFrom(node, ledger.model(), Version{20}));
+  });
+}
+
+TEST(ArchiveImport, OneThatIsAwayIsAwaitedAndOneThatIsRemovedIsGivenUp) {
+  Simulate(1, [&](Runtime& runtime) {
+    ServingLedger ledger(runtime, {.accounts = 20, .versions = 8});
+    TestNode node(runtime, 1);
+    ASSERT_OK(OpenArchived(node, ledger, {Version{6}, Version{0}}));
+    ASSERT_OK(CopyAll(node.disk(), ArchiveOf(node), node.disk(), "/volume"));
+    ASSERT_OK(RemoveAll(node.disk(), ArchiveOf(node)));
+    ASSERT_OK(node.disk().CreateDirectory(ArchiveOf(node)));
+    EXPECT_THAT(Import(node).message(), HasSubstr("mount its volume"));
+    EXPECT_TRUE(HasCode(node.engine().ReadAt(Version{5}), Code::kUnavailable));
+
+    ASSERT_OK(RemoveAll(node.disk(), ArchiveOf(node)));
+    ASSERT_OK(Import(node));
+    ASSERT_OK(CopyAll(node.disk(), "/volume", node.disk(), ArchiveOf(node)));
+    EXPECT_TRUE(HoldsFrom(node, ledger.model(), Version{6}));
+    ASSERT_OK(Import(node));
+    EXPECT_TRUE(HoldsFrom(node, ledger.model(), Version{0}));
+  });
+}
+
+TEST(ArchiveImport, ADamagedOneStaysUntilAnotherSourceHasGivenItsVersions) {
+  Simulate(1, [&](Runtime& runtime) {
+    ServingLedger ledger(runtime, {.accounts = 20, .versions = 8});
+    TestNode node(runtime, 1);
+    ASSERT_OK(OpenArchived(node, ledger, {Version{6}, Version{0}}));
+    ASSERT_OK(RemoveAll(node.disk(), ArchiveOf(node) + "/events"));
+    const std::vector<std::string> files = *ListFiles(node.disk(), ArchiveOf(node));
+    EXPECT_FALSE(Import(node).ok());
+    EXPECT_TRUE(HasCode(node.engine().ReadAt(Version{5}), Code::kUnavailable));
+    EXPECT_THAT(*ListFiles(node.disk(), ArchiveOf(node)), testing::IsSupersetOf(files));
+
+    ASSERT_OK(CopyHistory(node.engine(), ledger.node().engine(), runtime));
+    ASSERT_OK(Import(node));
+    EXPECT_TRUE(ArchiveGoes(node));
+    EXPECT_TRUE(HoldsFrom(node, ledger.model(), Version{0}));
+  });
+}
+
+TEST(ArchiveImport, OneThatHasLostAStoreMendsItselfFromItsOthers) {
+  Simulate(1, [&](Runtime& runtime) {
+    ServingLedger ledger(runtime, {.accounts = 20, .versions = 8});
+    for (const char* const store : {"/merkle", "/accumulator"}) {
+      TestNode node(runtime, 1);
+      ASSERT_OK(OpenArchived(node, ledger, {Version{6}, Version{0}}));
+      ASSERT_OK(RemoveAll(node.disk(), ArchiveOf(node) + store));
+      ASSERT_OK(Import(node));
+      EXPECT_TRUE(HoldsFrom(node, ledger.model(), Version{0}));
+    }
+  });
+}
+
+TEST(ArchiveImport, AnUnfinishedOneIsImportedOnceTheGapAboveItIsFilled) {
+  Simulate(1, [&](Runtime& runtime) {
+    ServingLedger ledger(runtime, {.accounts = 20, .versions = 12});
+    TestNode node(runtime, 1);
+    ASSERT_OK(OpenArchived(node, ledger, {Version{10}}));
+    ASSERT_OK(Build(node, ArchiveOptions(node.options()), ledger, Version{0}, Version{5}));
+    EXPECT_THAT(Import(node).message(), HasSubstr("below a gap"));
+    EXPECT_EQ(LastArchived(node), Version{5});
+
+    TestNode peer(runtime, 2);
+    ASSERT_OK(OpenArchived(peer, ledger, {Version{5}}));
+    ASSERT_OK(CopyHistory(node.engine(), peer.engine(), runtime));
+    ASSERT_OK(Import(node));
+    EXPECT_TRUE(ArchiveGoes(node));
+    EXPECT_TRUE(HoldsFrom(node, ledger.model(), Version{0}));
+  });
+}
+
+TEST(ArchiveImport, OneOfAnotherHistoryIsKeptAndReported) {
+  Simulate(1, [&](Runtime& runtime) {
+    ServingLedger ledger(runtime, {.accounts = 20, .versions = 8});
+    ServingLedger other(runtime, {.seed = 2, .accounts = 20, .versions = 10});
+    for (const Version floor : {Version{0}, Version{4}}) {
+      for (const Version last : {Version{4}, Version{6}, Version{10}}) {
+        TestNode node(runtime, 1);
+        ASSERT_OK(OpenArchived(node, ledger, {floor}));
+        ASSERT_OK(Build(node, ArchiveOptions(node.options()), other, Version{0}, last));
+        EXPECT_THAT(Import(node).message(), testing::AnyOf(HasSubstr("another history"),
+                                                           HasSubstr("above the commit point")));
+        EXPECT_EQ(LastArchived(node), last);
+        EXPECT_TRUE(HoldsFrom(node, ledger.model(), floor));
+      }
+    }
+  });
+}
+
+}  // namespace
+}  // namespace tallyfold
