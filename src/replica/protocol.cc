@@ -154,14 +154,17 @@ void Protocol::Describe(ReplicaStatus& status) const {
 }
 
 HistoryStatus Protocol::DescribeHistory() const {
+  // First, so that a range which is bridged meanwhile is not missed.
+  std::vector<VersionSpan> set_aside;
+  if (storage_.engine() != nullptr) set_aside = storage_.engine()->statistics().set_aside;
   const std::vector<Holding> holdings = census_.Holdings();
   const Version newest = std::max(committer_.certified(), committer_.chain().base().version);
   HistoryStatus history{.own = holdings.front(),
+                        .set_aside = std::move(set_aside),
                         .ranges = CountHolders(holdings, newest),
                         .members = holdings.size(),
                         .leases = storage_.lease_holders()};
   history.paused_bytes = storage_.paused_bytes();
-  if (storage_.engine() != nullptr) history.set_aside = storage_.engine()->statistics().set_aside;
   history.gaps = history.own.Gaps(/*keeps_all=*/!context_.options.engine.prunes());
   if (!history.gaps.empty() || history.paused_bytes > 0)
     history.obstacle = storage_.backfill_obstacle();

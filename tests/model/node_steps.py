@@ -125,7 +125,6 @@ def _wait_until_resynced(world: World, *nodes: str) -> None:
     # The command may return before the node has begun.
     watch(lambda: all(world.cluster.status(node).state != "serving" for node in nodes), seconds=2)
     for node in nodes:
-        world.holdings.forget(node)
         world.wait_until_serving(node)
 
 

@@ -59,22 +59,20 @@ class World:
         self._check_status(node, status)
         return status.storage.floor
 
-    def wait_until_serving(self, node: str, version: int = 0, away: str = "") -> NodeStatus:
-        """`away` is a node that the step keeps from helping this one."""
+    def wait_until_serving(self, node: str, version: int = 0) -> NodeStatus:
 
         def serving() -> NodeStatus | None:
             status = self.cluster.status(node)
             require(self.cluster.pid(node), "no-crash", f"{node} has ended unasked")
             require(status.state != "halted", "halts", f"{node}: {status.halt.message}")
             ready = status.state == "serving" and status.version >= version
-            return status if ready or self._replace_if_stranded(node, status, away) else None
+            return status if ready else None
 
         try:
-            status = wait_for(serving, f"{node} to serve version {version}")
+            return wait_for(serving, f"{node} to serve version {version}")
         except Violation:
             self.record.note("status", node=node, status=self.cluster.status(node))
             raise
-        return status if status.state == "serving" else self.wait_until_serving(node, version, away)
 
     def audit(self) -> None:
         """With every fault healed, each node must come to serve the model's ledger."""
@@ -88,22 +86,9 @@ class World:
     def _check_status(self, node: str, status: NodeStatus) -> None:
         self.witness.check_root(status.version, status.header.state_root, f"the status of {node}")
         later = self.cluster.status(node).version
-        self.holdings.observe(node, status.storage.floor, status.version, later)
-
-    def _replace_if_stranded(self, node: str, status: NodeStatus, away: str) -> bool:
-        """A node may wait for its operator if no peer holds the version that it needs next."""
-        if status.state != "stranded":
-            return False
-        peers = [self.cluster.status(peer) for peer in NODES if peer not in (node, away)]
-        if any(peer.storage.floor <= status.version for peer in peers):
-            return False
-        self._check_status(node, status)
-        self.record.note("stranded", node=node, status=status)
-        self.cluster.stop(node)
-        self.cluster.empty_disk(node)
-        self.holdings.forget(node)
-        self.cluster.start(node)
-        return True
+        spans = (status.history.held, *status.history.older, *status.history.set_aside)
+        held = {version for span in spans for version in range(span.first, span.last + 1)}
+        self.holdings.observe(node, status.storage.floor, held, later)
 
     def _sources(self) -> list[Connection]:
         return [self.cluster.connections[node] for node in self.well()]

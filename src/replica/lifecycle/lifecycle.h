@@ -116,7 +116,7 @@ class Lifecycle {
   bool HasReachedTarget() const;
   Status DiskFull() const;  // Success unless the stores or the vote log wait for space.
   std::optional<Hash> opening_root() const;  // While its commit point is version 0.
-  std::optional<VersionRange> HeldVersions() const;
+  Holding HeldVersions() const;
   std::vector<Stake> StakesFor(const ResyncRequest& request) const;
   Standing Activity() const;
 

@@ -82,12 +82,7 @@ Lifecycle::Standing Lifecycle::Activity() const {
 Census::Own Lifecycle::inventory() const {
   Census::Own own;
   // Until it has opened, it does not know whether a resync has been asked for.
-  if (IsOpen(state_)) own = {opening_root(), {.versions = HeldVersions()}};
-  if (own.holding.versions) {
-    for (const auto& [first, last] : storage_.engine()->held()) {
-      if (last < own.holding.versions->first) own.holding.older.push_back({first, last});
-    }
-  }
+  if (IsOpen(state_)) own = {opening_root(), HeldVersions()};
   Custody& custody = own.holding.custody;
   if (resync_ || drop_.under_way() || Is<state::Vetting>() || Is<state::Discarding>()) {
     custody = Custody::kDiscards;
@@ -115,10 +110,16 @@ std::optional<Hash> Lifecycle::opening_root() const {
   return committed->header.state_root;
 }
 
-std::optional<VersionRange> Lifecycle::HeldVersions() const {
-  if (!committer_.committed()) return std::nullopt;
+Holding Lifecycle::HeldVersions() const {
+  if (!committer_.committed()) return {};
   const Version last = committer_.committed()->header.version;
-  return VersionRange{std::min(last, storage_.engine()->floor().value_or(last)), last};
+  Holding holding{.versions = VersionRange{last, last}};
+  for (const VersionSpan& span : storage_.engine()->held())
+    holding.older.push_back({span.first, span.last});
+  if (holding.older.empty()) return holding;
+  holding.versions->first = std::min(last, holding.older.back().first);
+  holding.older.pop_back();
+  return holding;
 }
 
 std::vector<Stake> Lifecycle::StakesFor(const ResyncRequest& request) const {
