@@ -63,7 +63,7 @@ groups:
         for: 10m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.instance }} keeps an archive that it cannot finish"
+          summary: "{{ $labels.instance }} keeps an archive that it cannot import"
 
       - alert: TallyfoldLogsNotShrinking
         expr: delta(tallyfold_log_horizon[4h]) == 0 and delta(tallyfold_committed_version[4h]) > 1000

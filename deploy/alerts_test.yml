@@ -76,7 +76,7 @@ tests:
         alertname: TallyfoldArchivePaused
         exp_alerts:
           - exp_labels: {instance: synced, severity: ticket}
-            exp_annotations: {summary: synced keeps an archive that it cannot finish}
+            exp_annotations: {summary: synced keeps an archive that it cannot import}
       - eval_time: 8m
         alertname: TallyfoldHistoryAtRisk
         exp_alerts:

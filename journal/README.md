@@ -71,6 +71,7 @@ each design decision, with the options that lost and their figures. Both record 
 - [What a backup or a restore may claim](decisions/backup-claims.md)
 - [What a lease may cost](decisions/leases.md)
 - [Only retention and one command delete an archive](decisions/only-one-command-deletes-an-archive.md)
+- [An archive is imported as if it were a peer](decisions/importing-archives.md)
 - [Sealed files](decisions/sealed-files.md)
 - [Sealing in the engine](decisions/sealing.md)
 - [Deleting the logs that sealed files replace](decisions/horizons.md)

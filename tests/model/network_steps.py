@@ -51,7 +51,7 @@ def forget_in_turn(world: World, random: Random) -> None:
     cluster.restart(*VALIDATORS)
 
     for node in VALIDATORS:
-        world.wait_until_serving(node, away=FOLLOWER)
+        world.wait_until_serving(node)
     for node in random.sample(VALIDATORS, len(VALIDATORS)):
         cluster.kill(node)
         shutil.rmtree(cluster.data(node))
@@ -60,7 +60,7 @@ def forget_in_turn(world: World, random: Random) -> None:
             cluster.empty_disk(node)
         world.holdings.forget(node)
         cluster.start(node)
-        world.wait_until_serving(node, away=FOLLOWER)
+        world.wait_until_serving(node)
     cluster.start(*STUBS)
     Payroll(world, random, [orders.payment(random)]).finish()
     cluster.send(signal.SIGCONT, FOLLOWER)

@@ -382,7 +382,7 @@ void Lifecycle::Do(const action::Recover& action) {
       },
       [this, mends = repairs && was_damaged, floor = engine.floor()](event::JobEnded& ended) {
         if (floor && storage_.engine()->floor() > floor &&
-            HeldVersions()->size() < context_.options.engine.retained_versions) {
+            HeldVersions().versions->size() < context_.options.engine.retained_versions) {
           ended.fell_back = true;
         }
         if (!mends) return;

@@ -47,7 +47,7 @@ Lifecycle::Standing Lifecycle::Activity() const {
   const Version committed = committer_.chain().base().version;
   if (Is<state::Serving>()) return {ReplicaState::kServing};
   if (Is<state::Stranded>()) {
-    const std::string held = RangeText(*HeldVersions());
+    const std::string held = RangeText(*HeldVersions().versions);
     return {ReplicaState::kStranded,
             fmt::format(
                 "its peers have pruned too much to replay version {}, and damage or a full disk "
