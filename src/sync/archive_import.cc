@@ -7,11 +7,22 @@
 #include "engine/directory/folders.h"
 #include "engine/history/archive.h"
 #include "engine/history/at_stake.h"
+#include "engine/history/space_margin.h"
 #include "sync/engine_source.h"
 #include "sync/filler.h"
 
 namespace tallyfold {
 namespace {
+
+// Whether the engine holds every version from `first` to this header's, and has that header.
+bool HoldsUpTo(const Engine& engine, Version first, const Header& last) {
+  const auto covers = [&](const VersionSpan& span) {
+    return span.first <= first && last.version <= span.last;
+  };
+  if (std::ranges::none_of(engine.held(), covers)) return false;
+  const Result<Header> own = engine.HeaderAt(last.version);
+  return own.ok() && *own == last;
+}
 
 class Importer {
  public:
@@ -83,22 +94,44 @@ class Importer {
     if (above == held.end()) return {};
     EngineOptions options = ArchiveOptions(options_);
     options.directory = archive.directory;
-    TF_ASSIGN(const std::unique_ptr<Engine> source,
-              Engine::OpenReadOnly(std::move(options), disk_, runtime_));
-    TF_ASSIGN(const Header own, engine_.HeaderAt(above->first));
-    TF_ASSIGN(const Header archived, source->HeaderAt(above->first));
-    if (own != archived) return OtherHistory(above->first);
+    TF_ASSIGN(const Header shared, engine_.HeaderAt(above->first));
+    Status copied = [&]() -> Status {
+      TF_ASSIGN(const auto source, Engine::OpenReadOnly(options, disk_, runtime_));
+      return Fill(*source, shared);
+    }();
+    if (copied.code() == Code::kCorrupt) copied = MendAndFill(std::move(options), shared);
+    TF_TRY(copied);
+    if (HoldsUpTo(engine_, Previous(shared.version), shared))
+      joined_from_ = std::max(archive.marker->floor, retained_from_);
+    return {};
+  }
 
+  Status Fill(const Engine& source, const Header& shared) {
+    TF_ASSIGN(const Header archived, source.HeaderAt(shared.version));
+    if (archived != shared) return OtherHistory(shared.version);
     const std::shared_ptr<SyncSession> session =
-        new_session_(OneSource(std::make_unique<EngineSource>(archive.directory, *source)));
-    const Status filled =
+        new_session_(OneSource(std::make_unique<EngineSource>("the archive", source)));
+    Status filled =
         FillHistory(*session, engine_, {.despite_retention = true, .from = retained_from_});
     // The session may outlast the source, which its renewals would call.
     session->ReleaseLease();
-    TF_TRY(filled);
-    if (HoldsUpTo(engine_, Previous(own.version), own))
-      joined_from_ = std::max(archive.marker->floor, retained_from_);
-    return {};
+    if (session->pool().cancelled() || source.statistics().is_whole() ||
+        HoldsUpTo(engine_, Previous(shared.version), shared))
+      return filled;
+    return Error(Code::kCorrupt, "it is damaged");
+  }
+
+  // Like any engine, it rebuilds what it can from its other stores.
+  Status MendAndFill(EngineOptions options, const Header& shared) {
+    const EngineStatistics own = engine_.statistics();
+    TF_TRY(CheckMargin(disk_, options.directory, MarginBytes(own.disk_bytes, own.stores)));
+    std::shared_ptr<SyncSession> session = new_session_({});
+    options.should_stop = [&session] { return session->pool().cancelled(); };
+    TF_ASSIGN(const auto source, Engine::Open(std::move(options), disk_, runtime_));
+    if (Status filled = Fill(*source, shared); filled.code() != Code::kCorrupt) return filled;
+    session = new_session_({});
+    TF_TRY(source->Repair(nullptr));
+    return Fill(*source, shared);
   }
 
   Engine& engine_;
@@ -111,15 +144,6 @@ class Importer {
 };
 
 }  // namespace
-
-bool HoldsUpTo(const Engine& engine, Version first, const Header& last) {
-  const auto covers = [&](const VersionSpan& span) {
-    return span.first <= first && last.version <= span.last;
-  };
-  if (std::ranges::none_of(engine.held(), covers)) return false;
-  const Result<Header> own = engine.HeaderAt(last.version);
-  return own.ok() && *own == last;
-}
 
 Status ImportArchives(Engine& engine, const EngineOptions& options, Disk& disk, Runtime& runtime,
                       const SessionMaker& new_session) {

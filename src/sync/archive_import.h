@@ -1,8 +1,8 @@
 #pragma once
 
 // Moves the archives of an earlier release (engine/history/archive.h) into the engine's own sealed
-// files. An archive may be the last copy of its versions, so it is only read, as the filler's
-// source, and needs no peer if it ends with a version that the engine holds.
+// files. An archive may be the last copy of its versions. It is the filler's source, and so needs
+// no peer if it shares a version with the engine. Only a repair of its own damage writes to it.
 //
 //   crash during   the next call
 //   filling        resumes after the last batch that was published
@@ -22,8 +22,5 @@ using SessionMaker = std::function<std::shared_ptr<SyncSession>(Sources)>;
 // them. Otherwise all are kept, and the error says why. The thread rules are FillHistory's.
 Status ImportArchives(Engine& engine, const EngineOptions& options, Disk& disk, Runtime& runtime,
                       const SessionMaker& new_session);
-
-// Whether the engine holds every version from `first` to this header's, and has that header.
-bool HoldsUpTo(const Engine& engine, Version first, const Header& last);
 
 }  // namespace tallyfold

@@ -401,6 +401,7 @@ Status Storage::ImportArchives() {
   Status imported =
       tallyfold::ImportArchives(*engine(), options_, context_.disk, context_.runtime, new_session);
   MeasurePausedArchive();
+  if (imported.code() == Code::kCorrupt) PostponeBackfill();
   return imported;
 }
 
