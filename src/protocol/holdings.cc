@@ -6,6 +6,7 @@
 #include <map>
 
 #include "base/check.h"
+#include "merkle/ledger_leaves.h"
 #include "protocol/window.h"
 
 namespace tallyfold {
