@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "disk/files.h"
 #include "sealed/table/write_sum.h"
 
 namespace tallyfold::sealed {
@@ -132,6 +133,39 @@ Status RangeSealer::Add(const Slice& slice) {
   return defers_tables_ ? Status() : AddWrites(slice, tables_);
 }
 
+Status RangeSealer::SpillTables() {
+  for (std::uint8_t shard = 0; shard < std::uint8_t{kShardCount}; ++shard) TF_TRY(WriteRun(shard));
+  spilled_ = end().header;
+  return {};
+}
+
+// A run needs no proof of its own, since the table that is made of it gets one.
+Status RangeSealer::WriteRun(std::uint8_t shard) {
+  const Workshop& workshop = *workshop_;
+  ListedFile run{Identity::Random(workshop.runtime), DescribeMarks(shard, spilled_, end().header)};
+  run.description.kind = Kind::kTable;
+  run.description.largest_transaction_bytes = records_.largest_transaction_bytes();
+  TF_ASSIGN(TableWriter writer,
+            TableWriter::Create(workshop.disk, runs_[shard].emplace_back(workshop.AddressOf(run)),
+                                run.description, workshop.compressor, workshop.table_piece_bytes));
+  TF_TRY(tables_.Drain(shard, writer));
+  return writer.Finish();
+}
+
+Status RangeSealer::MergeRuns(std::uint8_t shard, TableWriter& out) {
+  if (runs_[shard].empty()) return tables_.Drain(shard, out);
+  if (spilled_.version < end().header.version) TF_TRY(WriteRun(shard));
+  std::deque<Table> opened;
+  std::vector<const Table*> inputs;
+  for (const Address& run : runs_[shard]) {
+    TF_ASSIGN(Table table, Table::Open(workshop_->disk, run, workshop_->compressor));
+    inputs.push_back(&opened.emplace_back(std::move(table)));
+  }
+  TF_TRY(MergeTables(inputs, out));
+  for (const Address& run : runs_[shard]) TF_TRY(workshop_->disk.Remove(DraftOf(run.path())));
+  return {};
+}
+
 void RangeSealer::DeferTables() {
   // A string that is assigned a short one keeps its memory.
   const TableBuilder dropped = std::exchange(tables_, {});
@@ -159,7 +193,7 @@ Result<std::vector<ListedFile>> RangeSealer::Finish() {
   if (defers_tables_) {
     const auto build = [&](const Slice& slice) {
       const std::lock_guard lock(sums_mutex);
-      return AddWrites(slice, tables_);
+      return slice.version > spilled_.version ? AddWrites(slice, tables_) : Status();
     };
     TF_TRY(ProveRecords(workshop, {identity_, range}, build).status());
   }
@@ -168,7 +202,7 @@ Result<std::vector<ListedFile>> RangeSealer::Finish() {
     Description description = range;
     description.kind = Kind::kTable;
     description.shard = shard;
-    const auto fill = [&](TableWriter& writer) { return tables_.Drain(shard, writer); };
+    const auto fill = [&](TableWriter& writer) { return MergeRuns(shard, writer); };
     TF_ASSIGN(files[1 + shard], WriteTable(workshop, description, sums[shard], fill));
     return {};
   };

@@ -4,8 +4,8 @@
 // device through the ordinary readers, and prove them (H6). What these return is fit to be listed
 // in a catalog. The files keep their ".new" names, and the inputs are not touched.
 //
-// Nothing here removes a file. After an error or a crash, the ".new" files that no catalog lists
-// are the caller's to remove.
+// Nothing here removes a file but its own sorted runs. After an error or a crash, the ".new" files
+// that no catalog lists are the caller's to remove.
 
 #include <array>
 #include <cstddef>
@@ -65,7 +65,11 @@ class RangeSealer {
   Status Add(const Header& header, const ShardRoots& shard_roots, const BlockRecords& records);
   // The same for a part of a version, or a whole one. The caller checks `end`.
   Status Add(const Slice& slice);
-  // Frees the tables' memory. Finish then takes it again, to build them from the stored records.
+  // Between versions, moves the tables so far from memory to sorted runs, which Finish merges.
+  Status SpillTables();
+  std::size_t run_count() const { return runs_[0].size(); }
+  // Frees the tables' memory at any place. Finish then takes it again, to build them from the
+  // stored records.
   void DeferTables();
   // It grows with the writes, so the caller ends the range when this reaches its budget.
   std::size_t memory_bytes() const { return tables_.memory_bytes(); }
@@ -78,10 +82,15 @@ class RangeSealer {
   RangeSealer(const Workshop& workshop, const Identity& identity, RecordsWriter records)
       : workshop_(&workshop), identity_(identity), records_(std::move(records)) {}
 
+  Status WriteRun(std::uint8_t shard);
+  Status MergeRuns(std::uint8_t shard, TableWriter& out);
+
   const Workshop* workshop_;
   Identity identity_;  // Of the records.
   RecordsWriter records_;
   TableBuilder tables_;
+  std::array<std::vector<Address>, kShardCount> runs_;
+  Header spilled_ = records_.end().header;  // The last version in those.
   bool defers_tables_ = false;
 };
 

@@ -20,6 +20,11 @@ using sealed::ShardRoots;
 // A version's roots are held for its marks, and with its header while they are checked.
 constexpr std::uint64_t kMemoryPerVersion = 2 << 10;
 constexpr std::uint64_t kMemoryPerWriteSetByte = 4;
+// Ranges are long, so that the engine's sealer has little to merge. One that is planned to be this
+// full is seldom cut short.
+constexpr std::uint64_t kMostRuns = 32;
+constexpr std::uint64_t kMemoryPerRun = 512 << 10;
+constexpr double kWantedFullness = 0.8;
 constexpr std::uint64_t kMemoryPerReplyByte = 16;
 constexpr std::size_t kLeastLargestPieceBytes = 64 << 20;
 // What the smallest files take: all those of a range, or a snapshot of every shard.
@@ -66,6 +71,86 @@ Result<Chunk> ReadGenesis(const GenesisState& genesis, const Prefix& asked) {
   TF_ASSIGN(chunk.entries, genesis.read(chunk.prefix));
   return chunk;
 }
+
+// Seals slices until the memory, the disk's room or the number of sorted runs ends the range.
+class RangeWriter {
+ public:
+  RangeWriter(sealed::RangeSealer sealer, Intake& intake, std::uint64_t room_bytes)
+      : sealer_(std::move(sealer)), intake_(intake), room_bytes_(room_bytes) {}
+
+  static std::uint64_t MostVersions(const Intake& intake) {
+    return std::min(intake.share_bytes() / 4 / kMemoryPerVersion,
+                    sealed::MarksRequest::kMostVersions);
+  }
+
+  const Boundary& end() const { return sealer_.end(); }
+  // Of its versions, and of the one before them.
+  std::span<const ShardRoots> roots() const { return roots_; }
+  // It then ignores further slices.
+  bool is_full() const { return is_full_; }
+
+  Status Add(const sealed::Slice& slice) {
+    if (is_full_) return {};
+    const std::uint64_t write_bytes = slice.records.write_sets.bytes().size();
+    plain_bytes_ += RecordsBytes(slice.records) + 2 * write_bytes;
+    unspilled_bytes_ += write_bytes;
+    largest_bytes_ = std::max(largest_bytes_, write_bytes);
+    if (sealer_.memory_bytes() + kMemoryPerWriteSetByte * write_bytes > intake_.share_bytes()) {
+      is_large_ = true;
+      sealer_.DeferTables();
+    }
+    TF_TRY(sealer_.Add(slice));
+    if (!slice.end) return intake_.Yield();
+    roots_.push_back(slice.end->shard_roots);
+    is_full_ = is_large_ || Fullness() >= 1;
+    if (!is_full_ && sealer_.memory_bytes() >= run_bytes_) {
+      TF_TRY(sealer_.SpillTables());
+      unspilled_bytes_ = 0;
+    }
+    return intake_.Yield();
+  }
+
+  // About how many such versions one range can hold.
+  std::uint64_t FittingSpan() const {
+    const double span = static_cast<double>(roots_.size() - 1) * kWantedFullness /
+                        (is_large_ ? kWantedFullness : Fullness());
+    return static_cast<std::uint64_t>(
+        std::clamp(span, 1.0, static_cast<double>(MostVersions(intake_))));
+  }
+
+  Result<std::vector<ListedFile>> Finish() {
+    TF_TRY(intake_.CheckRoom(is_large_ ? unspilled_bytes_ : 0));
+    std::shared_ptr<void> loan;
+    if (is_large_) {
+      TF_ASSIGN(loan, intake_.Borrow(kMemoryPerWriteSetByte * unspilled_bytes_));
+    }
+    return sealer_.Finish();
+  }
+
+ private:
+  double Fullness() const {
+    const auto share = [](std::uint64_t part, std::uint64_t whole) {
+      return static_cast<double>(part + 1) / static_cast<double>(whole + 1);
+    };
+    const std::uint64_t most_runs = std::clamp<std::uint64_t>(
+        intake_.share_bytes() / (kMemoryPerRun + kMemoryPerWriteSetByte * largest_bytes_), 1,
+        kMostRuns);
+    return std::max(
+        share(plain_bytes_ + roots_.size() * kMemoryPerVersion, room_bytes_),
+        share(sealer_.run_count() * run_bytes_ + sealer_.memory_bytes(), most_runs * run_bytes_));
+  }
+
+  sealed::RangeSealer sealer_;
+  Intake& intake_;
+  const std::uint64_t room_bytes_;
+  const std::uint64_t run_bytes_ = intake_.share_bytes() / 2;
+  std::vector<ShardRoots> roots_ = {sealer_.end().shard_roots};
+  std::uint64_t plain_bytes_ = 0;      // Of its files, if nothing should compress.
+  std::uint64_t unspilled_bytes_ = 0;  // Of write sets.
+  std::uint64_t largest_bytes_ = 0;    // Of one slice's write sets.
+  bool is_large_ = false;              // One version's tables do not fit in the memory.
+  bool is_full_ = false;
+};
 
 }  // namespace
 
@@ -142,63 +227,36 @@ Result<RangeFetcher::ProvedExcerpt> RangeFetcher::FetchExcerpt(
     TF_TRY(CheckShapes(ends, source, timeout));
     return proved.excerpt.pieces.bytes().size();
   }));
-  TF_TRY(intake_.CheckRoom(kLeastFilesBytes + proved.excerpt.pieces.bytes().size()));
+  TF_TRY(intake_.CheckRoom(proved.excerpt.pieces.bytes().size()));
   return proved;
 }
 
 Result<FetchedRange> RangeFetcher::FetchRange(Version first, Version last) const {
-  const std::uint64_t memory_bytes = intake_.share_bytes() / 4 * 3;
-  const std::uint64_t longest = std::clamp<std::uint64_t>(memory_bytes / 2 / kMemoryPerVersion, 1,
-                                                          sealed::MarksRequest::kMostVersions);
-  last = std::min(last, Version{Number(first) + longest - 1});
+  TF_ASSIGN(const std::uint64_t room_bytes, intake_.ShareOfRoom(kLeastFilesBytes));
+  last = std::min(last, Version{Number(first) + RangeWriter::MostVersions(intake_) - 1});
   sealed::ExcerptRequest request = RequestFor(first, 0, last);
   TF_ASSIGN(ProvedExcerpt next, FetchExcerpt(request, nullptr, /*is_floor=*/false));
   const Header parent = next.start.header;
   TF_ASSIGN(sealed::RangeSealer sealer, sealed::RangeSealer::Begin(workshop_, next.start));
-  std::vector<ShardRoots> roots = {next.start.shard_roots};
-  std::uint64_t table_bytes = 0;
-  bool is_large = false;
-  const auto add = [&](const sealed::Slice& slice) -> Status {
-    if (slice.version > last) return {};
-    const std::uint64_t more_bytes =
-        kMemoryPerWriteSetByte * slice.records.write_sets.bytes().size();
-    table_bytes += more_bytes;
-    is_large = is_large || sealer.memory_bytes() + more_bytes > intake_.share_bytes();
-    if (is_large) sealer.DeferTables();
-    TF_TRY(sealer.Add(slice));
-    if (slice.end) {
-      roots.push_back(slice.end->shard_roots);
-      const std::uint64_t used_bytes = sealer.memory_bytes() + roots.size() * kMemoryPerVersion;
-      if (is_large || used_bytes > memory_bytes) last = slice.version;
-    }
-    return intake_.Yield();
-  };
+  RangeWriter writer(std::move(sealer), intake_, room_bytes);
   while (true) {
-    TF_TRY(reader_.ForEachSlice(next.excerpt, request, add));
-    if (sealer.end().header.version == last) break;
-    request = RequestFor(sealer.end().version(), sealer.end().index(), last);
-    TF_ASSIGN(next, FetchExcerpt(request, &sealer.end(), /*is_floor=*/false));
+    TF_TRY(
+        reader_.ForEachSlice(next.excerpt, request, std::bind_front(&RangeWriter::Add, &writer)));
+    if (writer.is_full() || writer.end().header.version == last) break;
+    request = RequestFor(writer.end().version(), writer.end().index(), last);
+    TF_ASSIGN(next, FetchExcerpt(request, &writer.end(), /*is_floor=*/false));
   }
+  FetchedRange range{.last = writer.end().header, .fitting_span = writer.FittingSpan()};
   // A range that was cut short needs the proof of its own end.
-  if (std::exchange(request.last, last) != last) {
+  if (range.last.version < last) {
+    request.last = range.last.version;
     TF_ASSIGN(next, FetchExcerpt(request, &next.start, /*is_floor=*/false));
   }
-
-  const std::uint64_t count = roots.size() - 1;
-  const std::uint64_t weight =
-      std::max(table_bytes, sealer.memory_bytes()) + count * kMemoryPerVersion;
-  FetchedRange range{
-      .last = sealer.end().header,
-      .path = std::exchange(next, {}).excerpt.proof,
-      .fitting_span = std::clamp<std::uint64_t>(count * memory_bytes / weight, 1, longest)};
-  TF_TRY(intake_.CheckRoom(kLeastFilesBytes + table_bytes / kMemoryPerWriteSetByte));
-  {
-    TF_ASSIGN(const auto loan, is_large ? intake_.Borrow(table_bytes) : std::shared_ptr<void>());
-    TF_ASSIGN(range.files, sealer.Finish());
-  }
+  range.path = std::exchange(next, {}).excerpt.proof;
+  TF_ASSIGN(range.files, writer.Finish());
   for (std::uint8_t shard = 0; shard < std::uint8_t{kShardCount}; ++shard) {
     TF_ASSIGN(const auto marks,
-              FetchMarks(sealed::DescribeMarks(shard, parent, range.last), roots));
+              FetchMarks(sealed::DescribeMarks(shard, parent, range.last), writer.roots()));
     range.files.insert(range.files.end(), marks.begin(), marks.end());
   }
   return range;

@@ -287,6 +287,40 @@ TEST(Filler, WaitsForPeersThatAreSilentAndSkipsARetentionWindow) {
   });
 }
 
+TEST(Filler, RangesOutgrowTheirMemoryAndAreCutShortWhereTheLedgerGetsBusy) {
+  Simulate(1, [&](Runtime& runtime) {
+    LedgerShape shape{.accounts = 20, .versions = 20};
+    shape.engine.tuning = {};
+    ServingLedger ledger(runtime, shape);
+    for (int version = 0; version < 40; ++version) {
+      ByteList transactions;
+      for (int i = 0; i < 20; ++i) {
+        const std::string key = fmt::format("busy-{}", runtime.Random() % 50);
+        const std::string value(10'000, static_cast<char>(runtime.Random()));
+        transactions.Add(EncodeTransaction({WriteRecords{.puts = {{.key = key, .value = value}}}}));
+      }
+      ledger.Commit(std::move(transactions));
+    }
+    // The first spills runs of its tables. The second has two threads, with little room for each.
+    for (const std::uint64_t memory_bytes : {32 << 20, 256 << 20}) {
+      TestNode node(runtime, 1);
+      node.options().memory_bytes = memory_bytes;
+      node.options().threads = 4;
+      ASSERT_NO_FATAL_FAILURE(SyncAt(node, ledger, ledger.model().tip()));
+      if (memory_bytes > 32 << 20) TF_CHECK(node.disk().SetQuota({.bytes = 12 << 20}).ok());
+      std::set<Version> ends;
+      const Interceptor watch = [&](const wire::Request& request, const Forward& forward) {
+        if (const auto* marks = std::get_if<sealed::MarksRequest>(&request))
+          ends.insert(marks->last);
+        return forward(request);
+      };
+      ASSERT_OK(FillIn(node, ledger.Peers(2, watch)));
+      EXPECT_GT(ends.size(), memory_bytes > 32 << 20 ? 3 : 2);
+      EXPECT_TRUE(HoldsFrom(node, ledger.model(), Version{0}));
+    }
+  });
+}
+
 class CountedLoan final : public Pin {
  public:
   explicit CountedLoan(int& loans) : loans_(++loans) {}

@@ -40,7 +40,7 @@ Status Intake::Yield() {
   return loans_ > 0 ? Status() : pace_.Yield();
 }
 
-Status Intake::CheckRoom(std::uint64_t more_bytes) {
+Result<std::uint64_t> Intake::ShareOfRoom(std::uint64_t more_bytes) {
   TF_ASSIGN(std::uint64_t free_bytes, site_.disk.FreeBytes(workshop().records_folder));
   for (const std::string& folder : workshop().table_folders) {
     TF_ASSIGN(const std::uint64_t own_bytes, site_.disk.FreeBytes(folder));
@@ -49,7 +49,8 @@ Status Intake::CheckRoom(std::uint64_t more_bytes) {
   const EngineStatistics statistics = lifecycle_.statistics();
   const std::uint64_t needed_bytes =
       MarginBytes(free_bytes + statistics.disk_bytes, statistics.stores) + more_bytes;
-  return free_bytes >= needed_bytes ? Status() : LacksRoom(needed_bytes);
+  if (free_bytes < needed_bytes) return LacksRoom(needed_bytes);
+  return (free_bytes - needed_bytes) / most_threads_;
 }
 
 }  // namespace tallyfold

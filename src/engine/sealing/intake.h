@@ -38,7 +38,9 @@ class Intake {
   void HasWaited() { pace_.EndRest(); }
 
   // kDiskFull unless the space that is left to commits would outlast so many more bytes.
-  Status CheckRoom(std::uint64_t more_bytes);
+  Status CheckRoom(std::uint64_t more_bytes) { return ShareOfRoom(more_bytes).status(); }
+  // The same, but it gives one thread's share of what would then be spare.
+  Result<std::uint64_t> ShareOfRoom(std::uint64_t more_bytes);
 
  private:
   Lifecycle& lifecycle_;

@@ -167,7 +167,11 @@ Status Sealer::SealToStandAlone() {
 }
 
 Status Sealer::AddOlder(OlderBatch batch) {
-  return InTurn([&] { return ranges_.Add(std::move(batch)); });
+  return InTurn([&] {
+    // More is coming, and waits for each merge.
+    workshop_.workers = pace_.Hurry(std::min(kMostThreads, memory_bytes_ / kMemoryPerThreadBytes));
+    return ranges_.Add(std::move(batch));
+  });
 }
 
 Status Sealer::Join() {

@@ -43,6 +43,7 @@ class RecordsWriter {
   Status Add(const Slice& slice);
   // Where the next version, or the next file, starts.
   const Boundary& end() const { return boundary_; }
+  std::uint64_t largest_transaction_bytes() const { return description_.largest_transaction_bytes; }
   // The last call, after at least one version. On success the file and its name are durable.
   Result<Description> Finish();
 
