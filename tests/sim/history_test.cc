@@ -112,14 +112,19 @@ TEST(History, WhatWasSetAsideIsServedOnceAMemberWithTheGapIsBack) {
   });
 }
 
+// It can then neither set its history aside for a snapshot, nor fill any in.
+void FailSealing(Scenario& s, NodeId node) {
+  s.disk(node).Inject({.operations = Operations::kWrite,
+                       .path = ".sealed",
+                       .times = Fault::kForever,
+                       .error = Code::kDiskFull});
+}
+
 TEST(History, ANodeThatCannotSealIsStrandedUntilItCan) {
   RunWithKeepers({kD}, [](Scenario& s) {
     const Version last = LeaveBehind(s);
     s.Start(kD);
-    s.disk(kD).Inject({.operations = Operations::kWrite,
-                       .path = ".sealed",
-                       .times = Fault::kForever,
-                       .error = Code::kDiskFull});
+    FailSealing(s, kD);
     s.AwaitState(kD, ReplicaState::kStranded);
     EXPECT_THAT(s.StatusOf(kD).reason, HasSubstr("versions 0 to 3"));
     EXPECT_THAT(s.StatusOf(kD).reason, HasSubstr("resync --last-copy"));
@@ -247,8 +252,7 @@ TEST(History, ResyncsInTurnStopAtTheLastCopy) {
     const Version last = s.Pay(kA, 80);
     s.AwaitServing(s.replicas(), last);
     for (const NodeId node : {kA, kB, kC}) {
-      s.disk(node).Inject(
-          {.kind = Fault::Kind::kHold, .operations = Operations::kWrite, .path = "/archive/"});
+      FailSealing(s, node);
       ASSERT_OK(s.replica(node)->Resync());
       s.Await([&] { return s.Serve({node}) && FloorOf(s, node) == last; });
     }
@@ -261,7 +265,7 @@ TEST(History, ResyncsInTurnStopAtTheLastCopy) {
     EXPECT_THAT(s.StatusOf(kA).history.ranges,
                 ElementsAre(HeldRange{older, 1}, HeldRange{{last, last}, 4}));
 
-    for (const NodeId node : {kA, kB, kC}) s.disk(node).Release();
+    for (const NodeId node : {kA, kB, kC}) s.disk(node).ClearFaults();
     s.Await([&] { return FloorOf(s, kA) == Version{0}; });
     EXPECT_OK(s.replica(kD)->Resync());
     s.Await([&] { return s.StatusOf(kD).counters.snapshot_syncs == 1; });
@@ -275,8 +279,7 @@ TEST(History, OfTwoKeepersAskedAtOnceOneKeepsIt) {
       s.Sleep(seconds(10));
       // Whichever discards then stays without the history.
       for (const NodeId node : {kC, kFollower}) {
-        s.disk(node).Inject(
-            {.kind = Fault::Kind::kHold, .operations = Operations::kWrite, .path = "/archive/"});
+        FailSealing(s, node);
       }
       Status first;
       auto operator_one = s.runtime().Spawn("operator", [&] { first = s.replica(kC)->Resync(); });
@@ -297,8 +300,7 @@ TEST(History, RequestsLeftOnStoppedNodesAreCheckedWhenTheyStart) {
     for (const NodeId node : {kC, kD}) {
       s.Stop(node, Ending::kClean);
       ASSERT_OK(RequestResync(s.disk(node), kDirectory));
-      s.disk(node).Inject(
-          {.kind = Fault::Kind::kHold, .operations = Operations::kWrite, .path = "/archive/"});
+      FailSealing(s, node);
     }
     s.Bring({kC, kD});
     EXPECT_THAT(s.Log(), HasSubstr("the resync is withdrawn"));
@@ -327,10 +329,49 @@ TEST(History, AResyncThatIsRefusedOrWithdrawnLeavesTheHalt) {
   });
 }
 
+// Versions whose sealed files are far larger than the state. Returns the last.
+Version WriteBulk(Scenario& s, std::size_t count) {
+  for (std::size_t i = 1; i < count; ++i) {
+    std::string value;
+    while (value.size() < 20'000) PutFixed64(value, s.runtime().Random());
+    Submission submission;
+    submission.transactions.Add(EncodeTransaction({WriteRecords{.puts = {{"bulk", value}}}}));
+    EXPECT_OK(s.replica(kA)->Submit(submission, kPatience));
+  }
+  return s.Pay(kA);
+}
+
+// The last version of what it has filled in, while a gap is left above that.
+CommitPoint FilledUpTo(Scenario& s, NodeId node) {
+  const auto files = MarkerFiles::Read(s.disk(node), kDirectory);
+  if (!files.ok() || !files->found() || files->found()->held().size() < 2) return std::nullopt;
+  return files->found()->held().front().last;
+}
+
+// The first version of the history below its own floor.
+CommitPoint FilledFrom(Scenario& s, NodeId node) {
+  const auto files = MarkerFiles::Read(s.disk(node), kDirectory);
+  if (!files.ok() || !files->found() || files->found()->older.empty()) return std::nullopt;
+  return files->found()->older.front().first;
+}
+
+void Empty(Scenario& s, NodeId node) {
+  s.Stop(node, Ending::kKill);
+  s.Wipe(node);
+  s.Start(node);
+}
+
+// Empties the follower, and returns once it has filled in a first step.
+void BeginFillingIn(Scenario& s) {
+  Empty(s, kFollower);
+  s.Await([&] { return FilledUpTo(s, kFollower).has_value(); });
+}
+
 // Empties the follower's disk, and starts it with this share of the bytes that a validator uses.
 Version SyncOntoADiskOf(Scenario& s, double share) {
   s.BringAll();
-  const Version last = s.Pay(kA, 300);
+  const Version last = share < 1 ? WriteBulk(s, 70) : s.Pay(kA, 300);
+  s.Sleep(seconds(10));  // For the logs to go.
   s.Stop(kFollower, Ending::kKill);
   s.Wipe(kFollower);
   const auto used_bytes = static_cast<double>(*s.disk(kA).Usage()->bytes);
@@ -349,10 +390,11 @@ void ExpectFillingInToLeaveRoom(bool dropped) {
     });
     EXPECT_GT(least_free_bytes, 64 << 10);
     EXPECT_THAT(s.StatusOf(kFollower).history.obstacle, HasSubstr("space that commits need"));
+    s.Sleep(seconds(5));  // For the sealer to merge what came last.
     const std::uint64_t changes = s.disk(kFollower).tally().changes;
     s.Sleep(seconds(60));
     EXPECT_EQ(s.disk(kFollower).tally().changes, changes) << "it tries again with no more space";
-    EXPECT_GT(s.StatusOf(kFollower).history.paused_bytes, 0);
+    EXPECT_GT(FilledUpTo(s, kFollower), Version{0});
     if (dropped) {
       ASSERT_OK(s.replica(kFollower)->DropHistory({}));
     }
@@ -369,22 +411,17 @@ TEST(History, FillingInStopsShortOfAFullDiskAndResumesWithMoreSpace) {
   ExpectFillingInToLeaveRoom(/*dropped=*/false);
 }
 
-TEST(History, FillingInLeavesTheSpaceOfADroppedArchiveToCommits) {
+TEST(History, FillingInLeavesTheSpaceOfDroppedHistoryToCommits) {
   ExpectFillingInToLeaveRoom(/*dropped=*/true);
 }
 
-bool HasArchive(Scenario& s, NodeId node) {
-  return s.disk(node).Stat(kDirectory + "/archive").ok();
-}
-
-TEST(History, AFullDiskKeepsEveryArchiveUntilAnOperatorDropsIt) {
+TEST(History, AFullDiskKeepsOlderHistoryUntilAnOperatorDropsIt) {
   for (const bool attached : {false, true}) {
     Scenario::Run([&](Scenario& s) {
       SyncOntoADiskOf(s, 10);
       s.Await([&] {
         return attached ? FloorOf(s, kFollower) == Version{0}
-                        : s.StatusOf(kFollower).backfill.unit() == "versions" &&
-                              s.StatusOf(kFollower).backfill.done > 0;
+                        : FilledUpTo(s, kFollower).has_value();
       });
       s.Stop(kFollower, Ending::kKill);
       ASSERT_OK(s.disk(kFollower).SetQuota({.bytes = s.disk(kFollower).Usage()->bytes}));
@@ -392,7 +429,7 @@ TEST(History, AFullDiskKeepsEveryArchiveUntilAnOperatorDropsIt) {
       const Version last = s.Pay(kA, 20);
       s.AwaitState(kFollower, ReplicaState::kDiskFull);
       s.Sleep(seconds(30));
-      ASSERT_TRUE(HasArchive(s, kFollower));
+      ASSERT_TRUE(FilledFrom(s, kFollower));
       if (attached) {
         EXPECT_TRUE(HasCode(s.replica(kFollower)->DropHistory({}), Code::kNotFound));
       } else {
@@ -403,11 +440,11 @@ TEST(History, AFullDiskKeepsEveryArchiveUntilAnOperatorDropsIt) {
           s.replica(kFollower)->DropHistory({.attached = attached, .dry_run = true});
       ASSERT_OK(planned);
       EXPECT_THAT(*planned, HasSubstr("versions 0 to "));
-      ASSERT_TRUE(HasArchive(s, kFollower));
+      ASSERT_TRUE(FilledFrom(s, kFollower));
       ASSERT_OK(s.replica(kFollower)->DropHistory({.attached = attached}));
       s.AwaitServing({kFollower}, last);
       s.Sleep(seconds(30));
-      EXPECT_FALSE(HasArchive(s, kFollower)) << "it fetches again what did not fit";
+      EXPECT_FALSE(FilledFrom(s, kFollower)) << "it fetches again what did not fit";
     });
   }
 }
@@ -416,19 +453,13 @@ TEST(History, AFullDiskKeepsEveryArchiveUntilAnOperatorDropsIt) {
 void StopWhileFillingIn(Scenario& s) {
   s.AwaitServing({kD}, s.Pay(kA, 300));
   for (const NodeId peer : {kA, kB, kC}) s.Await([&] { return FloorOf(s, peer) > Version{200}; });
-  s.Stop(kFollower, Ending::kKill);
-  s.Wipe(kFollower);
-  s.Bring({kFollower});
-  s.Await([&] {
-    const SyncProgress progress = s.StatusOf(kFollower).backfill;
-    return progress.unit() == "versions" && progress.done > 0;
-  });
+  BeginFillingIn(s);
   s.Stop(kD, Ending::kKill);
   s.Stop(kFollower, Ending::kKill);
 }
 
 TEST(History, ALackOfRoomKeepsWhatWasFetchedWhileItsOnlyHolderIsDamaged) {
-  RunWithKeepers({kD, kFollower}, [](Scenario& s) {
+  const auto body = [](Scenario& s) {
     StopWhileFillingIn(s);
     FlipBitInFile(s, kD, ListFiles(s.disk(kD), JoinPath(kDirectory, "transactions"))->front());
     s.Bring({kD});
@@ -441,8 +472,9 @@ TEST(History, ALackOfRoomKeepsWhatWasFetchedWhileItsOnlyHolderIsDamaged) {
     s.Start(kFollower);
     s.Await([&] { return !s.StatusOf(kFollower).history.obstacle.empty(); });
     EXPECT_THAT(s.StatusOf(kFollower).history.obstacle, HasSubstr("space that commits need"));
-    EXPECT_FALSE(ListFiles(s.disk(kFollower), kDirectory + "/archive")->empty());
-  });
+    ExpectOldVersionReadable(s, kFollower, Version{2});
+  };
+  RunWithKeepers({kD, kFollower}, body, Sealing::kNever);
 }
 
 TEST(History, AFullDiskKeepsWhatWasFetchedWhileItsOnlyHolderIsAway) {
@@ -453,15 +485,15 @@ TEST(History, AFullDiskKeepsWhatWasFetchedWhileItsOnlyHolderIsAway) {
     const Version last = s.Pay(kA, 5);
     s.Sleep(seconds(20));
     EXPECT_TRUE(HasCode(s.replica(kFollower)->DropHistory({}), Code::kDenied));
-    ASSERT_TRUE(HasArchive(s, kFollower));
+    ASSERT_TRUE(FilledFrom(s, kFollower));
     EXPECT_EQ(s.StatusOf(kFollower).state, ReplicaState::kDiskFull);
 
     s.Bring({kD});
     s.Sleep(seconds(20));
-    ASSERT_TRUE(HasArchive(s, kFollower));
+    ASSERT_TRUE(FilledFrom(s, kFollower));
     ASSERT_OK(s.replica(kFollower)->DropHistory({}));
     s.AwaitServing({kFollower}, last);
-    EXPECT_FALSE(HasArchive(s, kFollower));
+    EXPECT_FALSE(FilledFrom(s, kFollower));
   });
 }
 
@@ -471,7 +503,7 @@ TEST(History, OfTwoKeepersThatDropAtOnceOneKeepsIt) {
     for (const NodeId node : {kD, kFollower}) {
       ASSERT_OK(s.replica(node)->Resync());
       s.Await(
-          [&] { return HasArchive(s, node) && s.Serve({node}) && FloorOf(s, node) == Version{0}; });
+          [&] { return FilledFrom(s, node) && s.Serve({node}) && FloorOf(s, node) == Version{0}; });
     }
     Status first;
     auto other = s.runtime().Spawn(
@@ -483,11 +515,11 @@ TEST(History, OfTwoKeepersThatDropAtOnceOneKeepsIt) {
   });
 }
 
-TEST(History, ADropIsRefusedIfItsArchivesChangeWhileThePeersAreAsked) {
+TEST(History, ADropIsRefusedIfItsHistoryChangesWhileThePeersAreAsked) {
   RunWithKeepers({kD, kFollower}, [](Scenario& s) {
     s.AwaitServing({kD, kFollower}, s.Pay(kA, 100));
     ASSERT_OK(s.replica(kD)->Resync());
-    s.Await([&] { return HasArchive(s, kD) && s.Serve({kD}) && FloorOf(s, kD) == Version{0}; });
+    s.Await([&] { return FilledFrom(s, kD) && s.Serve({kD}) && FloorOf(s, kD) == Version{0}; });
     Status dropped;
     auto other = s.runtime().Spawn(
         "operator", [&] { dropped = s.replica(kD)->DropHistory({.attached = true}).status(); });
@@ -495,15 +527,15 @@ TEST(History, ADropIsRefusedIfItsArchivesChangeWhileThePeersAreAsked) {
     ASSERT_OK(s.replica(kD)->Resync(kLastCopy));
     other.reset();
     EXPECT_TRUE(HasCode(dropped, Code::kCancelled));
-    EXPECT_TRUE(HasArchive(s, kD));
+    EXPECT_TRUE(FilledFrom(s, kD));
   });
 }
 
-TEST(History, AResyncKeepsTheOnlyArchiveAndServesItAgain) {
+TEST(History, AResyncKeepsTheOnlyOlderHistoryAndServesItAgain) {
   RunWithKeepers({kD, kFollower}, [](Scenario& s) {
     s.AwaitServing({kD, kFollower}, s.Pay(kA, 100));
     ASSERT_OK(s.replica(kD)->Resync());
-    s.Await([&] { return HasArchive(s, kD) && s.Serve({kD}) && FloorOf(s, kD) == Version{0}; });
+    s.Await([&] { return FilledFrom(s, kD) && s.Serve({kD}) && FloorOf(s, kD) == Version{0}; });
     s.Stop(kFollower, Ending::kKill);
     s.AwaitServing({kD}, s.Pay(kA, 3));
     EXPECT_TRUE(HasCode(s.replica(kD)->DropHistory({.attached = true}), Code::kDenied));
@@ -533,7 +565,8 @@ TEST(History, AFullDiskKeepsWhatWasFetchedWhileAMarkerCannotBeRead) {
                    .error = Code::kOverloaded});
       s.Sleep(seconds(3));
     }
-    EXPECT_FALSE(ListFiles(disk, kDirectory + "/archive")->empty());
+    disk.ClearFaults();
+    EXPECT_EQ(FilledFrom(s, kFollower), Version{0});
   });
 }
 
@@ -554,17 +587,6 @@ void RunWithTwoFollowers(std::optional<std::uint64_t> window,
   });
 }
 
-// Empties the follower, and returns once it has fetched some blocks from the other one.
-void BeginFillingIn(Scenario& s) {
-  s.Stop(kFollower, Ending::kKill);
-  s.Wipe(kFollower);
-  s.Bring({kFollower});
-  s.Await([&] {
-    const SyncProgress progress = s.StatusOf(kFollower).backfill;
-    return progress.unit() == "versions" && progress.done > 0;
-  });
-}
-
 CommitPoint ArchivedFrom(Scenario& s, NodeId node) {
   const auto files = MarkerFiles::Read(s.disk(node), kDirectory + "/archive");
   return files.ok() && files->found() ? CommitPoint(files->found()->floor) : std::nullopt;
@@ -578,7 +600,7 @@ TEST(History, ALackOfRoomKeepsWhatWasFetchedIfItsHolderHasJustFoundDamage) {
       BeginFillingIn(s);
       FaultDisk& disk = s.disk(kFollower);
       disk.Inject(
-          {.kind = Fault::Kind::kHold, .operations = Operations::kWrite, .path = "/archive/"});
+          {.kind = Fault::Kind::kHold, .operations = Operations::kWrite, .path = ".sealed"});
       const std::string logs = JoinPath(kDirectory, "transactions");
       FlipBitInFile(s, kOtherFollower, ListFiles(s.disk(kOtherFollower), logs)->front());
       ASSERT_LT(ReadAll(s, kOtherFollower, Version{300}), 300);
@@ -588,32 +610,32 @@ TEST(History, ALackOfRoomKeepsWhatWasFetchedIfItsHolderHasJustFoundDamage) {
       s.Await([&] { return !s.StatusOf(kFollower).history.obstacle.empty(); });
       EXPECT_THAT(s.StatusOf(kFollower).history.obstacle, HasSubstr("It keeps"));
       EXPECT_TRUE(HasCode(s.replica(kFollower)->DropHistory({}), Code::kDenied));
-      EXPECT_EQ(ArchivedFrom(s, kFollower), Version{0});
+      EXPECT_EQ(FilledFrom(s, kFollower), Version{0});
     };
     RunWithTwoFollowers(window, body, Sealing::kNever);
   }
 }
 
-TEST(History, AnUnfinishedArchiveMakesWayForNoHigherOne) {
+TEST(History, AnUnfinishedRangeMakesWayForNoHigherOne) {
   RunWithTwoFollowers(300, [](Scenario& s) {
     s.AwaitServing({kOtherFollower}, s.Pay(kA, 400));
     s.Sleep(seconds(10));
     BeginFillingIn(s);
     s.Stop(kOtherFollower, Ending::kKill);
     s.Stop(kFollower, Ending::kKill);
-    const CommitPoint fetched = ArchivedFrom(s, kFollower);
+    const CommitPoint fetched = FilledFrom(s, kFollower);
     ASSERT_GT(fetched, Version{0});
     s.Sleep(seconds(40));  // For the census to forget both.
     s.Bring({kFollower});
     s.Sleep(seconds(100));
-    EXPECT_EQ(ArchivedFrom(s, kFollower), fetched);
-    EXPECT_THAT(s.StatusOf(kFollower).history.obstacle, HasSubstr("keeps what it has fetched"));
+    EXPECT_EQ(FilledFrom(s, kFollower), fetched);
+    EXPECT_THAT(s.StatusOf(kFollower).history.obstacle, HasSubstr("no member that answers holds"));
 
     // Now every member answers.
     s.Wipe(kOtherFollower);
     s.Bring({kOtherFollower});
     s.Sleep(seconds(100));
-    EXPECT_EQ(ArchivedFrom(s, kFollower), fetched);
+    EXPECT_EQ(FilledFrom(s, kFollower), fetched);
   });
 }
 
@@ -660,7 +682,7 @@ TEST(History, AlsoBesideOneThatHasLostItsMarkers) {
 }
 
 // The other history's is as one that returns with its volume, after the ledger has gone back.
-TEST(History, AfterPermitsADropTakesOnlyAnArchiveOfTheLedgersOwnHistory) {
+TEST(History, AfterPermitsADropTakesOnlyARangeOfTheLedgersOwnHistory) {
   for (const bool is_own : {false, true}) {
     RunWithKeepers({kD, kFollower}, [&](Scenario& s) {
       const Version permitted = s.Pay(kA);
@@ -671,11 +693,11 @@ TEST(History, AfterPermitsADropTakesOnlyAnArchiveOfTheLedgersOwnHistory) {
       s.BringAll();
       StopWhileFillingIn(s);
       FaultDisk& disk = s.disk(kFollower);
-      const std::string archive = JoinPath(kDirectory, "archive");
       if (!is_own) {
-        Result<MarkerFiles> files = MarkerFiles::Read(disk, archive);
+        Result<MarkerFiles> files = MarkerFiles::Read(disk, kDirectory);
         OverallMarker marker = *files->found();
-        marker.committed.header.state_root = Hash{};
+        marker.set_aside = std::exchange(marker.older, {});
+        marker.set_aside.front().last_header = marker.committed.header.parent;
         ASSERT_OK(files->Write(marker));
       }
       ASSERT_OK(disk.SetQuota({.bytes = disk.Usage()->bytes}));
@@ -685,7 +707,7 @@ TEST(History, AfterPermitsADropTakesOnlyAnArchiveOfTheLedgersOwnHistory) {
       s.Bring({kD});
       EXPECT_EQ(s.replica(kFollower)->DropHistory({}).ok(), is_own);
       s.Sleep(seconds(8));
-      EXPECT_EQ(ListFiles(disk, archive)->empty(), is_own);
+      EXPECT_EQ(!FilledFrom(s, kFollower) && SetAsideBy(s, kFollower).empty(), is_own);
       EXPECT_EQ(s.StatusOf(kFollower).state,
                 is_own ? ReplicaState::kServing : ReplicaState::kDiskFull);
     });

@@ -438,10 +438,16 @@ Status Storage::TryBackfill(const std::vector<NodeId>& peers) {
     session->pool().Reconsider();
   }
   const std::vector<VersionSpan> held = engine()->held();
+  const Time began = context_.runtime.Now();
   const Status filled =
       FillHistory(*session, *engine(),
                   {.genesis = &context_.options.genesis.state, .dropped_bytes = dropped_bytes_});
-  if (engine()->held().size() != held.size() || engine()->floor() == Version{0}) dropped_bytes_ = 0;
+  if (engine()->held() != held) {
+    dropped_bytes_ = 0;
+  } else if (filled.code() == Code::kDiskFull) {
+    // A snapshot may show only near its end that it does not fit.
+    backfill_at_ = began + kBackfillRest * (context_.runtime.Now() - began);
+  }
   if (filled.code() == Code::kCorrupt) PostponeBackfill();
   return filled.ok() ? mended : filled;
 }
