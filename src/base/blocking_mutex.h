@@ -21,6 +21,13 @@ class BlockingMutex {
     --free_;
   }
 
+  bool LockBy(Time deadline) {
+    std::unique_lock lock(mutex_);
+    if (!released_->WaitUntil(lock, deadline, [this] { return free_ > 0; })) return false;
+    --free_;
+    return true;
+  }
+
   void unlock() {
     const std::lock_guard lock(mutex_);
     ++free_;

@@ -80,9 +80,12 @@ class GapFiller {
   // hole, which the next round fills first.
   Status FetchRound(Version first) {
     WorkerPool* const workers = intake_.Hurry();
+    const std::size_t width = workers != nullptr ? workers->width() : 1;
+    // The threads share the last round evenly.
+    const std::uint64_t share = (Number(anchor_.version) - Number(first)) / width + 1;
+    span_ = std::min(span_, std::max(share, kFirstSpan));
     std::vector<std::pair<Version, Version>> wanted;
-    while (first <= anchor_.version &&
-           wanted.size() < (workers != nullptr ? workers->width() : 1)) {
+    while (first <= anchor_.version && wanted.size() < width) {
       const auto later = ready_.lower_bound(first);
       if (later != ready_.end() && later->first == first) {
         first = Next(later->second.last.version);

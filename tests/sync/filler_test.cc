@@ -248,6 +248,26 @@ TEST(Filler, ReportsItsProgressAndKeepsItWhenCancelled) {
   });
 }
 
+TEST(Filler, CancellingDoesNotWaitForABusySealer) {
+  Simulate(1, [&](Runtime& runtime) {
+    ServingLedger ledger(runtime, {.accounts = 20, .versions = 10});
+    TestNode node(runtime, 1);
+    ASSERT_NO_FATAL_FAILURE(SyncAt(node, ledger, Version{5}));
+    node.disk().Inject(
+        {.kind = Fault::Kind::kHold, .operations = Operations::kWrite, .path = "/catalog-"});
+    runtime.Sleep(seconds(70));
+    SyncSession session(runtime, ledger.Peers(1), SmallSyncOptions());
+    Status outcome;
+    const auto filling =
+        runtime.Spawn("filler", [&] { outcome = FillHistory(session, node.engine()); });
+    runtime.Sleep(seconds(10));
+    EXPECT_EQ(session.progress().phase, SyncPhase::kHistory);
+    session.Cancel();
+    EXPECT_TRUE(Eventually(runtime, [&] { return outcome.code() == Code::kCancelled; }));
+    node.disk().Release();
+  });
+}
+
 TEST(Filler, DamageToAnUnfinishedRangeCostsNothing) {
   for (std::uint64_t seed = 0; seed < 10; ++seed) {
     WithAnUnfinishedFill(seed, [](TestNode& node, ServingLedger& keeper) {

@@ -24,6 +24,8 @@ struct OlderBatch {
   // inclusion proof of the last header's leaf in it.
   Header anchor;
   std::vector<Hash> path;
+  // If set, it ends the wait for the sealer's turn, which a merge may make long, with kCancelled.
+  std::function<bool()> given_up;
 };
 
 // The bridge of a range that ends with `last`. `next` is the first version from there on that the

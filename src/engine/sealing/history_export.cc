@@ -37,7 +37,8 @@ class LogEncoder {
     TF_TRY(Begin());
     while (next <= request_.last && !IsFull()) {
       const Version last = std::min(request_.last, Version{Number(next) + kRunVersions - 1});
-      const std::size_t most_bytes = kRunBytes + kMostBytesPerReplyByte * request_.limit_bytes;
+      const std::size_t most_bytes =
+          kRunBytes + kMostBytesPerReplyByte * std::min(request_.limit_bytes, kRunBytes);
       TF_ASSIGN(const auto run, stores_.ledger().RecordsOfRun(next, last, kRunBytes, most_bytes));
       // A large version begins a reply, since only there has it been given its memory.
       if (run.empty() && next == request_.first) TF_TRY(AddLarge());
@@ -137,6 +138,7 @@ class LogEncoder {
     if (encoder_) out_.pieces.Add(encoder_->Finish(compressor_));
     encoder_.reset();
     is_full_ = out_.pieces.bytes().size() >= request_.limit_bytes ||
+               out_.pieces.size() == sealed::Excerpt::kMostPieces ||
                stores_.site().runtime.Now() >= deadline_;
   }
 

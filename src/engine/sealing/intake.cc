@@ -26,7 +26,10 @@ Intake::Intake(Lifecycle& lifecycle, std::function<bool()> stopped)
           kMostThreads)),
       pace_(site_, *lifecycle.gate(), [&lifecycle] { return lifecycle.commits_busy_time(); }) {}
 
-Status Intake::Publish(OlderBatch batch) { return lifecycle_.AddOlder(std::move(batch)); }
+Status Intake::Publish(OlderBatch batch) {
+  batch.given_up = stopped_;
+  return lifecycle_.AddOlder(std::move(batch));
+}
 
 Result<std::shared_ptr<void>> Intake::Borrow(std::uint64_t bytes) {
   if (!site_.options.lend) return std::shared_ptr<void>();

@@ -138,8 +138,11 @@ Status Sealer::Exhaust(std::initializer_list<Status (Sealer::*)()> steps) {
   return {};
 }
 
-Status Sealer::InTurn(const std::function<Status()>& step) {
-  const std::lock_guard lock(step_mutex_);
+Status Sealer::InTurn(const std::function<Status()>& step, const std::function<bool()>& given_up) {
+  while (!step_mutex_.LockBy(site_.runtime.Now() + kLookInterval / 10)) {
+    if (given_up && given_up()) return Error(Code::kCancelled, "gave up waiting for the sealer");
+  }
+  const std::lock_guard lock(step_mutex_, std::adopt_lock);
   if (pace_.stopping()) return Error(Code::kNotReady, "the engine is recovering");
   TF_TRY(publisher_.Settle());
   return step();
@@ -167,11 +170,12 @@ Status Sealer::SealToStandAlone() {
 }
 
 Status Sealer::AddOlder(OlderBatch batch) {
-  return InTurn([&] {
+  const auto add = [&] {
     // More is coming, and waits for each merge.
     workshop_.workers = pace_.Hurry(std::min(kMostThreads, memory_bytes_ / kMemoryPerThreadBytes));
     return ranges_.Add(std::move(batch));
-  });
+  };
+  return InTurn(add, batch.given_up);
 }
 
 Status Sealer::Join() {

@@ -68,7 +68,7 @@ class Sealer {
   std::invoke_result_t<Work> BesideSealing(const Work& work);
   Status ShortenLogs();
   // For another thread's call.
-  Status InTurn(const std::function<Status()>& step);
+  Status InTurn(const std::function<Status()>& step, const std::function<bool()>& given_up = {});
   // Takes each step until it has no more to do.
   Status Exhaust(std::initializer_list<Status (Sealer::*)()> steps);
 

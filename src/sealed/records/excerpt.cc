@@ -69,6 +69,9 @@ Result<Boundary> ExcerptReader::StartOf(const Excerpt& excerpt,
 
 Status ExcerptReader::ForEachSlice(const Excerpt& excerpt, const ExcerptRequest& request,
                                    const std::function<Status(const Slice&)>& take) const {
+  if (excerpt.pieces.size() == 0 || excerpt.pieces.size() > Excerpt::kMostPieces) {
+    return OtherRecords();
+  }
   Version version = request.first;
   std::uint32_t index = request.index;
   const auto take_wanted = [&](RecordsPiece& piece) -> Status {
@@ -90,7 +93,7 @@ Status ExcerptReader::ForEachSlice(const Excerpt& excerpt, const ExcerptRequest&
   for (std::size_t i = 0; i < excerpt.pieces.size(); ++i) {
     TF_TRY(WithPiece(excerpt.pieces[i], take_wanted));
   }
-  return excerpt.pieces.size() == 0 ? OtherRecords() : Status();
+  return {};
 }
 
 // Every header and transaction is a leaf, so the proof of the end proves all that leads to it.

@@ -22,6 +22,9 @@ struct ExcerptRequest {
 };
 
 struct Excerpt {
+  // However well they compress, this bounds the time that it takes to check them.
+  static constexpr std::size_t kMostPieces = 256;
+
   ByteList pieces;
   // If it ends between versions, this is the inclusion proof of the last header in the anchor's
   // accumulator, which is empty for the anchor itself. Otherwise it is a proof of consistency.

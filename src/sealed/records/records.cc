@@ -284,6 +284,7 @@ Result<PieceRun> Records::CopyExcerpt(const ExcerptRequest& request) const {
     run.ends_version = label.ReadFixed32() == 0;
     run.end_leaf = label.ReadFixed64();
     const bool is_full = run.pieces.bytes().size() >= request.limit_bytes ||
+                         run.pieces.size() == Excerpt::kMostPieces ||
                          cursor.stored_bytes() > 2 * kRecordsPieceBytes;
     if (run.pieces.size() > 0 && (run.passes_last || is_full)) return run;
     TF_ASSIGN(const std::string bytes, cursor.Read());
