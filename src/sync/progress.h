@@ -16,7 +16,7 @@ enum class SyncPhase : std::uint8_t {
   kIdle,
   kChoosing,   // Looking for a certified version that peers can serve.
   kSnapshot,   // Counted in bytes. The total is an estimate, which improves as chunks arrive.
-  kVerifying,  // Reading the snapshot, or a backfill's archive, back from disk.
+  kVerifying,  // Reading the snapshot back from disk.
   kHistory,    // Counted in versions.
 };
 

@@ -16,7 +16,7 @@ Status SyncTo(SyncSession& session, Engine& engine, const Engine::RestoreTarget&
     const std::optional<OpeningProof> opening = FetchOpening(session, target.committed.header);
     return opening ? engine.KeepOpening(*opening) : Status();
   };
-  return RestoreSnapshot(session, engine, target, {}, keep_opening);
+  return RestoreSnapshot(session, engine, target, keep_opening);
 }
 
 // Nothing is discarded until some source has leased the new target.
@@ -58,7 +58,6 @@ Status SyncSnapshot(SyncSession& session, Engine& engine, const SnapshotSyncOpti
 }
 
 Status RestoreSnapshot(SyncSession& session, Engine& engine, const Engine::RestoreTarget& target,
-                       const std::function<Status()>& may_write,
                        const std::function<Status()>& once_begun) {
   const Header& header = target.committed.header;
   session.pool().Reconsider();
@@ -70,7 +69,6 @@ Status RestoreSnapshot(SyncSession& session, Engine& engine, const Engine::Resto
   if (once_begun) TF_TRY(once_begun());
   TF_ASSIGN(const std::vector<Prefix> done, engine.RestoredChunks());
   TF_TRY(FetchChunks(session, header, done, [&](const Chunk& chunk) {
-    if (may_write) TF_TRY(may_write());
     return engine.WriteChunk(chunk.prefix, chunk.entries);
   }));
 

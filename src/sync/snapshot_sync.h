@@ -41,10 +41,8 @@ struct SnapshotSyncOptions {
 Status SyncSnapshot(SyncSession& session, Engine& engine, const SnapshotSyncOptions& options);
 
 // The same for one given target, which the caller trusts. kPruned if the sources have lost it.
-// If `may_write` is set, any thread may call it before a chunk is written, and an error ends this.
-// So does one from `once_begun`, which runs when the engine has discarded what it held.
+// If `once_begun` is set, it runs when the engine has discarded what it held. Its error ends this.
 Status RestoreSnapshot(SyncSession& session, Engine& engine, const Engine::RestoreTarget& target,
-                       const std::function<Status()>& may_write = {},
                        const std::function<Status()>& once_begun = {});
 
 // The newest version that some of the sources offer with a good certificate.
