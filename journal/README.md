@@ -77,6 +77,7 @@ each design decision, with the options that lost and their figures. Both record 
 - [Deleting the logs that sealed files replace](decisions/horizons.md)
 - [Pruning without old logs](decisions/pruning-without-logs.md)
 - [The cold tier](decisions/cold-tier.md)
+- [Older history as ranges of the catalog](decisions/ranges.md)
 - [Gaps that nothing proves](decisions/unproved-gaps.md)
 - [Restoring over data](decisions/restoring-over-data.md)
 

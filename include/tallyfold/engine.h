@@ -298,6 +298,8 @@ class Engine {
   // Every version that can be read, oldest first. The last span starts at the floor. A version in a
   // gap between two is kPruned, and no answer about the versions above a gap reaches below it.
   virtual std::vector<VersionSpan> held() const = 0;
+  // Where the span that holds this version starts, or else the next one.
+  CommitPoint FloorAt(Version version) const;
   // The `validators` of version 0.
   virtual Hash founders() const = 0;
   virtual Result<std::shared_ptr<const Snapshot>> ReadAt(Version version) const = 0;

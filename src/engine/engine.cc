@@ -215,6 +215,15 @@ Result<std::vector<VersionRecords>> RepairSource::FetchRun(Version first, Versio
   return run;
 }
 
+CommitPoint Engine::FloorAt(Version version) const {
+  CommitPoint first;
+  for (const VersionSpan& span : held()) {
+    first = span.first;
+    if (version <= span.last) break;
+  }
+  return first;
+}
+
 Result<std::unique_ptr<Engine>> Engine::Open(EngineOptions options, Disk& disk, Runtime& runtime) {
   TF_TRY(CheckOptions(options));
   auto engine = std::make_unique<LocalEngine>(

@@ -230,6 +230,7 @@ Status Upkeep::RaiseFloor(Version wanted) {
     TF_TRY(KeepOpening());
     if (gate_.marker()->oldest_kept() < old_floor) {
       TF_TRY(committer_.Amend([&](OverallMarker& marker) { marker.KeepFrom(claimed); }));
+      in_a_hurry_ = in_a_hurry_ && claimed > old_floor;
     }
     if (claimed <= old_floor) return {};
     TF_ASSIGN(const Version floor, stores_.Watch(stores_.state().PrepareFloor(claimed)));

@@ -44,7 +44,7 @@ bool NamesOneHistory(std::span<const ListedFile> some, std::span<const ListedFil
       for (const auto& [version, header] : {std::pair(Previous(one.first), one.parent_header),
                                             std::pair(one.last, one.last_header)}) {
         // A file that was lost together with the catalog may have an end that nothing names.
-        if (header == Hash{}) continue;
+        if (header == Hash{} && file.file_bytes == 0) continue;
         if (headers.emplace(std::pair(file.range, version), header).first->second != header)
           return false;
       }

@@ -51,7 +51,7 @@ Result<Version> VersionAtTime(const Engine& engine, Version newest, std::uint64_
   // Every version that is held below `low` is early enough, and none from `high` on is.
   std::uint64_t high = Number(newest) + 1;
   std::optional<Version> found;
-  const auto floor = [&] { return Number(engine.floor().value_or(newest)); };
+  const auto floor = [&] { return Number(engine.FloorAt(newest).value_or(newest)); };
   for (std::uint64_t low = floor(); low < high; low = std::max(low, floor())) {
     const std::uint64_t middle = low + (high - low) / 2;
     const Result<std::uint64_t> then = TimeAtVersion(engine, Version{middle});
@@ -84,11 +84,11 @@ Result<std::optional<Receipt>> ReceiptFinder::Find(const Sender& sender,
   Sample newest{.version = Number(newest_)};
   TF_ASSIGN(newest.sequence, LastSequenceAt(engine_, newest_, sender.client));
   if (newest.sequence < sender.sequence || sender.sequence == 0) return std::nullopt;
-  Version floor = engine_.floor().value_or(newest_);
+  Version floor = engine_.FloorAt(newest_).value_or(newest_);
   Result<Version> first_use = FirstUse(sender, newest, floor);
   // The search may stride back as far as the floor, which pruning may raise meanwhile.
-  while (first_use.status().code() == Code::kPruned && engine_.floor() > floor) {
-    floor = engine_.floor().value_or(newest_);
+  while (first_use.status().code() == Code::kPruned && engine_.FloorAt(newest_) > floor) {
+    floor = engine_.FloorAt(newest_).value_or(newest_);
     first_use = FirstUse(sender, newest, floor);
   }
   TF_ASSIGN(const Version version, std::move(first_use));

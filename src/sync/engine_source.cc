@@ -165,7 +165,7 @@ Result<HistoryBatch> EngineSource::ReadHistoryUntil(const HistoryRequest& reques
 
 Result<AnchoredRecords> EngineSource::ReadRecords(const VersionRequest& request, Duration) {
   // Version 0 has no records but its header, which outlasts it.
-  if (request.version == Version{0} && engine_.floor() > Version{0}) {
+  if (request.version == Version{0} && engine_.FloorAt(Version{0}) > Version{0}) {
     TF_ASSIGN(OpeningProof opening, engine_.ProveOpening(request.anchor));
     return AnchoredRecords{.version = {.header = opening.header}, .path = std::move(opening.path)};
   }

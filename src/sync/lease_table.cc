@@ -116,11 +116,10 @@ std::size_t LeaseTable::size() const {
 }
 
 LeaseHolders LeaseTable::holders() const {
-  const CommitPoint floor = engine_.floor();
   LeaseHolders holders;
   const std::lock_guard lock(mutex_);
   for (const auto& [version, lease] : leases_) {
-    if (!lease.pin || version < floor) continue;
+    if (!lease.pin || version < engine_.FloorAt(version)) continue;
     for (const NodeId holder : lease.renewed | std::views::keys) {
       holders.emplace(IsCommand(holder) ? CommandHolder(0) : holder, version);
     }
@@ -143,10 +142,10 @@ void LeaseTable::MakeRoomFor(NodeId holder, Version version) {
 
 void LeaseTable::Sweep(Pins& dropped) {
   const Time now = runtime_.Now();
-  const CommitPoint floor = engine_.floor();
   for (auto next = leases_.begin(); next != leases_.end();) {
     Lease& lease = next->second;
-    if (next->first < floor) lease.renewed.clear();  // The engine has broken it.
+    if (next->first < engine_.FloorAt(next->first))
+      lease.renewed.clear();  // The engine has broken it.
     std::erase_if(lease.renewed,
                   [&](const auto& renewal) { return now >= renewal.second + options_.term; });
     if (lease.pin && (lease.renewed.empty() || now >= lease.granted + options_.longest)) {

@@ -79,11 +79,31 @@ std::vector<VersionSpan> SetAsideBy(Scenario& s, NodeId node) {
   return s.replica(node)->engine()->statistics().set_aside;
 }
 
+void ComeBackLate(Scenario& s, Version last) {
+  s.Start(kD);
+  s.AwaitState(kD, ReplicaState::kStranded);
+  s.Sleep(seconds(30));
+  s.AwaitServing({kD}, last);
+}
+
+TEST(History, AStrandedNodeGoesOnOnceAMemberWithTheHistoryIsBack) {
+  RunWithKeepers({kD, kFollower}, [](Scenario& s) {
+    const Version last = LeaveBehind(s);
+    s.Stop(kFollower, Ending::kClean);
+    s.Sleep(seconds(40));
+    s.Start(kD);
+    s.AwaitState(kD, ReplicaState::kStranded);
+    s.Start(kFollower);
+    s.AwaitServing({kD}, last);
+    EXPECT_EQ(s.StatusOf(kD).counters.snapshot_syncs, 0);
+    ExpectOldVersionReadable(s, kD, Version{50});
+  });
+}
+
 TEST(History, ANodeWhosePeersHavePrunedTakesASnapshotBesideWhatItHas) {
   RunWithKeepers({kD}, [](Scenario& s) {
     const Version last = LeaveBehind(s);
-    s.Start(kD);
-    s.AwaitServing({kD}, last);
+    ComeBackLate(s, last);
     const auto expect_kept = [&] {
       s.Sleep(seconds(60));
       EXPECT_THAT(SetAsideBy(s, kD), ElementsAre(VersionSpan{Version{0}, Version{3}}));
@@ -102,8 +122,7 @@ TEST(History, WhatWasSetAsideIsServedOnceAMemberWithTheGapIsBack) {
     const Version last = LeaveBehind(s);
     s.Stop(kFollower, Ending::kClean);
     s.Sleep(seconds(40));
-    s.Start(kD);
-    s.AwaitServing({kD}, last);
+    ComeBackLate(s, last);
     s.Start(kFollower);
     s.Await([&] { return FloorOf(s, kD) == Version{0}; });
     EXPECT_THAT(s.Log(), HasSubstr("versions 0 to 3, which were set aside, are served again"));

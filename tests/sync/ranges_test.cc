@@ -124,6 +124,7 @@ class Rig {
     SCOPED_TRACE(Number(version));
     const Model& model = ledger->model();
     ASSERT_TRUE(MatchesAt(engine(), model, version));
+    EXPECT_EQ(engine().FloorAt(version), floor);
     const auto ours = *engine().ReadAt(version);
     const auto theirs = *ledger->node().engine().ReadAt(version);
     const auto same = [&](std::string_view what, const auto& read, bool may_lack = false) {
@@ -221,6 +222,22 @@ TEST(Ranges, AStatementEndsAtAGapAndMayBeTakenUpBelowIt) {
       const auto whole = theirs->Writes(key, {.before = {{Version{9}, 0}}, .since = Version{6}});
       EXPECT_EQ(page->between, whole->between);
     }
+  });
+}
+
+TEST(Ranges, APeerSyncsFromBelowAGapUnderALease) {
+  WithGaps([](Rig& rig) {
+    SyncServer server(rig.engine(), rig.node.runtime(), {});
+    const auto call = [&](std::string_view request, Duration) {
+      return server.OnCall({}, request);
+    };
+    SyncSession session(rig.node.runtime(), OneSource(NewRemoteSource("peer", call)), {});
+    ASSERT_OK(LeaseSnapshot(session, Version{7}, rig.ledger->newest()));
+    Rig other(rig.node.runtime(), *rig.ledger);
+    ASSERT_OK(RestoreSnapshot(session, other.engine(), rig.ledger->TargetAt(Version{7})));
+    rig.node.runtime().Sleep(seconds(5));
+    EXPECT_EQ(server.counters().leases, 1);
+    other.ExpectHolds({Span(7, 7)});
   });
 }
 

@@ -157,9 +157,7 @@ Status Sealer::SealToStandAlone() {
     const Status sealed = Exhaust({&Sealer::Seal, &Sealer::SealMarks});
     const Status floor_sealed = horizons_.SealFloor();
     TF_TRY(publisher_.Settle());
-    TF_TRY(ranges_.StandAlone());
-    TF_TRY(sealed);
-    TF_TRY(floor_sealed);
+    for (const Status& step : {sealed, floor_sealed, ranges_.StandAlone()}) TF_TRY(step);
     TF_TRY(horizons_.ReadBack(marker->log_floor(), marker->version()));
     if (stores_.damaged() || !site_.lost_files.List().empty()) {
       return Error(Code::kNotReady, "damage has yet to be mended");

@@ -12,6 +12,7 @@ using Outcome = event::OpenEnded::Outcome;
 // In takeover times.
 constexpr int kSettleRest = 10;
 constexpr int kProgressLasts = 60;
+constexpr int kStrandedFor = 30;
 
 // Whether the process was started wrongly, so that it had better exit than wait for an operator.
 bool IsFatalAtOpen(Code code) {
@@ -146,7 +147,8 @@ Facts Lifecycle::Gather() const {
           .repair_is_due = setbacks_.RepairIsDue(now),
           .has_peers = context_.genesis.validators.size() > 1 || !context_.is_validator() ||
                        !context_.genesis.ListedFollowers().empty() || !census_.origins().empty(),
-          .is_whole = is_whole_ && storage_.can_set_aside(now),
+          .may_set_aside = is_whole_ && storage_.can_set_aside(now) && now >= stranded_until_ &&
+                           committed && stranded_at_ == committed->header.version,
           .phase = engine != nullptr ? engine->phase() : Phase::kEmpty,
           .committed = committed ? CommitPoint(committed->header.version) : std::nullopt,
           .directly_certified = committer_.directly_certified(),
@@ -199,7 +201,13 @@ void Lifecycle::Watch(Time now) {
     ++context_.counters.rollbacks;
     return;
   }
-  if (fetcher_.TakePruned()) Apply(event::PeersPruned{});
+  if (fetcher_.TakePruned()) {
+    // A member with more history may be restarting, or not have been heard yet.
+    if (std::exchange(stranded_at_, chain.base().version) != chain.base().version) {
+      stranded_until_ = now + kStrandedFor * context_.timing.takeover;
+    }
+    Apply(event::PeersPruned{});
+  }
   if (committer_.outdated()) Apply(event::BlocksReplaced{});
 }
 

@@ -143,6 +143,8 @@ class Lifecycle {
   std::pair<Version, std::uint64_t> reached_;
   Time advancing_until_ = Time::min();
   bool is_whole_ = false;  // At the last inspection.
+  CommitPoint stranded_at_;
+  Time stranded_until_{};
   Time inspect_at_ = Time::min();
   Time make_room_at_ = Time::min();
   bool has_run_ = false;

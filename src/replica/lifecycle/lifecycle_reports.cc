@@ -48,13 +48,12 @@ Lifecycle::Standing Lifecycle::Activity() const {
   if (Is<state::Serving>()) return {ReplicaState::kServing};
   if (Is<state::Stranded>()) {
     const std::string held = RangeText(*HeldVersions().versions);
-    return {ReplicaState::kStranded,
-            fmt::format(
-                "its peers have pruned too much to replay version {}, and damage or a full disk "
-                "keeps it from setting its {} aside for a snapshot. Start a member that still has "
-                "that version, or restore a "
-                "backup that has. {}",
-                Number(Next(committed)), held, kWaysToGiveUp)};
+    return {
+        ReplicaState::kStranded,
+        fmt::format("its peers have pruned too much to replay version {}. It soon sets its {} "
+                    "aside and takes a snapshot, unless damage or a full disk prevents that. Then "
+                    "start a member that still has that version, or restore a backup that has. {}",
+                    Number(Next(committed)), held, kWaysToGiveUp)};
   }
   if (const auto* const beyond = std::get_if<state::BeyondRepair>(&state_)) {
     return {ReplicaState::kStranded,

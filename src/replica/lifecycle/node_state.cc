@@ -85,7 +85,7 @@ class Rules {
   Transition operator()(const state::Syncing& state, const event::Tick& /*event*/) const {
     const std::optional<Version> minimum = LowestHarmlessSnapshot();
     if (minimum) return Job(state, action::FetchSnapshot{*minimum});
-    if (!facts_.is_whole) return {state::Placing{Route::kReplay}};
+    if (!facts_.may_set_aside) return {state::Placing{Route::kReplay}};
     return Job(state, action::FetchSnapshot{Next(*facts_.committed), Keeping::kEveryVersion});
   }
   Transition operator()(const state::Syncing& state, const event::JobEnded& event) const {
@@ -114,7 +114,7 @@ class Rules {
     return facts_.committed > state.at ? Transition{state::CatchingUp{}} : SnapshotOr(state);
   }
   Transition operator()(const Running auto& /*state*/, const event::PeersPruned& /*event*/) const {
-    if (facts_.is_whole) return {state::Recovering{Route::kSnapshot}, {action::Detach{}}};
+    if (facts_.may_set_aside) return {state::Recovering{Route::kSnapshot}, {action::Detach{}}};
     return SnapshotOr(state::Stranded{*facts_.committed});
   }
   Transition operator()(const Running auto& state, const event::BlocksReplaced& /*event*/) const {

@@ -6,8 +6,8 @@
 //     actions can delete any: DiscardHistory, which carries the operator's request, and
 //     FetchSnapshot, which sets all that is held aside unless the window has passed it.
 // H3  A node that was away keeps what it had. It replays however far behind it is, and if no peer
-//     can supply the blocks it takes a snapshot beside its history. It is stranded, and says so,
-//     only while damage keeps it from sealing that history.
+//     can supply the blocks it is stranded, and says so. After a while it takes a snapshot beside
+//     its history, unless it cannot seal that.
 //
 //   state            the node                                  and then
 //   Opening          opens its stores, which recovers (R1)     Placing, or Vetting for a resync
@@ -146,7 +146,8 @@ struct Facts {
   bool may_start_job = true;
   bool repair_is_due = true;
   bool has_peers = true;
-  bool is_whole = false;  // It knows of no damage, and so can set its history aside.
+  // It has been stranded for a while, and knows of no damage that would keep it from sealing.
+  bool may_set_aside = false;
   Phase phase = Phase::kEmpty;
   CommitPoint committed;
   bool directly_certified = true;

@@ -141,8 +141,8 @@ TEST(NodeState, ReachingTheOthers) {
 TEST(NodeState, Lag) {
   const state::CatchingUp catching_up;
   const state::Stranded stranded{Version{100}};
-  Facts whole = Behind(500);
-  whole.is_whole = true;
+  Facts has_waited = Behind(500);
+  has_waited.may_set_aside = true;
   const event::PeersPruned pruned;
   ExpectRows({
       {catching_up, kTick, Behind(64), "Serving"},
@@ -158,7 +158,7 @@ TEST(NodeState, Lag) {
       {catching_up, kTick, With(Behind(1001), &Facts::committed, Version{0}), "Recovering: Detach"},
       {state::CatchingUp{Route::kReplay}, kTick, Behind(1001, 10), "CatchingUp"},
       {catching_up, pruned, Behind(500), "Stranded"},
-      {catching_up, pruned, whole, "Recovering: Detach"},
+      {stranded, pruned, has_waited, "Recovering: Detach"},
       {catching_up, pruned, Behind(500, 501), "Stranded"},
       {catching_up, pruned, Behind(500, 500), "Recovering: Detach"},
       {stranded, kTick, Behind(499, 500), "Stranded"},

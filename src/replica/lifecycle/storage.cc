@@ -26,7 +26,7 @@ namespace {
 
 // In takeover times.
 constexpr int kBackfillRest = 10;
-constexpr int kSetAsideRest = 120;
+constexpr int kSetAsideRest = 30;
 constexpr int kPatience = 30;
 constexpr int kShortPatience = 2;
 constexpr int kLockPatience = 5;

@@ -53,6 +53,7 @@ class StatementPage {
         reply_(reply) {}
 
   Status Fill(Version newest) {
+    newest_ = newest;
     first_ = Next(newest);
     // Values that may be large are read a few at a time. One turn covers the whole page, so a busy
     // node refuses a page before it begins, and never drops one that is half read.
@@ -65,7 +66,7 @@ class StatementPage {
   }
 
  private:
-  Version Floor() const { return replica_.engine()->floor().value_or(Version{0}); }
+  Version Floor() const { return replica_.engine()->FloorAt(newest_).value_or(Version{0}); }
 
   // One change more than the page holds shows where the next page starts.
   std::size_t wanted() const {
@@ -153,6 +154,7 @@ class StatementPage {
   const std::size_t limit_;
   ReadRoom::Claim& claim_;
   v1::GetStatementReply& reply_;
+  Version newest_{};
   Version first_{};  // The page holds every change from this version up.
   std::size_t bytes_ = 0;
   const Budget::Clock::time_point began_at_ = Budget::Clock::now();
