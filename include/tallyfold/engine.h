@@ -82,8 +82,8 @@ struct EngineOptions {
   // What happens when a store has lost data that the others cannot rebuild. When false, Open
   // fails with kCorrupt. When true, it gives an engine in Phase::kDamaged that awaits Repair.
   bool await_repair = false;
-  // If set, a repair, in Open or in Repair, asks it often and ends with kCancelled once it is true.
-  // The next one goes on from there. Any thread may call it.
+  // If set, a repair or the sealing in Discard asks it often and ends with kCancelled once it is
+  // true. The next one goes on from there. Any thread may call it.
   std::function<bool()> should_stop;
   // If set, Engine::Borrow asks it, so that a host can make large work take turns. It may wait, and
   // any thread may call it.

@@ -304,6 +304,16 @@ TEST(Ranges, WhatIsSetAsideCanBeReadOfflineAndDroppedWithNoCommitPoint) {
   });
 }
 
+TEST(Ranges, AHostThatStopsEndsTheSealingAndNothingIsDiscarded) {
+  WithRig([](Rig& rig) {
+    rig.node.options().should_stop = [] { return true; };
+    ASSERT_OK(rig.node.Open());
+    ASSERT_OK(rig.Hold(0, 3));
+    EXPECT_TRUE(HasCode(rig.engine().Discard(Keeping::kWhatCanBeSealed), Code::kCancelled));
+    rig.ExpectHolds({Span(0, 3)});
+  });
+}
+
 TEST(Ranges, AnEarlierSnapshotDividesTheFilesAndTheRestGoesOnceItIsHeldAgain) {
   WithRig([](Rig& rig) {
     ASSERT_OK(rig.Hold(0, 8));

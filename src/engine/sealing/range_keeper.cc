@@ -76,6 +76,7 @@ Status RangeKeeper::StandAlone() {
   for (std::size_t shard = 0; shard < kShardCount; ++shard) {
     if (sealed::StandsAlone(catalog, shard, floor, point)) continue;
     const Result<ListedFile> snapshot = write(shard);
+    if (snapshot.status().code() == Code::kDiskFull) return snapshot.status();
     if (snapshot.ok()) change.added.push_back(*snapshot);
     if (!snapshot.ok()) failure = snapshot.status();
   }

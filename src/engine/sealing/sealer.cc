@@ -55,7 +55,11 @@ Sealer::Sealer(StoreSet& stores, Gate& gate, Committer& committer)
       memory_bytes_(SealerBytes(site_.options)),
       interval_(std::chrono::milliseconds(std::max(site_.options.tuning.seal_interval_ms, 1U))),
       pace_(site_, gate, [&committer] { return committer.busy_time(); }),
-      paced_disk_(site_.disk, [this] { return !pace_.Yield().ok(); }),
+      paced_disk_(site_.disk,
+                  [this] {
+                    const auto& should_stop = site_.options.should_stop;
+                    return !pace_.Yield().ok() || (is_awaited_ && should_stop && should_stop());
+                  }),
       workshop_(stores.sealed().WorkshopOn(paced_disk_, &cold_disk_)),
       publisher_(stores, committer, workshop_),
       seal_at_(site_.runtime.Now() + interval_),
@@ -149,6 +153,7 @@ Status Sealer::InTurn(const std::function<Status()>& step, const std::function<b
 }
 
 Status Sealer::SealToStandAlone() {
+  is_awaited_ = true;
   return InTurn([&]() -> Status {
     pace_.EndRest();
     const std::shared_ptr<const OverallMarker> marker = gate_.marker();

@@ -93,6 +93,8 @@ class Sealer {
   const std::uint64_t memory_bytes_;
   const Duration interval_;
   BackgroundPace pace_;
+  std::atomic<bool> is_awaited_ =
+      false;  // By a discard, which must not keep its host from stopping.
   StoppableDisk paced_disk_;
   StoppableDisk cold_disk_{site_.cold->disk(), [this] { return pace_.stopping(); }};
 
