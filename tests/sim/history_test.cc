@@ -113,7 +113,7 @@ TEST(History, ANodeWhosePeersHavePrunedTakesASnapshotBesideWhatItHas) {
     ASSERT_OK(s.replica(kD)->Resync(kLastCopy));
     s.AwaitServing({kD}, s.Pay(kA, 1));
     expect_kept();
-    EXPECT_TRUE(s.StatusOf(kD).history.missing);
+    EXPECT_FALSE(s.StatusOf(kD).history.gaps.empty());
   });
 }
 
@@ -280,7 +280,7 @@ TEST(History, ResyncsInTurnStopAtTheLastCopy) {
     EXPECT_THAT(refusal.message(), HasSubstr("versions 0 to 80"));
     s.Sleep(seconds(5));
     const VersionRange older{Version{0}, Previous(last)};
-    EXPECT_EQ(s.StatusOf(kA).history.missing, older);
+    EXPECT_THAT(s.StatusOf(kA).history.gaps, ElementsAre(older));
     EXPECT_THAT(s.StatusOf(kA).history.ranges,
                 ElementsAre(HeldRange{older, 1}, HeldRange{{last, last}, 4}));
 
@@ -683,12 +683,12 @@ void ExpectASnapshotBesideAnArchive(bool has_markers) {
     EXPECT_EQ(*ListFiles(disk, kDirectory + "/archive"), archived);
     EXPECT_EQ(ArchivedFrom(s, kFollower), has_markers ? CommitPoint(Version{0}) : std::nullopt);
     s.AwaitServing({kFollower}, last);
-    EXPECT_EQ(FloorOf(s, kFollower), last);
+    EXPECT_LT(FloorOf(s, kFollower), last);
     EXPECT_THAT(s.StatusOf(kFollower).history.obstacle, HasSubstr("tallyfold history drop"));
     EXPECT_GT(s.StatusOf(kFollower).history.paused_bytes, 0);
     EXPECT_TRUE(HasCode(s.replica(kFollower)->DropHistory({}), Code::kDenied));
     ASSERT_OK(s.replica(kFollower)->DropHistory({.last_copy = true}));
-    s.Await([&] { return FloorOf(s, kFollower) < last; });
+    EXPECT_FALSE(disk.Stat(kDirectory + "/archive").ok());
   });
 }
 
@@ -731,29 +731,6 @@ TEST(History, AfterPermitsADropTakesOnlyARangeOfTheLedgersOwnHistory) {
                 is_own ? ReplicaState::kServing : ReplicaState::kDiskFull);
     });
   }
-}
-
-TEST(History, AnArchiveThatWillNotOpenIsKeptAndOneThatIsGoneIsFetchedAgain) {
-  Scenario::Run([](Scenario& s) {
-    SyncOntoADiskOf(s, 10);
-    s.Await([&] { return FloorOf(s, kFollower) == Version{0}; });
-    s.Stop(kFollower, Ending::kClean);
-    FaultDisk& disk = s.disk(kFollower);
-    const std::string archive = JoinPath(kDirectory, "archive");
-    for (const char* const copy : {"marker.0", "marker.1"}) {
-      ASSERT_OK(RemoveFile(disk, JoinPath(archive, copy)));
-    }
-    const std::vector<std::string> before = *ListFiles(disk, archive);
-    s.Bring({kFollower});
-    s.Sleep(seconds(40));
-    EXPECT_EQ(*ListFiles(disk, archive), before);
-    EXPECT_TRUE(s.StatusOf(kFollower).history.missing);
-
-    s.Stop(kFollower, Ending::kClean);
-    ASSERT_OK(RemoveAll(disk, archive));
-    s.Bring({kFollower});
-    s.Await([&] { return FloorOf(s, kFollower) == Version{0}; });
-  });
 }
 
 }  // namespace

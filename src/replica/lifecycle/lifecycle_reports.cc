@@ -26,6 +26,9 @@ Lifecycle::Standing Lifecycle::standing() const {
     Standing standing{ReplicaState::kDiskFull, full.message()};
     if (const std::uint64_t bytes = storage_.paused_bytes(); bytes > 0) {
       standing.reason += fmt::format(". `tallyfold history drop` would free {}", FormatSize(bytes));
+    } else if (const Engine* const engine = storage_.engine();
+               engine != nullptr && engine->held().size() > 1) {
+      standing.reason += ". `tallyfold history drop` would free the history below its gap";
     }
     return standing;
   }
