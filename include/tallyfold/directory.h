@@ -28,6 +28,7 @@ struct Inspection {
   std::optional<Committed> committed;
   CommitPoint floor;
   std::vector<VersionSpan> held;  // As Engine::held, with any archive that is attached.
+  std::vector<VersionSpan> set_aside;
   // The lowest version in the directory's own stores, which are all that a discard deletes.
   CommitPoint floor_on_disk;
   // What recovery would do. A store that it could not bring to the commit point without peers

@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "engine/directory/folders.h"
+#include "engine/directory/placed_folders.h"
 #include "engine/history/archive.h"
 #include "engine/history/at_stake.h"
 #include "engine/history/space_margin.h"
@@ -37,6 +38,10 @@ class Importer {
   // Succeeds once the archive has nothing that the engine lacks and would retain.
   Status Import(const FoundArchive& archive) {
     if (!archive.marker) return CheckIsGone(archive);
+    // A store may be a link to a volume that is away, or that another directory uses (H6).
+    const EngineOptions level{.directory = archive.directory};
+    TF_TRY(CheckStoreFolders(level, disk_, archive.marker));
+    TF_TRY(CheckFoldersAreOwn(level, disk_, archive.marker, FolderUse::kReading));
     FollowRetention();
     if (!archive.marker->commit_point() || IsCovered(*archive.marker)) return {};
     const Header& last = archive.marker->committed.header;

@@ -46,7 +46,7 @@ Result<Offer> EngineSource::Describe(Duration) {
   if (!newest || !floor) return Error(Code::kNotReady, "no version is committed");
   return Offer{.floor = *floor,
                .newest = *newest,
-               .archive_unopened = engine_.statistics().archive_unopened};
+               .has_older = engine_.statistics().archive_unopened || engine_.held().size() > 1};
 }
 
 Result<SnapshotHead> EngineSource::Lease(const VersionRequest& request, Duration) {

@@ -20,7 +20,7 @@ namespace tallyfold {
 struct Offer {
   Version floor{};
   Committed newest;
-  bool archive_unopened = false;  // It has older versions too, which it cannot read now.
+  bool has_older = false;  // It has older versions too, below a gap or in an archive.
 };
 
 // An anchor is a version whose header the asker already trusts. Every earlier header is a leaf of

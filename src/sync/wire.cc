@@ -249,7 +249,7 @@ std::string Encode(const Offer& offer) {
   std::string out;
   PutVersion(out, offer.floor);
   PutCommitted(out, offer.newest);
-  if (offer.archive_unopened) PutByte(out, 1);
+  if (offer.has_older) PutByte(out, 1);
   return out;
 }
 
@@ -258,8 +258,8 @@ Result<Offer> DecodeOffer(std::string_view bytes) {
   Offer offer;
   offer.floor = ReadVersion(reader);
   offer.newest = ReadCommitted(reader);
-  offer.archive_unopened = !reader.done();
-  if (offer.archive_unopened && reader.ReadByte() != 1) reader.Fail();
+  offer.has_older = !reader.done();
+  if (offer.has_older && reader.ReadByte() != 1) reader.Fail();
   TF_TRY(reader.Finish("offer"));
   return offer;
 }

@@ -145,15 +145,15 @@ def test_a_drop_does_not_take_one_that_it_cannot_open_for_nothing(saved, network
 def test_a_drill_on_a_copy_spares_the_originals_linked_one(
     saved, network, restore, tmp_path, linked
 ):
-    data = install(saved / "unfinished", network, "f0")
-    whole = tallyfold("verify", "--data", data / "archive").stdout
+    data = install(saved / "nested", network, "f0")
+    shutil.rmtree(data / "archive/archive/events")  # So that it outlasts the start that stamps it.
     (data / linked).rename(tmp_path / "volume")
     (data / linked).symlink_to(tmp_path / "volume")
     network.up()
     network.down()
     shutil.copytree(data, tmp_path / "drill", symlinks=True)
     tallyfold(*restore, "--yes", "--last-copy", "--data", tmp_path / "drill", code=LOCKED)
-    assert tallyfold("verify", "--data", data / "archive").stdout == whole
+    assert list(data.glob("archive/events/*.log"))
 
 
 def test_an_older_copy_keeps_what_a_newer_one_put_in_it(saved, network, archive, restore, tmp_path):

@@ -4,7 +4,8 @@ import shutil
 
 import pytest
 from harness import DENIED, NOT_FOUND, UNAVAILABLE, open_account, tallyfold, wait_for
-from test_sync import data_of, floor_of, resync_fully
+from saved_data import inspect
+from test_sync import data_of, floor_of, resync_fully, wipe
 
 DROP = ("history", "drop", "--node", "f0", "--yes")
 
@@ -21,11 +22,13 @@ def test_older_history_outlasts_a_restore_and_goes_when_it_is_dropped(make_clust
     cluster.run("backup", "create", "--to", tmp_path / "backups")
     cluster.stop("f0")
     cluster.run("restore", "--from", tmp_path / "backups", "--node", "f0", "--yes")
-    assert "versions 0 to 100" in tallyfold("verify", "--data", data_of(cluster, "f0")).stdout
+    found = inspect(data_of(cluster, "f0"))
+    assert {"first": 0, "last": 100} in found["held"] + found["set_aside"]
     drop = ("history", "drop", "--attached", "--node", "f0")
     assert "start it" in cluster.run(*drop, "--yes", code=UNAVAILABLE).stderr
     cluster.start("f0")
     cluster.converge()
+    wait_for(lambda: floor_of(cluster, "f0") == 0, "the history to join")
     assert "--attached" in cluster.run(*DROP, code=NOT_FOUND).stderr
     unasked = cluster.run(*drop, code=None)
     assert unasked.returncode != 0 and "versions 0 to 100" in unasked.stderr
@@ -43,6 +46,7 @@ def test_an_unfinished_archive_outlasts_a_resync_and_a_restore(make_cluster, tmp
     cluster.down()
     restore = ("restore", "--from", tmp_path / "new", "--yes")
     for name in ("v0", "f0"):
+        shutil.rmtree(data_of(cluster, name) / "transactions")  # So that it sets nothing aside.
         cluster.run(*restore, "--node", name, "--last-copy")
     # As if it had filled in this far when the only holder of the rest was lost.
     archive = cluster.directory / "f0/data/archive"
@@ -75,7 +79,7 @@ def test_an_archive_of_another_history_is_kept_and_never_served(make_cluster, tm
     cluster.up()
     pay(cluster, "kept", floor)
     cluster.run("backup", "create", "--to", tmp_path / "kept")
-    cluster.stop("f0")
+    wipe(cluster, "f0")
     restore = ("restore", "--from", tmp_path / "kept", "--node", "f0", "--yes")
     cluster.run(*restore)
     # As if its volume had been away meanwhile.

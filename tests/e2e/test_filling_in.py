@@ -55,7 +55,7 @@ def test_a_disk_that_was_full_for_a_moment_does_not_end_the_filling_in(make_clus
     assert floor_of(cluster, "f0") == last
     cluster.fault("f0", "fail op=write path=.sealed error=full times=forever")
     cluster.fault("f0", "release")
-    wait_for(lambda: "space that commits need" in cluster.log("f0"), "the write to fail")
+    wait_for(lambda: "It keeps what it has fetched" in cluster.log("f0"), "the write to fail")
     cluster.fault("f0", "clear")
     wait_for(lambda: floor_of(cluster, "f0") == 0, "the older history")
 

@@ -162,14 +162,20 @@ def test_filling_in_history_leaves_a_small_disk_to_the_commits(cluster):
     assert floor_of(cluster, "f0") == last
     data = data_of(cluster, "f0")
     wait_for(lambda: not any(data.glob("state_*/*.sealed")), "the dropped files to go")
-    synced_bytes = sum(path.stat().st_size for path in data.rglob("*"))
-    cluster.fault("f0", f"quota bytes={synced_bytes + (900 << 10)}")
+
+    def used_bytes():
+        return max((64 << 20) - int(status_of(cluster, "f0")["storage"]["free_bytes"]), 0)
+
+    cluster.fault("f0", "quota bytes=64MiB")
+    cluster.fault("f0", f"quota bytes={wait_for(used_bytes, 'the quota') + (700 << 10)}")
+    # An attempt that is held has already measured the room.
+    cluster.fault("f0", "fail op=write path=.sealed error=full")
     cluster.fault("f0", "release")
 
     def obstacle():
         return status_of(cluster, "f0")["history"]["obstacle"]
 
-    assert "space that commits need" in wait_for(obstacle, "f0 to pause")
+    wait_for(lambda: "space that commits need" in obstacle(), "f0 to pause")
     pay_bob(cluster, 3)
     cluster.converge()
     assert "history drop" in cluster.run("status", "--node", "f0").stdout

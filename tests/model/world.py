@@ -60,7 +60,6 @@ class World:
         return status.storage.floor
 
     def wait_until_serving(self, node: str, version: int = 0) -> NodeStatus:
-
         def serving() -> NodeStatus | None:
             status = self.cluster.status(node)
             require(self.cluster.pid(node), "no-crash", f"{node} has ended unasked")

@@ -125,6 +125,41 @@ TEST(ArchiveImport, AWindowThatStartsWithinItTakesOnlyWhatItRetains) {
   });
 }
 
+TEST(ArchiveImport, AfterItSuchAWindowPrunesEvenOnAFullDisk) {
+  Simulate(1, [&](Runtime& runtime) {
+    ServingLedger ledger(runtime, {.accounts = 20, .versions = 64});
+    TestNode node(runtime, 1);
+    ASSERT_OK(OpenArchived(node, ledger, {Version{60}, Version{0}}));
+    ASSERT_OK(Import(node));
+    ASSERT_TRUE(ArchiveGoes(node));
+    node.Close();
+    ASSERT_OK(node.disk().Remove(node.options().directory + "/reserve"));
+    ASSERT_OK(node.disk().SetQuota(*node.disk().Usage()));
+    node.options().retained_versions = 15;
+    ASSERT_OK(node.Open());
+    EXPECT_TRUE(Eventually(runtime, [&] { return node.engine().floor() == Version{50}; }));
+  });
+}
+
+TEST(ArchiveImport, ALimitOnSizeDoesNotKeepItImportingForEver) {
+  Simulate(1, [&](Runtime& runtime) {
+    ServingLedger ledger(runtime, {.accounts = 20, .versions = 60});
+    TestNode whole(runtime, 1);
+    const std::vector floors{Version{59}, Version{30}, Version{0}};
+    ASSERT_OK(OpenArchived(whole, ledger, floors));
+    ASSERT_OK(Import(whole));
+    TestNode node(runtime, 2);
+    node.options().retained_bytes = whole.engine().statistics().sealed.older_bytes / 3;
+    ASSERT_OK(OpenArchived(node, ledger, floors));
+    node.Stall(".sealed", std::chrono::milliseconds(50));
+    EXPECT_TRUE(Eventually(runtime, [&] { return Import(node).ok(); }));
+    EXPECT_TRUE(ArchiveGoes(node));
+    ledger.Grow(1);
+    ASSERT_OK(ledger.Feed(node.engine(), ledger.model().tip()));
+    EXPECT_TRUE(Eventually(runtime, [&] { return node.engine().floor() > Version{0}; }));
+  });
+}
+
 TEST(ArchiveImport, OneThatIsAwayIsAwaitedAndOneThatIsRemovedIsGivenUp) {
   Simulate(1, [&](Runtime& runtime) {
     ServingLedger ledger(runtime, {.accounts = 20, .versions = 8});

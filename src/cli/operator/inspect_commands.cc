@@ -29,6 +29,13 @@ Result<EngineOptions> ToEngineOptions(const DirectoryOptions& options,
 
 Json ToJson(CommitPoint version) { return version ? Json(Number(*version)) : Json(nullptr); }
 
+Json ToJson(const std::vector<VersionSpan>& spans) {
+  Json list = Json::array();
+  for (const auto& [first, last] : spans)
+    list.push_back({{"first", Number(first)}, {"last", Number(last)}});
+  return list;
+}
+
 Json ToJson(const Inspection& inspection) {
   Json stores = Json::array();
   for (const StoreRecovery& store : inspection.recovery.stores) {
@@ -37,15 +44,13 @@ Json ToJson(const Inspection& inspection) {
                       {"uncommitted_bytes", store.cut_bytes}});
     if (!store.damage.empty()) stores.back()["damage"] = store.damage;
   }
-  Json held = Json::array();
-  for (const auto& [first, last] : inspection.held)
-    held.push_back({{"first", Number(first)}, {"last", Number(last)}});
   const std::optional<Committed>& committed = inspection.committed;
   return {{"version", committed ? Json(Number(committed->header.version)) : Json(nullptr)},
           {"state_root", committed ? Json(ToHex(committed->header.state_root)) : Json(nullptr)},
           {"phase", PhaseName(inspection.recovery.phase)},
           {"floor", ToJson(inspection.floor)},
-          {"held", held},
+          {"held", ToJson(inspection.held)},
+          {"set_aside", ToJson(inspection.set_aside)},
           {"stores", stores}};
 }
 
@@ -64,6 +69,7 @@ void PrintTable(const Inspection& inspection) {
     PrintLine(fmt::format("history from  {}", ToJson(inspection.floor).dump()));
     if (inspection.held.size() > 1) PrintLine("holds         " + SpansText(inspection.held));
   }
+  if (!inspection.set_aside.empty()) PrintLine("set aside     " + SpansText(inspection.set_aside));
   PrintLine(fmt::format("phase         {}\n", PhaseName(inspection.recovery.phase)));
   PrintLine(fmt::format("{:<14}{:>10}  {}", "store", "version", "recovery would"));
   for (const StoreRecovery& store : inspection.recovery.stores) {

@@ -70,6 +70,8 @@ Result<Inspection> Inspect(const Visit& visit) {
   inspection.recovery.marker_copy_lost = visit.marker_copy_lost;
   ForeseeLocalRepair(inspection.recovery);
   if (visit.written) inspection.identity = marker.identity;
+  for (const OlderRange& range : marker.set_aside)
+    inspection.set_aside.push_back({range.first, range.last});
   if (marker.phase != Phase::kLive) return inspection;
   inspection.committed = marker.committed;
   inspection.floor_on_disk = marker.floor;

@@ -58,7 +58,7 @@ Result<Version> Origin::LowestFloor(Version wanted, Version needed) {
     return floor && *floor <= wanted;
   };
   const auto may_hold = [&](const Offer& offer) {
-    return offer.archive_unopened || offer.floor <= needed;
+    return offer.has_older || offer.floor <= needed;
   };
   const Time deadline = context_.runtime->Now() + context_.sync.pool.patience;
   while (true) {
