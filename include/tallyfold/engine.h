@@ -392,9 +392,9 @@ class Engine {
   // For the filler of the gaps in held(), whose work ends soon once `stopped` is true. Any thread
   // may call it.
   virtual Result<std::unique_ptr<Intake>> OpenIntake(std::function<bool()> stopped) = 0;
-  // Durably gives up the ranges of history that end below this version, of those that lie below its
-  // own floor or are set aside. Their files then go in the background. Any thread may call it on a
-  // live engine, and on any other it is as Abort.
+  // Durably gives up all that is set aside, and the ranges below its own floor that end below this
+  // version. Their files then go in the background. Any thread may call it on a live engine, and on
+  // any other it is as Abort.
   Status DropOlder() { return DropOlder(Version{UINT64_MAX}); }
   virtual Status DropOlder(Version below) = 0;
 

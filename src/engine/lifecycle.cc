@@ -138,8 +138,8 @@ Status Lifecycle::DropOlder(Version below) {
   TF_TRY(session->committer->Amend([&](OverallMarker& marker) {
     const auto is_below = [&](const OlderRange& range) { return range.last < below; };
     std::erase_if(marker.older, is_below);
-    std::erase_if(marker.set_aside, is_below);
-    if (marker.phase == Phase::kLive || !marker.set_aside.empty()) return;
+    marker.set_aside.clear();
+    if (marker.phase == Phase::kLive) return;
     marker.SetCatalog({});
     marker.cold = {};
   }));

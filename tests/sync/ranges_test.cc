@@ -278,6 +278,9 @@ TEST(Ranges, AnotherHistoryIsKeptAndNeverServed) {
     rig.node.runtime().Sleep(seconds(10));
     rig.ExpectHolds({Span(0, 8)});
     EXPECT_EQ(rig.statistics().set_aside, (Spans{Span(0, 3), Span(4, 7)}));
+    ASSERT_OK(rig.engine().DropOlder(Version{0}));
+    EXPECT_THAT(rig.statistics().set_aside, IsEmpty());
+    EXPECT_EQ(rig.engine().held(), Spans{Span(0, 8)});
   });
 }
 

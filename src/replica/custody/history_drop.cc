@@ -114,7 +114,7 @@ Status HistoryDrop::AddRanges(Plan& plan) const {
                             : marker.held().back().first;
   for (const auto* const ranges : {&marker.older, &marker.set_aside}) {
     for (const OlderRange& range : *ranges) {
-      if (range.last >= below) continue;
+      if (ranges == &marker.older && range.last >= below) continue;
       plan.ranges_below = below;
       plan.stakes.push_back({.kind = Stake::Kind::kVersions,
                              .versions = {range.first, range.last},
