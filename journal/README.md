@@ -78,6 +78,7 @@ each design decision, with the options that lost and their figures. Both record 
 - [Pruning without old logs](decisions/pruning-without-logs.md)
 - [The cold tier](decisions/cold-tier.md)
 - [Older history as ranges of the catalog](decisions/ranges.md)
+- [Filling gaps by copying and proving](decisions/filler.md)
 - [Gaps that nothing proves](decisions/unproved-gaps.md)
 - [Restoring over data](decisions/restoring-over-data.md)
 

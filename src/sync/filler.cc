@@ -37,7 +37,8 @@ class GapFiller {
 
   // The engine holds that version.
   Status ContinueAfter(Version version) {
-    TF_TRY(intake_.CheckRoom(0));
+    // After a pause, the little that merges have freed is not worth another step.
+    TF_TRY(intake_.CheckRoom(kLeastStartBytes));
     TF_TRY(LeaseSnapshot(session_, version, anchor_).status());
     return FillAfter(version);
   }
@@ -54,10 +55,14 @@ class GapFiller {
       if (floor.ok()) unpublished_.push_back(*floor);
       session_.pool().Reconsider();
     }
-    TF_ASSIGN(
-        const std::vector<sealed::ListedFile> snapshots,
-        fetcher_.FetchSnapshots(head.header, version == Version{0} ? options.genesis : nullptr));
-    unpublished_.insert(unpublished_.end(), snapshots.begin(), snapshots.end());
+    const GenesisState* const genesis = version == Version{0} ? options.genesis : nullptr;
+    auto snapshots = fetcher_.FetchSnapshots(head.header, genesis);
+    // A node that began with a snapshot may never have been given the opening state's files.
+    if (genesis != nullptr && !snapshots.ok() && snapshots.status().code() != Code::kDiskFull) {
+      snapshots = fetcher_.FetchSnapshots(head.header, nullptr);
+    }
+    TF_TRY(snapshots.status());
+    unpublished_.insert(unpublished_.end(), snapshots->begin(), snapshots->end());
     return FillAfter(version);
   }
 

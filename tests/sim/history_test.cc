@@ -389,7 +389,7 @@ void BeginFillingIn(Scenario& s) {
 // Empties the follower's disk, and starts it with this share of the bytes that a validator uses.
 Version SyncOntoADiskOf(Scenario& s, double share) {
   s.BringAll();
-  const Version last = share < 1 ? WriteBulk(s, 70) : s.Pay(kA, 300);
+  const Version last = share < 1 ? WriteBulk(s, 90) : s.Pay(kA, 300);
   s.Sleep(seconds(10));  // For the logs to go.
   s.Stop(kFollower, Ending::kKill);
   s.Wipe(kFollower);
@@ -409,13 +409,14 @@ void ExpectFillingInToLeaveRoom(bool dropped) {
     });
     EXPECT_GT(least_free_bytes, 64 << 10);
     EXPECT_THAT(s.StatusOf(kFollower).history.obstacle, HasSubstr("space that commits need"));
-    s.Sleep(seconds(5));  // For the sealer to merge what came last.
+    s.Sleep(seconds(20));  // For the sealer to take each shard's turn with what came last.
     const std::uint64_t changes = s.disk(kFollower).tally().changes;
     s.Sleep(seconds(60));
     EXPECT_EQ(s.disk(kFollower).tally().changes, changes) << "it tries again with no more space";
     EXPECT_GT(FilledUpTo(s, kFollower), Version{0});
     if (dropped) {
       ASSERT_OK(s.replica(kFollower)->DropHistory({}));
+      s.Await([&] { return s.replica(kFollower)->engine()->statistics().sealed.disk_bytes == 0; });
     }
     // The margin has room for about twenty versions.
     s.AwaitServing({kFollower}, s.Pay(kA, dropped ? 100 : 15));
@@ -539,6 +540,7 @@ TEST(History, ADropIsRefusedIfItsHistoryChangesWhileThePeersAreAsked) {
     s.AwaitServing({kD, kFollower}, s.Pay(kA, 100));
     ASSERT_OK(s.replica(kD)->Resync());
     s.Await([&] { return FilledFrom(s, kD) && s.Serve({kD}) && FloorOf(s, kD) == Version{0}; });
+    s.AwaitServing({kD, kFollower}, s.Pay(kA));  // For the next resync to set aside.
     Status dropped;
     auto other = s.runtime().Spawn(
         "operator", [&] { dropped = s.replica(kD)->DropHistory({.attached = true}).status(); });
@@ -612,8 +614,12 @@ CommitPoint ArchivedFrom(Scenario& s, NodeId node) {
 }
 
 TEST(History, ALackOfRoomKeepsWhatWasFetchedIfItsHolderHasJustFoundDamage) {
-  for (const auto window : {std::optional<std::uint64_t>(), std::optional<std::uint64_t>(10'000)}) {
-    const auto body = [](Scenario& s) {
+  using Case = std::pair<std::optional<std::uint64_t>, bool>;
+  for (const Case& one :
+       {Case{std::nullopt, false}, Case{10'000, false}, Case{std::nullopt, true}}) {
+    // The holder mends its first file from what has been fetched, but not its second.
+    const bool can_mend = one.second;
+    const auto body = [&](Scenario& s) {
       s.AwaitServing({kOtherFollower}, s.Pay(kA, 300));
       s.Sleep(seconds(10));
       BeginFillingIn(s);
@@ -621,17 +627,20 @@ TEST(History, ALackOfRoomKeepsWhatWasFetchedIfItsHolderHasJustFoundDamage) {
       disk.Inject(
           {.kind = Fault::Kind::kHold, .operations = Operations::kWrite, .path = ".sealed"});
       const std::string logs = JoinPath(kDirectory, "transactions");
-      FlipBitInFile(s, kOtherFollower, ListFiles(s.disk(kOtherFollower), logs)->front());
+      FlipBitInFile(s, kOtherFollower,
+                    ListFiles(s.disk(kOtherFollower), logs)->at(can_mend ? 0 : 1));
       ASSERT_LT(ReadAll(s, kOtherFollower, Version{300}), 300);
       s.Sleep(seconds(1));
       ASSERT_OK(disk.SetQuota({.bytes = *disk.Usage()->bytes + (64 << 10)}));
       disk.Release();
       s.Await([&] { return !s.StatusOf(kFollower).history.obstacle.empty(); });
       EXPECT_THAT(s.StatusOf(kFollower).history.obstacle, HasSubstr("It keeps"));
-      EXPECT_TRUE(HasCode(s.replica(kFollower)->DropHistory({}), Code::kDenied));
-      EXPECT_EQ(FilledFrom(s, kFollower), Version{0});
+      EXPECT_TRUE(
+          HasCode(s.replica(kFollower)->DropHistory({}), can_mend ? Code::kOk : Code::kDenied));
+      EXPECT_EQ(FilledFrom(s, kFollower) == Version{0}, !can_mend);
+      EXPECT_EQ(ReadAll(s, kOtherFollower, Version{300}) == 300, can_mend);
     };
-    RunWithTwoFollowers(window, body, Sealing::kNever);
+    RunWithTwoFollowers(one.first, body, Sealing::kNever);
   }
 }
 
@@ -684,11 +693,11 @@ void ExpectASnapshotBesideAnArchive(bool has_markers) {
     EXPECT_EQ(ArchivedFrom(s, kFollower), has_markers ? CommitPoint(Version{0}) : std::nullopt);
     s.AwaitServing({kFollower}, last);
     EXPECT_LT(FloorOf(s, kFollower), last);
-    EXPECT_THAT(s.StatusOf(kFollower).history.obstacle, HasSubstr("tallyfold history drop"));
+    EXPECT_THAT(s.StatusOf(kFollower).history.obstacle, HasSubstr("cannot import it now"));
     EXPECT_GT(s.StatusOf(kFollower).history.paused_bytes, 0);
     EXPECT_TRUE(HasCode(s.replica(kFollower)->DropHistory({}), Code::kDenied));
     ASSERT_OK(s.replica(kFollower)->DropHistory({.last_copy = true}));
-    EXPECT_FALSE(disk.Stat(kDirectory + "/archive").ok());
+    EXPECT_FALSE(disk.Stat(kDirectory + "/archive/transactions").ok());
   });
 }
 

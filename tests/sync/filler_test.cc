@@ -145,7 +145,9 @@ TEST(Filler, AFilledNodeAnswersAndServesLikeAnyOther) {
     };
     TestNode second(runtime, 2);
     ASSERT_NO_FATAL_FAILURE(SyncAt(second, ledger, Version{30}));
-    ASSERT_OK(FillIn(second, OneSource(NewRemoteSource("first", call))));
+    const GenesisState missing{
+        .read = [](const Prefix&) { return Error(Code::kNotFound, "gone"); }};
+    ASSERT_OK(FillIn(second, OneSource(NewRemoteSource("first", call)), {.genesis = &missing}));
     EXPECT_TRUE(HoldsFrom(second, ledger.model(), Version{0}));
   });
 }

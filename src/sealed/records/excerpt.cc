@@ -54,7 +54,7 @@ Status ExcerptReader::WithPiece(std::string_view bytes,
 
 Result<Boundary> ExcerptReader::StartOf(const Excerpt& excerpt,
                                         const ExcerptRequest& request) const {
-  if (excerpt.pieces.size() == 0) return OtherRecords();
+  if (excerpt.pieces.empty()) return OtherRecords();
   Boundary start;
   TF_TRY(WithPiece(excerpt.pieces[0], [&](const RecordsPiece& piece) {
     start = piece.start;
@@ -69,7 +69,7 @@ Result<Boundary> ExcerptReader::StartOf(const Excerpt& excerpt,
 
 Status ExcerptReader::ForEachSlice(const Excerpt& excerpt, const ExcerptRequest& request,
                                    const std::function<Status(const Slice&)>& take) const {
-  if (excerpt.pieces.size() == 0 || excerpt.pieces.size() > Excerpt::kMostPieces) {
+  if (excerpt.pieces.empty() || excerpt.pieces.size() > Excerpt::kMostPieces) {
     return OtherRecords();
   }
   Version version = request.first;

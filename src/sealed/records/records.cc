@@ -286,7 +286,7 @@ Result<PieceRun> Records::CopyExcerpt(const ExcerptRequest& request) const {
     const bool is_full = run.pieces.bytes().size() >= request.limit_bytes ||
                          run.pieces.size() == Excerpt::kMostPieces ||
                          cursor.stored_bytes() > 2 * kRecordsPieceBytes;
-    if (run.pieces.size() > 0 && (run.passes_last || is_full)) return run;
+    if (!run.pieces.empty() && (run.passes_last || is_full)) return run;
     TF_ASSIGN(const std::string bytes, cursor.Read());
     run.pieces.Add(bytes);
     TF_ASSIGN(found, cursor.Next());
