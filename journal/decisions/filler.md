@@ -60,5 +60,9 @@ at most half of a node's threads. The profile is flat: hashing is 15%, and the r
 
 ## What it does not do
 
-A range's first snapshot is published only with its first records, so a restart before then fetches it again. Version
-0's comes from the genesis, if the node has it. A step is about a million transfers for each thread.
+A range's first snapshot is published only with its first records, so a restart before then fetches it again. A step is
+about a million transfers for each thread.
+
+Version 0's state first came from the node's own genesis. But reading a large opening file sorts it, in memory, disk and
+time that the filler can neither bound nor cancel, and a synced node may not have the file. A source that offers version
+0 has its state, so it now comes as chunks like any other.

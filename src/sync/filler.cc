@@ -55,14 +55,8 @@ class GapFiller {
       if (floor.ok()) unpublished_.push_back(*floor);
       session_.pool().Reconsider();
     }
-    const GenesisState* const genesis = version == Version{0} ? options.genesis : nullptr;
-    auto snapshots = fetcher_.FetchSnapshots(head.header, genesis);
-    // A node that began with a snapshot may never have been given the opening state's files.
-    if (genesis != nullptr && !snapshots.ok() && snapshots.status().code() != Code::kDiskFull) {
-      snapshots = fetcher_.FetchSnapshots(head.header, nullptr);
-    }
-    TF_TRY(snapshots.status());
-    unpublished_.insert(unpublished_.end(), snapshots->begin(), snapshots->end());
+    TF_ASSIGN(const auto snapshots, fetcher_.FetchSnapshots(head.header));
+    unpublished_.insert(unpublished_.end(), snapshots.begin(), snapshots.end());
     return FillAfter(version);
   }
 

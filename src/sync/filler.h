@@ -15,8 +15,6 @@
 namespace tallyfold {
 
 struct FillOptions {
-  // If set, version 0's state comes from here, and not from the sources.
-  const GenesisState* genesis = nullptr;
   // An engine that prunes otherwise fills only the gaps above the oldest version that it holds.
   bool despite_retention = false;
   // It starts no range below this version.

@@ -66,12 +66,6 @@ sealed::BaseReader ReadInOrder(std::size_t shard, std::function<Result<Chunk>(Pr
   };
 }
 
-Result<Chunk> ReadGenesis(const GenesisState& genesis, const Prefix& asked) {
-  Chunk chunk{.prefix = Prefix::Of(asked.bits, genesis.prefix_length)};
-  TF_ASSIGN(chunk.entries, genesis.read(chunk.prefix));
-  return chunk;
-}
-
 // Seals slices until the memory, the disk's room or the number of sorted runs ends the range.
 class RangeWriter {
  public:
@@ -334,8 +328,7 @@ Result<std::vector<ListedFile>> RangeFetcher::FetchMarks(const sealed::Descripti
   return sealed::WriteMarks(workshop_, {&file, 1}, fill, Version{0}, visit_roots);
 }
 
-Result<std::vector<ListedFile>> RangeFetcher::FetchSnapshots(const Header& header,
-                                                             const GenesisState* genesis) const {
+Result<std::vector<ListedFile>> RangeFetcher::FetchSnapshots(const Header& header) const {
   Boundary end{header};
   TF_TRY(Ask([&](Source& source, Duration timeout) -> Result<std::size_t> {
     TF_ASSIGN(const ByteList encoded, source.ReadShardRoots({header.version, 1}, timeout));
@@ -349,8 +342,7 @@ Result<std::vector<ListedFile>> RangeFetcher::FetchSnapshots(const Header& heade
   double done_share = 0;
   const auto read = [&](const Prefix& asked) -> Result<Chunk> {
     TF_TRY(intake_.Yield());
-    TF_ASSIGN(Chunk chunk, genesis != nullptr ? ReadGenesis(*genesis, asked)
-                                              : FetchChunk(session_, header, asked));
+    TF_ASSIGN(Chunk chunk, FetchChunk(session_, header, asked));
     const std::size_t bytes =
         chunk.entries.keys.bytes().size() + chunk.entries.values.bytes().size();
     TF_TRY(intake_.CheckRoom(kLeastFilesBytes + bytes));

@@ -28,9 +28,8 @@ class RangeFetcher {
   Result<FetchedRange> FetchRange(Version first, Version last) const;
   // The records of one version, whose parent the sources need not hold.
   Result<sealed::ListedFile> FetchFloor(Version version) const;
-  // Every shard's snapshot of a version. `genesis` gives the state if it is set.
-  Result<std::vector<sealed::ListedFile>> FetchSnapshots(const Header& header,
-                                                         const GenesisState* genesis) const;
+  // Every shard's snapshot of a version.
+  Result<std::vector<sealed::ListedFile>> FetchSnapshots(const Header& header) const;
 
  private:
   // The ends of consecutive versions.

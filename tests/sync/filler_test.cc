@@ -134,9 +134,7 @@ TEST(Filler, AFilledNodeAnswersAndServesLikeAnyOther) {
     ServingLedger ledger(runtime, {.accounts = 40, .versions = 40});
     TestNode first(runtime, 1);
     ASSERT_NO_FATAL_FAILURE(SyncAt(first, ledger, Version{15}));
-    const std::uint64_t chunk_bytes = ledger.chunk_bytes();
-    ASSERT_OK(FillIn(first, ledger.Peers(2), {.genesis = &ledger.genesis()}));
-    EXPECT_EQ(ledger.chunk_bytes(), chunk_bytes) << "it fetched the genesis";
+    ASSERT_OK(FillIn(first, ledger.Peers(2)));
     ExpectSameAnswers(first, ledger);
 
     SyncServer server(first.engine(), runtime, {});
@@ -145,9 +143,7 @@ TEST(Filler, AFilledNodeAnswersAndServesLikeAnyOther) {
     };
     TestNode second(runtime, 2);
     ASSERT_NO_FATAL_FAILURE(SyncAt(second, ledger, Version{30}));
-    const GenesisState missing{
-        .read = [](const Prefix&) { return Error(Code::kNotFound, "gone"); }};
-    ASSERT_OK(FillIn(second, OneSource(NewRemoteSource("first", call)), {.genesis = &missing}));
+    ASSERT_OK(FillIn(second, OneSource(NewRemoteSource("first", call))));
     EXPECT_TRUE(HoldsFrom(second, ledger.model(), Version{0}));
   });
 }
@@ -393,12 +389,11 @@ TEST(Filler, ALargeVersionComesInSmallPartsAndHoldsNoLoanWhileItWaits) {
 void ExpectLieToFail(ServingLedger& ledger, const Interceptor& lie) {
   TestNode node(ledger.node().runtime(), 1);
   ASSERT_NO_FATAL_FAILURE(SyncAt(node, ledger, ledger.model().tip()));
-  const FillOptions options{.genesis = &ledger.genesis()};
-  EXPECT_TRUE(HasCode(FillIn(node, ledger.Peers(1, lie), options), Code::kUnavailable));
+  EXPECT_TRUE(HasCode(FillIn(node, ledger.Peers(1, lie)), Code::kUnavailable));
   EXPECT_EQ(node.engine().held().front().first, ledger.model().tip());
   Sources sources = ledger.Peers(1, lie);
   sources.push_back(ledger.Connect());
-  ASSERT_OK(FillIn(node, std::move(sources), options));
+  ASSERT_OK(FillIn(node, std::move(sources)));
   EXPECT_TRUE(HoldsFrom(node, ledger.model(), Version{0}));
 }
 
@@ -488,15 +483,14 @@ TEST(Filler, TakesMarksFromLogsAndFilesAndForgedOnesCostARetry) {
       TestNode node(runtime, 1);
       node.options().tuning = {};
       ASSERT_NO_FATAL_FAILURE(SyncAt(node, ledger, Version{4}));
-      const FillOptions options{.genesis = &ledger.genesis()};
       for (const Interceptor& lie :
            {ForgesMarks([](Piece& piece) { std::swap(piece.marks[0], piece.marks[1]); }),
             ForgesMarks([](Piece& piece) { piece.replaced[0].before = ModelSha256("false"); }),
             ForgesMarks([](Piece& piece) { piece.ends.push_back(piece.ends.back()); })}) {
-        EXPECT_THAT(FillIn(node, ledger.Peers(1, lie), options).message(),
+        EXPECT_THAT(FillIn(node, ledger.Peers(1, lie)).message(),
                     testing::ContainsRegex("the marks .* are false"));
       }
-      ASSERT_OK(FillIn(node, ledger.Peers(2), options));
+      ASSERT_OK(FillIn(node, ledger.Peers(2)));
       for (std::uint8_t shard = 0; shard < std::uint8_t{kShardCount}; ++shard) {
         const sealed::MarksRequest request{shard, Version{2}, Version{3}, 1 << 20};
         EXPECT_EQ(*node.engine().ExportMarks(request),

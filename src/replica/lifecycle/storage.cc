@@ -439,9 +439,7 @@ Status Storage::TryBackfill(const std::vector<NodeId>& peers) {
   }
   const std::vector<VersionSpan> held = engine()->held();
   const Time began = context_.runtime.Now();
-  const Status filled =
-      FillHistory(*session, *engine(),
-                  {.genesis = &context_.options.genesis.state, .dropped_bytes = dropped_bytes_});
+  const Status filled = FillHistory(*session, *engine(), {.dropped_bytes = dropped_bytes_});
   if (engine()->held() != held) {
     dropped_bytes_ = 0;
   } else if (filled.code() == Code::kDiskFull) {
