@@ -88,7 +88,8 @@ def test_an_archive_of_another_history_is_kept_and_never_served(make_cluster, tm
 
     cluster.run(*restore)
     cluster.start("f0")
-    wait_for(lambda: "is left from before" in cluster.log("f0"), "the archive to be refused")
+    cause = "above the commit point" if floor < 10 else "of another history"
+    wait_for(lambda: cause in cluster.log("f0"), "the archive to be refused")
     pay(cluster, "more", 1)
     old = ("--node", "f0", "--version", 2)
     wait_for(lambda: floor_of(cluster, "f0") == 0, "the older history")

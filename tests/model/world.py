@@ -65,7 +65,8 @@ class World:
             require(self.cluster.pid(node), "no-crash", f"{node} has ended unasked")
             require(status.state != "halted", "halts", f"{node}: {status.halt.message}")
             ready = status.state == "serving" and status.version >= version
-            return status if ready else None
+            # What it says of its history may be a moment older than the rest.
+            return status if ready and status.history.HasField("held") else None
 
         try:
             return wait_for(serving, f"{node} to serve version {version}")
@@ -87,6 +88,7 @@ class World:
         later = self.cluster.status(node).version
         spans = (status.history.held, *status.history.older, *status.history.set_aside)
         held = {version for span in spans for version in range(span.first, span.last + 1)}
+        held.update(range(status.storage.floor, status.version + 1))
         self.holdings.observe(node, status.storage.floor, held, later)
 
     def _sources(self) -> list[Connection]:

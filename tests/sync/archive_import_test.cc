@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "disk/files.h"
 #include "engine/marker.h"
+#include "support/sweep.h"
 #include "support/test_ledger.h"
 #include "sync/sweep.h"
 #include "tallyfold/backup.h"
@@ -68,7 +69,8 @@ TEST_P(ImportSweep, TheLastCopyIsNeverLostOrCalledPruned) {
     TestNode image(runtime, 1);
     ASSERT_OK(OpenArchived(image, ledger, {Version{3}, Version{0}}));
     image.Close();
-    Sweep([&](const Fault& fault, bool& struck) {
+    Sweep([&](Fault fault, bool& struck) {
+      if (ExtraSeed() == 0) fault.after *= 7;  // A soak takes every point.
       TestNode node(runtime, fault.after);
       const std::string& directory = node.options().directory;
       ASSERT_OK(CopyAll(image.disk(), directory, node.disk(), directory));
