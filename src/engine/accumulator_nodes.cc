@@ -94,7 +94,7 @@ Result<Version> AccumulatorNodes::VersionOf(std::uint64_t leaf_index) {
     if (above == versions_by_size_.begin()) {
       if (high == view_.floor()) return high;
       // Most proofs are of the newest version. Older leaves than the logs' come here only if their
-      // file cannot be read, or if they are an archive's.
+      // file cannot be read.
       const Version logged = view_.marker->log_floor();
       const Version low = high > logged ? logged : view_.floor();
       TF_TRY(Probe(versions_by_size_.size() == 1 ? Previous(high) : low));

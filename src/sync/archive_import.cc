@@ -99,6 +99,7 @@ class Importer {
     if (above == held.end()) return {};
     EngineOptions options = ArchiveOptions(options_);
     options.directory = archive.directory;
+    options.create_directory = false;
     TF_ASSIGN(const Header shared, engine_.HeaderAt(above->first));
     Status copied = [&]() -> Status {
       TF_ASSIGN(const auto source, Engine::OpenReadOnly(options, disk_, runtime_));

@@ -344,8 +344,8 @@ class Writer {
   Status HolderAway(Version missing) const {
     return Error(
         Code::kUnavailable,
-        "the newest versions were saved in {}, but version {} was not. Only a node or an archive "
-        "that is away could still hold it: once that is back, run this again with --since {}",
+        "the newest versions were saved in {}, but version {} was not. A node that is away, or "
+        "is filling in history, may yet have it. Once one does, run this again with --since {}",
         directory_, Number(missing), Number(missing));
   }
 
