@@ -49,14 +49,18 @@ mean much.** Each includes building version 0's state.
 | Ranges that end with a thread's memory | 10.5 million | under 130,000; not run to its end | | | |
 | Long ranges | 10.5 million | 199,000 | 14.8 | 1.2 | 0.92 |
 | The same, with an even last round | 6.7 million | 165,000 | 13.7 | 1.1 | 0.97 |
+| **The same, with version 0's state from peers** (see below) | 6.9 million | 134,000 | 15.6 | 3.0 | 1.00 |
 
 We first guessed that the sealer could merge whatever the filler wrote. Ranges of 45,000 transfers kept under two cores
 busy, because each step waited for the sealer's one thread to merge and prove the same bytes again. Tables now spill as
 unproved sorted runs, up to 32 for a range, and the sealer takes its workers while ranges arrive. We did not measure
 those two changes apart.
 
-**The goal for speed is not shown.** At 14 core-µs a million transfers a second need 14 free cores, and filling takes
+**The goal for speed is not shown.** At 16 core-µs a million transfers a second need 16 free cores, and filling takes
 at most half of a node's threads. The profile is flat: hashing is 15%, and the rest is the encoders and decoders.
+
+A follower with 256 MiB filled in 2.8 million transfers, at first under load, through a kill of its own and of a source.
+It peaked at 134 MiB.
 
 ## What it does not do
 
