@@ -216,11 +216,11 @@ TEST(Ranges, AStatementEndsAtAGapAndMayBeTakenUpBelowIt) {
     for (const std::string& key : rig.ledger->model().Keys()) {
       EXPECT_EQ(ours->Writes(key, {})->first, Version{12});
       EXPECT_TRUE(HasCode(ours->Writes(key, {.before = {{Version{11}, 0}}}), Code::kPruned));
-      const auto page = ours->Writes(key, {.before = {{Version{9}, 0}}});
-      ASSERT_OK(page);
-      EXPECT_EQ(page->first, Version{6});
-      const auto whole = theirs->Writes(key, {.before = {{Version{9}, 0}}, .since = Version{6}});
-      EXPECT_EQ(page->between, whole->between);
+      Snapshot::WritesQuery query{.before = {{Version{9}, 0}}};
+      EXPECT_EQ(ours->Writes(key, query)->first, Version{6});
+      // Only at a floor does a page have the deletions of a key that was absent.
+      query.since = Version{7};
+      EXPECT_EQ(ours->Writes(key, query)->between, theirs->Writes(key, query)->between);
     }
   });
 }
