@@ -11,7 +11,7 @@ choose between staying out and deleting all that it had. The options below were 
 | Where a bridge is kept | In the marker, as the inclusion proof of the range's last header, until its gap closes | A new kind of sealed file, which could be lost. Every node that a proof needs from a gap is on or beside that path, or is a peak at which the next range starts |
 | A version in a gap | `pruned`, so that clients try another node. Searches and statements end at the gap as they do at a floor, and say so | A new code, which no client of an earlier release would fail over on |
 | How a discard keeps files | The Empty marker names the range that the catalog's live files now belong to | Writing a catalog first, which fails on the full disk that a resync may be meant to cure |
-| The start of what was the live range | Snapshots that are written from the bases just before the discard. If the stores cannot open, they are listed as lost, and peers or the genesis replace them | Keeping the bases, which would put a second state layout among the sealed files |
+| The start of what was the live range | Snapshots that are written from the bases just before the discard. If the stores cannot open, the range stays set aside until peers or the genesis have supplied them | Keeping the bases, which would put a second state layout among the sealed files. Serving the range with its snapshots listed as lost was built first: in the simulation, a node then failed `verify` after its resync |
 | A restore to a version inside the range | The files that pass that version are made again up to it, and the rest stays set aside | Serving part of a file. Its repair would need records of a history that was given up |
 | When a node takes a snapshot beside its history | After it has been stranded for 30 takeover times, and only if it can keep every version | At once. The simulation then showed a follower doing so before it had heard of a member that could have given it the blocks |
 

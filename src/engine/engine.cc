@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "engine/directory/restore_record.h"
 #include "engine/history/opening_proof.h"
+#include "engine/history/set_aside.h"
 #include "engine/history/space_margin.h"
 #include "engine/lifecycle.h"
 #include "engine/repair/remake.h"
@@ -150,7 +151,15 @@ class LocalEngine final : public Engine {
 
   Status FetchLostHistory(RepairSource& peers) override {
     TF_TRY(lifecycle_.CheckWritable());
-    return FetchLostFiles(lifecycle_.site(), gate(), MarginBytes(0, statistics().stores), peers);
+    const std::uint64_t margin_bytes = MarginBytes(0, statistics().stores);
+    const Status mended = FetchLostFiles(lifecycle_.site(), gate(), margin_bytes, peers);
+    // After a restore, the sealer may not have read the catalog yet.
+    if (!gate().marker()->set_aside.empty()) std::ignore = JoinSetAside();
+    const auto publish = [this](const sealed::ListedFile& snapshot) {
+      return lifecycle_.WithSealer([&](Sealer& sealer) { return sealer.AddStart(snapshot); });
+    };
+    const Status started = FetchStarts(lifecycle_.site(), gate(), margin_bytes, peers, publish);
+    return mended.ok() ? started : mended;
   }
 
   Status BeginRestore(const RestoreTarget& target) override {

@@ -65,14 +65,17 @@ class Rig {
   Status Fill() {
     return WithPeer([&](SyncSession& session) { return FillHistory(session, engine()); });
   }
+  Status FetchLost() {
+    return WithPeer([&](SyncSession& session) {
+      PeerRepair peers(session, engine().committed()->header);
+      return engine().FetchLostHistory(peers);
+    });
+  }
   bool Mend() {
     for (int round = 0; round < 100; ++round) {
       node.runtime().Sleep(seconds(3));
       if (statistics().is_whole()) return true;
-      std::ignore = WithPeer([&](SyncSession& session) {
-        PeerRepair peers(session, engine().committed()->header);
-        return engine().FetchLostHistory(peers);
-      });
+      std::ignore = FetchLost();
     }
     return false;
   }
@@ -347,9 +350,10 @@ TEST(Ranges, StoresThatCannotOpenLeaveTheirSealedFilesWhoseStartPeersSupply) {
     ASSERT_OK(rig.node.Open());
     ASSERT_OK(rig.Hold(9, 9));
     ASSERT_OK(rig.Bridge());
-    EXPECT_FALSE(rig.statistics().is_whole());
-    EXPECT_TRUE(HasCode((*rig.engine().ReadAt(Version{2}))->Export({}, 1 << 20), Code::kCorrupt));
-    ASSERT_TRUE(rig.Mend());
+    EXPECT_TRUE(rig.statistics().is_whole());
+    rig.ExpectHolds({Span(9, 9)});
+    ASSERT_OK(rig.FetchLost());
+    ASSERT_OK(rig.Bridge());
     rig.ExpectHolds({Span(0, 4), Span(9, 9)});
   });
 }

@@ -3,6 +3,9 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "engine/history/older.h"
+#include "engine/history/space_margin.h"
+#include "engine/repair/remake.h"
 #include "engine/sealing/catalog_files.h"
 #include "engine/sealing/lost_catalog.h"
 #include "engine/store_set.h"
@@ -61,6 +64,56 @@ std::uint64_t UnusedRange(const sealed::Catalog& catalog, const OverallMarker& m
     for (const OlderRange& range : *ranges) highest = std::max(highest, range.id);
   }
   return highest + 1;
+}
+
+std::vector<std::uint8_t> ShardsWithNoStart(const sealed::Catalog& catalog,
+                                            const OlderRange& range) {
+  std::vector<std::uint8_t> shards;
+  for (std::uint8_t shard = 0; shard < std::uint8_t{kShardCount}; ++shard) {
+    if (!sealed::StandsAlone(catalog.Part(range.id), shard, range.first, range.last))
+      shards.push_back(shard);
+  }
+  return shards;
+}
+
+Status FetchStarts(const Site& site, Gate& gate, std::uint64_t margin_bytes, RepairSource& peers,
+                   const std::function<Status(const ListedFile&)>& publish) {
+  const auto read_catalog = [&]() -> Result<sealed::Catalog> {
+    TF_ASSIGN(const Gate::Pass pass, gate.Enter());
+    return *pass->stores->sealed().catalog().Pin();
+  };
+  const auto fetch = [&](const OlderRange& range) -> Status {
+    TF_ASSIGN(const sealed::Catalog catalog, read_catalog());
+    const ListedFile* const file = catalog.Part(range.id).Find(
+        sealed::Kind::kRecords, 0, std::min(Next(range.first), range.last));
+    if (file == nullptr) return {};
+    for (const std::uint8_t shard : ShardsWithNoStart(catalog, range)) {
+      Drafts drafts(site, [&] { return peers.stopped(); });
+      const sealed::Workshop& workshop = drafts.workshop();
+      TF_TRY(CheckMargin(workshop.disk, workshop.table_folders[shard], margin_bytes));
+      TF_ASSIGN(const auto records, workshop.Open<sealed::Records>(*file));
+      sealed::RecordsCursor cursor(*records);
+      TF_ASSIGN(sealed::Boundary start, cursor.Start());
+      if (start.header.version < range.first) {
+        TF_ASSIGN(const auto summary, cursor.Summarise(range.first));
+        start = summary.end;
+      }
+      TF_ASSIGN(ListedFile snapshot, FetchSnapshotAt(workshop, shard, start, peers));
+      snapshot.range = range.id;
+      snapshot.is_set_aside = true;
+      TF_TRY(publish(snapshot));
+    }
+    return {};
+  };
+  Status obstacle;
+  const View view{gate.marker()};
+  for (const OlderRange& range : view.marker->set_aside) {
+    const Status status = range.first < view.floor() ? fetch(range) : Status();
+    // The filler fetches what is too damaged to be used.
+    if (!status.ok() && status.code() != Code::kPruned && !IsSealedDamage(status))
+      obstacle = status;
+  }
+  return obstacle;
 }
 
 Result<OverallMarker> MarkerOfSetAside(StoreSet& stores, Version last) {

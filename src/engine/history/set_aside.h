@@ -8,15 +8,24 @@
 // corrected each time that it is read, until the next live engine has published another.
 
 #include <cstdint>
+#include <functional>
 #include <vector>
 
-#include "engine/store_set.h"
+#include "engine/gate.h"
 
 namespace tallyfold {
 
 // The marker's catalog, with that correction.
 Result<sealed::Catalog> ReadCatalogOf(const Site& site, const OverallMarker& marker);
 std::uint64_t UnusedRange(const sealed::Catalog& catalog, const OverallMarker& marker);
+
+// A discard may be unable to write the snapshots that a range starts from, which is then not
+// served.
+std::vector<std::uint8_t> ShardsWithNoStart(const sealed::Catalog& catalog,
+                                            const OlderRange& range);
+// Fetches them for the ranges that reach into a gap, unless the peers have pruned that version.
+Status FetchStarts(const Site& site, Gate& gate, std::uint64_t margin_bytes, RepairSource& peers,
+                   const std::function<Status(const sealed::ListedFile&)>& publish);
 
 // For readers only: a marker whose one range is the one that is set aside up to this version, and
 // whose floor lies above that.

@@ -135,11 +135,7 @@ Result<ListedFile> FetchSnapshot(const sealed::Workshop& workshop, Gate& gate,
     return SealedLedger(*pass).EndOf(wanted.last);
   };
   TF_ASSIGN(const sealed::Boundary end, find_end());
-  StateRepair source;
-  source.fetch = [&](Version, const Prefix& part) { return peers.FetchEntries(end.header, part); };
-  const auto shard = paged::Place::Of(Prefix::Nth(wanted.shard, kShardBits).bits.top(), kShardBits);
-  return sealed::WriteSnapshot(workshop, wanted.shard, nullptr,
-                               paged::FetchInOrder(shard, wanted.last, source), end);
+  return FetchSnapshotAt(workshop, wanted.shard, end, peers);
 }
 
 }  // namespace
@@ -262,6 +258,15 @@ sealed::CatalogChange Replacing(const ListedFile& lost, ListedFile remade) {
   return {.added = {remade},
           .retired = {lost.identity},
           .expired_through = Previous(std::max(remade.description.first, Version{1}))};
+}
+
+Result<ListedFile> FetchSnapshotAt(const sealed::Workshop& workshop, std::uint8_t shard,
+                                   const sealed::Boundary& end, RepairSource& peers) {
+  StateRepair source;
+  source.fetch = [&](Version, const Prefix& part) { return peers.FetchEntries(end.header, part); };
+  const auto place = paged::Place::Of(Prefix::Nth(shard, kShardBits).bits.top(), kShardBits);
+  return sealed::WriteSnapshot(workshop, shard, nullptr,
+                               paged::FetchInOrder(place, end.header.version, source), end);
 }
 
 bool StartsRange(const ListedFile& file, const OverallMarker& marker) {

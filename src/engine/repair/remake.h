@@ -48,6 +48,8 @@ sealed::CatalogChange GivingUp(std::span<const LostFiles::Lost> lost, const Over
                                StoreSet& stores);
 sealed::CatalogChange Replacing(const sealed::ListedFile& lost, sealed::ListedFile remade);
 
+Result<sealed::ListedFile> FetchSnapshotAt(const sealed::Workshop& workshop, std::uint8_t shard,
+                                           const sealed::Boundary& end, RepairSource& peers);
 // Whether it is a snapshot that an older range starts from, which only peers can replace.
 bool StartsRange(const sealed::ListedFile& file, const OverallMarker& marker);
 

@@ -13,6 +13,14 @@ namespace tallyfold {
 using sealed::Kind;
 using sealed::ListedFile;
 
+namespace {
+
+bool HasStart(const sealed::Catalog& catalog, const OlderRange& range) {
+  return ShardsWithNoStart(catalog, range).empty();
+}
+
+}  // namespace
+
 RangeKeeper::RangeKeeper(StoreSet& stores, Gate& gate, Committer& committer,
                          const sealed::Workshop& workshop, Publisher& publisher,
                          BackgroundPace& pace, Runner run)
@@ -37,11 +45,21 @@ Status RangeKeeper::Publish(const sealed::CatalogChange& change, const OverallMa
   return fits ? Status() : Error(Code::kPruned, "older history was dropped meanwhile");
 }
 
-Status RangeKeeper::Add(OlderBatch batch) {
-  // A repair or a discard removes every draft.
-  for (const ListedFile& file : batch.files) {
+// A repair or a discard removes every draft.
+Status RangeKeeper::CheckDrafts(std::span<const ListedFile> files) const {
+  for (const ListedFile& file : files) {
     TF_TRY(site_.disk.Stat(DraftOf(workshop_.AddressOf(file).path())).status());
   }
+  return {};
+}
+
+Status RangeKeeper::AddStart(const ListedFile& snapshot) {
+  TF_TRY(CheckDrafts({&snapshot, 1}));
+  return publisher_.Publish({.added = {snapshot}});
+}
+
+Status RangeKeeper::Add(OlderBatch batch) {
+  TF_TRY(CheckDrafts(batch.files));
   OverallMarker before;
   const auto plan = [&]() -> Result<OlderChange> {
     TF_ASSIGN(const Gate::Pass pass, gate_.Enter());
@@ -130,7 +148,7 @@ Result<bool> RangeKeeper::JoinOne(const OlderRange& aside) {
   }
   const sealed::Catalog catalog = Current();
   const ListedFile* const file = catalog.Part(aside.id).Find(Kind::kRecords, 0, above->first);
-  if (file == nullptr) return false;
+  if (file == nullptr || !HasStart(catalog, aside)) return false;
   TF_ASSIGN(const auto records, workshop_.Open<sealed::Records>(*file));
   TF_ASSIGN(const auto shared, sealed::RecordsCursor(*records, &stores_.sealed().large_piece_turn())
                                    .Summarise(above->first));
@@ -147,7 +165,9 @@ Status RangeKeeper::Bridge(const Header& last, const Header& anchor, std::span<c
   Status outcome;
   if (View{marker}.Holds(last.version)) return outcome;
   for (const OlderRange& aside : marker->set_aside) {
-    if (aside.last_header == HeaderHash(last)) return Adopt(aside, last, anchor, path);
+    if (aside.last_header == HeaderHash(last)) {
+      return HasStart(Current(), aside) ? Adopt(aside, last, anchor, path) : Status();
+    }
     if (aside.last != last.version) continue;
     outcome = Error(Code::kMismatch, "the version {} that is set aside is of another history",
                     Number(aside.last));
@@ -204,12 +224,6 @@ Status RangeKeeper::Adopt(const OlderRange& aside, const Header& last, const Hea
     return {};
   };
   TF_TRY(run_(divide));
-  // A discard could not write these, so they are listed as lost ones, which peers replace.
-  for (std::uint8_t shard = 0; shard < std::uint8_t{kShardCount}; ++shard) {
-    if (sealed::StandsAlone(part, shard, range.first, range.last)) continue;
-    change.added.push_back({sealed::Identity::Random(site_.runtime),
-                            {Kind::kSnapshot, shard, last.ledger, range.first, range.first}});
-  }
   for (std::vector<ListedFile>* files : {&change.added, &change.moved}) {
     for (ListedFile& file : *files)
       std::tie(file.range, file.is_set_aside) = std::pair(range.id, false);

@@ -5,6 +5,7 @@
 //   step         what one write of the overall marker then publishes
 //   Add          a batch that was filled in (history/older.h)
 //   StandAlone   snapshots at the floor, so that the live range's files can outlast its stores
+//   AddStart     such a snapshot from peers, where a discard could not write it
 //   Join         what was set aside, up to a version that is held with the same header
 //   Bridge       the same, up to its last version, which a proof shows to be an ancestor
 //   Drop         the retirement of files that no range in the marker needs
@@ -33,12 +34,14 @@ class RangeKeeper {
 
   Status Add(OlderBatch batch);
   Status StandAlone();
+  Status AddStart(const sealed::ListedFile& snapshot);
   Status Join();
   Status Bridge(const Header& last, const Header& anchor, std::span<const Hash> path);
   Status Drop();
 
  private:
   sealed::Catalog Current() const { return *stores_.sealed().catalog().Pin(); }
+  Status CheckDrafts(std::span<const sealed::ListedFile> files) const;
   // The ranges of `after` take the place of those of `before`, unless they have changed meanwhile.
   Status Publish(const sealed::CatalogChange& change, const OverallMarker& before,
                  const OverallMarker& after);

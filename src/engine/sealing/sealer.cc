@@ -181,6 +181,10 @@ Status Sealer::AddOlder(OlderBatch batch) {
   return InTurn(add, batch.given_up);
 }
 
+Status Sealer::AddStart(const ListedFile& snapshot) {
+  return InTurn([&] { return ranges_.AddStart(snapshot); });
+}
+
 Status Sealer::Join() {
   return InTurn([&] { return ranges_.Join(); });
 }

@@ -26,10 +26,11 @@ class Sealer {
 
   // Seals what is committed and raises the horizons, on the caller's thread.
   Status SealAll();
-  // These four run on the caller's thread too. The first leaves files that give every version of
+  // These run on the caller's thread too. The first leaves files that give every version of
   // the live range, and need no store, and then stops the sealer so that they stay so.
   Status SealToStandAlone();
   Status AddOlder(OlderBatch batch);
+  Status AddStart(const sealed::ListedFile& snapshot);
   Status Join();
   Status Bridge(const Header& last, const Header& anchor, std::span<const Hash> path);
   // Makes them end soon.

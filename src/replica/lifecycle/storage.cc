@@ -428,8 +428,9 @@ Status Storage::TryBackfill(const std::vector<NodeId>& peers) {
   if (OpeningProofIsDamaged(context_.disk, options_.directory)) {
     mended = FetchOpeningAgain(*engine(), *session);
   }
-  if (const Status bridged = FetchBridges(*session, *engine()); mended.ok()) mended = bridged;
-  if (const auto held = engine()->committed(); held && HasLostRecords()) {
+
+  if (const auto held = engine()->committed();
+      held && (HasLostRecords() || !engine()->statistics().set_aside.empty())) {
     PeerRepair from_peers(*session, held->header);
     GenesisRepair repair(&from_peers, context_.options.genesis.state, context_.runtime);
     const Status fetched = engine()->FetchLostHistory(repair);
@@ -437,6 +438,7 @@ Status Storage::TryBackfill(const std::vector<NodeId>& peers) {
     if (mended.ok()) mended = fetched;
     session->pool().Reconsider();
   }
+  if (const Status bridged = FetchBridges(*session, *engine()); mended.ok()) mended = bridged;
   const std::vector<VersionSpan> held = engine()->held();
   const Time began = context_.runtime.Now();
   const Status filled = FillHistory(*session, *engine(), {.dropped_bytes = dropped_bytes_});
