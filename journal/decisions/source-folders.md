@@ -24,4 +24,4 @@ name a target to `cli/common`. The commands of `lab` stayed in `cli/lab`, since 
 ## Left as it was
 
 `src/protocol` still uses the namespace `replica`. Renaming it would have touched most lines that name a message.
-A node's side files (`permit`, `fence`, `halted` and the rest) are still read by their own types.
+A node's side files (`permit`, `fence`, `halted` and the rest) are read through `SideFiles`, whose header has the one table of precedence. Each keeps its own codec, since their formats are released, and the engine must read a restore's record without the replica. Reading all seven at once lost, because a permit is looked for again while the node runs.

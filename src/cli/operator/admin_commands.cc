@@ -15,6 +15,7 @@
 #include "node/config/storage_checks.h"
 #include "node/host/fault_seams.h"
 #include "replica/lifecycle/second_halt_record.h"
+#include "replica/side_files.h"
 #include "rpc/services/node_status.h"
 #include "tallyfold/directory.h"
 #include "tallyfold/v1/admin.grpc.pb.h"
@@ -93,7 +94,7 @@ class AdministeredNode {
       TF_TRY(CheckResyncOfHalt(halt, request));
       if (!request.last_copy) TF_TRY(CheckPeersHoldAll());
       // A request that is withdrawn puts back only a halt that the data directory had.
-      TF_ASSIGN(const std::optional<HaltRecord> first, ReadHaltRecord(disk, directory));
+      TF_ASSIGN(const std::optional<HaltRecord> first, replica::SideFiles(disk, directory).Halt());
       if (halt && !first) TF_TRY(WriteHaltRecord(disk, directory, *halt));
       return RequestResync(disk, directory, request);
     });

@@ -29,6 +29,7 @@
 #include "replica/lifecycle/restored_node.h"
 #include "replica/lifecycle/resync_request.h"
 #include "replica/lifecycle/second_halt_record.h"
+#include "replica/side_files.h"
 #include "replica/voting/pin.h"
 #include "rpc/client/verifier.h"
 #include "rpc/messages.h"
@@ -309,7 +310,8 @@ class BackupCommand {
   // What the nodes that are backed up know to have been given up (A11).
   Fence FenceOfSource() const {
     if (!target_) {
-      const Result<replica::FenceRecord> record = replica::ReadFence(*disk_, arguments_.data);
+      const Result<replica::FenceRecord> record =
+          replica::SideFiles(*disk_, arguments_.data).Fences();
       return record.ok() ? record->agreed : Fence();
     }
     Fence fence;

@@ -8,6 +8,7 @@
 #include "node/config/member_setup.h"
 #include "protocol/handover_store.h"
 #include "replica/lifecycle/given_up.h"
+#include "replica/side_files.h"
 #include "replica/voting/permit.h"
 #include "replica/voting/pin.h"
 #include "replica/voting/vote_log.h"
@@ -91,11 +92,11 @@ Status ReadNotes(Disk& disk, const std::string& directory, const Hash& ledger, c
             replica::VoteLog(disk, directory, ledger).Recover(Version{UINT64_MAX}));
   if (votes.committed) Note(reach, *votes.committed, fences);
   reach.term = std::max(reach.term, votes.term);
-  TF_ASSIGN(const Version reached, replica::ReadReached(disk, directory));
-  TF_ASSIGN(const Version given_up, replica::ReadGivenUp(disk, directory));
+  TF_ASSIGN(const Version reached, replica::SideFiles(disk, directory).Reached());
+  TF_ASSIGN(const Version given_up, replica::SideFiles(disk, directory).GivenUp());
   reach.known = std::max({reach.known, reached, given_up});
 
-  const Result<RestoreRecord> restore = ReadRestoreRecord(disk, directory);
+  const Result<RestoreRecord> restore = replica::SideFiles(disk, directory).Restore();
   if (restore.status().code() == Code::kNotFound) return {};
   // A validator that has had no part in the new era holds nothing that counts beyond the fence.
   if (restore.status().code() == Code::kCorrupt && !votes.blank &&
@@ -138,7 +139,7 @@ bool IsOfAnotherLedger(const MemberChain& chain, const Inspection& found) {
 }
 
 replica::FenceRecord StoredFences(Disk& disk, const std::string& directory, Epoch epoch) {
-  const Result<replica::FenceRecord> record = replica::ReadFence(disk, directory);
+  const Result<replica::FenceRecord> record = replica::SideFiles(disk, directory).Fences();
   return record.ok() && record->epoch == epoch ? *record : replica::FenceRecord{};
 }
 

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "protocol/era.h"
+#include "replica/side_files.h"
 
 namespace tallyfold::replica {
 
@@ -12,7 +13,8 @@ void FenceKeeper::Stop() {
 }
 
 Status FenceKeeper::Load() {
-  const Result<FenceRecord> found = ReadFence(context_.disk, context_.options.engine.directory);
+  const Result<FenceRecord> found =
+      SideFiles(context_.disk, context_.options.engine.directory).Fences();
   if (found.status().code() != Code::kCorrupt) {
     TF_ASSIGN(loaded_, found);
     return {};

@@ -3,6 +3,8 @@
 #include <memory>
 #include <utility>
 
+#include "replica/side_files.h"
+
 namespace tallyfold::replica {
 namespace {
 

@@ -4,6 +4,8 @@
 #include <memory>
 #include <utility>
 
+#include "replica/side_files.h"
+
 namespace tallyfold::replica {
 namespace {
 
@@ -300,7 +302,7 @@ Status Lifecycle::OpenFiles(Found& found, bool halted, bool reads_votes) {
   if (halted && !found.halt) return Error(Code::kCancelled, "its halt record is gone");
   TF_TRY(storage_.CheckDirectory());
   TF_ASSIGN(found.second_halt, keeper_.ReadSecond());
-  TF_ASSIGN(found.ended.request, ReadResyncRequest(context_.disk, directory));
+  TF_ASSIGN(found.ended.request, SideFiles(context_.disk, directory).Resync());
   TF_TRY(storage_.Open());
   if (!reads_votes) return {};
   const std::optional<Committed> marked = storage_.engine()->committed();

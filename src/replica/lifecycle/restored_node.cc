@@ -8,6 +8,7 @@
 #include "protocol/halt_record.h"
 #include "replica/lifecycle/given_up.h"
 #include "replica/lifecycle/resync_request.h"
+#include "replica/side_files.h"
 #include "replica/voting/permit.h"
 #include "replica/voting/vote_log.h"
 
@@ -52,7 +53,7 @@ Result<CommitPoint> SettleRestoredNode(Disk& disk, const std::string& directory,
   const Header& header = restored.header;
   VoteLog log(disk, directory, header.ledger);
   TF_ASSIGN(VoteRecord record, log.Recover());
-  const Result<FenceRecord> found = ReadFence(disk, directory);
+  const Result<FenceRecord> found = SideFiles(disk, directory).Fences();
   if (found.status().code() != Code::kCorrupt) TF_TRY(found.status());
   FenceRecord fences;
   if (found.ok()) fences = {.agreed = found->agreed, .epoch = found->epoch};
@@ -86,7 +87,7 @@ Result<CommitPoint> SettleRestoredNode(Disk& disk, const std::string& directory,
 Status ForgetOvertakenRestore(Disk& disk, const EngineOptions& options, bool is_validator) {
   const std::string& directory = options.directory;
   const auto is_of_format_1 = [&] {
-    const Result<RestoreRecord> record = ReadRestoreRecord(disk, directory);
+    const Result<RestoreRecord> record = SideFiles(disk, directory).Restore();
     return record.ok() && !record->target;
   };
   if (!is_of_format_1() || !HasHaltReserve(disk, directory)) return {};

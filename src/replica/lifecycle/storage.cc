@@ -11,6 +11,7 @@
 #include "replica/lifecycle/given_up.h"
 #include "replica/lifecycle/restored_node.h"
 #include "replica/lifecycle/resync_request.h"
+#include "replica/side_files.h"
 #include "settlement/block_limit.h"
 #include "settlement/block_run.h"
 #include "settlement/execution.h"
@@ -164,7 +165,7 @@ Status Storage::Open() {
     engine_ = owned_engine_.get();
     ExpireArchives();
   }
-  TF_ASSIGN(given_up_, ReadGivenUp(context_.disk, options_.directory));
+  TF_ASSIGN(given_up_, SideFiles(context_.disk, options_.directory).GivenUp());
   return {};
 }
 

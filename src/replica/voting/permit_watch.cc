@@ -1,5 +1,7 @@
 #include "replica/voting/permit_watch.h"
 
+#include "replica/side_files.h"
+
 namespace tallyfold::replica {
 namespace {
 
@@ -32,7 +34,8 @@ Status PermitWatch::Load() {
     TF_ASSIGN(loaded_permit_, Look({}));
   }
   // `permit` refuses to pass over a damaged note, so the node need not.
-  const Result<Version> reached = ReadReached(context_.disk, context_.options.engine.directory);
+  const Result<Version> reached =
+      SideFiles(context_.disk, context_.options.engine.directory).Reached();
   if (reached.status().code() != Code::kCorrupt) {
     TF_ASSIGN(loaded_reached_, reached);
   }
@@ -90,7 +93,7 @@ void PermitWatch::DropReached(Time now) {
 
 Result<std::optional<Permit>> PermitWatch::Look(const Standing& standing) const {
   const std::string& directory = context_.options.engine.directory;
-  const Result<std::optional<Permit>> found = ReadPermit(context_.disk, directory);
+  const Result<std::optional<Permit>> found = SideFiles(context_.disk, directory).Permission();
   std::optional<Permit> revised;
   if (found.status().code() == Code::kCorrupt) {
     context_.Log(Severity::kWarning, "removing a damaged permit: {}", found.status().message());

@@ -4,6 +4,8 @@
 #include <chrono>
 #include <utility>
 
+#include "replica/side_files.h"
+
 namespace tallyfold::replica {
 namespace {
 
@@ -62,7 +64,7 @@ void PinKeeper::Open() {
 // A validator that has healed removes its permit, so only a copy can hold one for an earlier pin.
 Status PinKeeper::RemoveOutdatedPermit() {
   const std::string& directory = context_.options.engine.directory;
-  const Result<std::optional<Permit>> permit = ReadPermit(context_.disk, directory);
+  const Result<std::optional<Permit>> permit = SideFiles(context_.disk, directory).Permission();
   if (permit.status().code() == Code::kCorrupt) return {};
   TF_TRY(permit.status());
   if (!*permit) return {};
