@@ -12,15 +12,6 @@ CommitPoint VersionOf(const std::optional<Committed>& committed) {
   return committed ? CommitPoint(committed->header.version) : std::nullopt;
 }
 
-// Every start ends the stub's term. So after each rise of its term a validator rests, and keeps
-// healers waiting: starts then share one change of term, and a crash loop leaves the ledger most of
-// its time. The rest is this many times as long as the stub took from the grant to its bulletin.
-// Until that bulletin it rests for as long as it hears a stub, which may be several trips away.
-constexpr int kRestPerCampaign = 8;
-Duration LeastRest(const Timing& timing) { return timing.takeover / 4; }
-Duration LongestRest(const Timing& timing) { return 4 * timing.takeover; }
-Duration StubSilence(const Timing& timing) { return 2 * timing.takeover; }
-
 }  // namespace
 
 Voter::Voter(Context& context, const Committer& committer, FenceKeeper& fences)
@@ -75,7 +66,7 @@ void Voter::Open(VoteRecord recovered) {
   }
   open_ = true;
   must_write_ = context_.is_validator();
-  rest_until_ = context_.runtime.Now() + LeastRest(context_.timing);
+  RestAfter({});
   TrackCommitPoint();
   fences_.Open(&record_.committed);
 }
@@ -93,209 +84,11 @@ std::vector<BlockPointer> Voter::LoggedBlocks() const {
   return blocks;
 }
 
-void Voter::RaiseTerm(Term term) {
-  if (term > context_.view->floor_term()) term_is_unused_ = false;
-  if (term <= record_.term) return;
-  record_.term = term;
-  raised_at_ = context_.runtime.Now();
-  rest_until_ = raised_at_ + LeastRest(context_.timing);
-}
-
-// A stub that keeps claiming in vain shuts no healer out, since each claim closes a term too.
-bool Voter::IsResting(Time now) const {
-  const Timing& timing = context_.timing;
-  const bool awaits_stub = heard_term_ != record_.term && now < raised_at_ + LongestRest(timing) &&
-                           now < stub_heard_at_ + StubSilence(timing);
-  return now < rest_until_ || awaits_stub;
-}
-
-void Voter::BeginHealing() {
-  health_ = Health::kUnhealed;
-  keeps_seat_ = keeps_seat_ && !outranked();
-  if (!keeps_seat_) seat_.reset();
-}
-
-// A permit's term outranks the seats that blank disks have forgotten.
-wire::Seating Voter::TakeSeat(Term term) {
-  const NodeId self = context_.self();
-  const wire::Seating last = seats_.Of(self).value_or(wire::Seating{});
-  if (seat_ == last.seat) return last;
-  seat_ = {std::max(last.seat.number + 1, Number(term)), boot_};
-  const wire::Seating taken{self, *seat_, last.seat};
-  KeepSeats({&taken, 1});
-  return taken;
-}
-
-void Voter::KeepSeats(std::span<const wire::Seating> seatings) {
-  const std::vector<wire::Seating> news = seats_.Learn(seatings);
-  if (news.empty() || !context_.is_validator()) return;
-  for (const wire::Seating& one : news) confirmed_before_seat_[one.validator] = confirmed_term_;
-  unwritten_.seats.Learn(news);
-  must_write_ = open_;
-}
-
-// A higher seat may be a dead process's, which the first round missed. One that names this process
-// was taken while this one ran. So was one that follows a seat above that with which it healed.
-void Voter::LearnSeats(std::span<const wire::Seating> seatings) {
-  if (!knows_seats()) return;
-  KeepSeats(seatings);
-  if (!outranked()) return;
-  const wire::Seat displaced = seats_.Of(context_.self())->displaced;
-  const bool is_twice_outranked = has_healed_with_seat() && displaced.number > seat_->number;
-  if (displaced.boot != boot_ && !is_twice_outranked) return;
-  context_.Log(
-      Severity::kError,
-      "another process has the same key and has taken over, so this one takes no further part");
-  superseded_ = true;
-  context_.messenger.transport().Withdraw();
-  BeginHealing();
-}
-
-void Voter::FinishHealing(const std::map<Version, VoteRecord::Voted>& adopted) {
-  TrackCommitPoint();
-  for (const auto& [version, vote] : adopted) {
-    const auto own = record_.voted.find(version);
-    if (version <= VersionOf(record_.committed)) continue;
-    if (own != record_.voted.end() && own->second.term >= vote.term) continue;
-    record_.voted[version] = vote;
-    // Only a generation's first record may hold blocks of older terms.
-    must_replace_ = true;
-  }
-  record_.blank = false;
-  must_write_ = true;
-  health_ = Health::kSyncing;
-  healing_write_ = writes_started_ + 1;
-}
-
-void Voter::OnLogLost() {
-  context_.Log(Severity::kWarning, "its vote log has gone, so its disk is blank until it heals");
-  BecomeBlank();
-}
-
-// Once its stores no longer hold a version that was given up, nothing binds it to reach that. The
-// commit point stood for its votes, so without it the disk is blank.
-void Voter::ForgetGivenUp() {
-  const auto is_void = [this](const std::optional<Committed>& committed) {
-    return committed &&
-           (fences_.agreed().Voids(*committed) || context_.view->Voids(committed->header));
-  };
-  if (!is_void(record_.committed) || is_void(committer_.committed())) return;
-  context_.Log(Severity::kWarning, "it forgets version {}, which the network has given up",
-               Number(record_.committed->header.version));
-  record_.committed.reset();
-  record_.voted.clear();
-  unwritten_ = {};
-  if (context_.is_validator()) BecomeBlank();
-}
-
-void Voter::BecomeBlank() {
-  keeps_seat_ = false;
-  BeginHealing();
-  boot_ = wire::BootId{context_.runtime.Random()};
-  promise_.reset();
-  secured_.reset();
-  record_.blank = blank_on_disk_ = must_write_ = must_replace_ = true;
-}
-
 bool Voter::SecureCommitPoint() {
   if (!context_.is_validator()) return true;
   TrackCommitPoint();
   if (secured_ < VersionOf(record_.committed) && !writing_) must_write_ = must_replace_ = true;
   return !must_write_ && !writing_;
-}
-
-void Voter::OnClaim(NodeId stub, const wire::Claim& claim) {
-  if (!open_ || !context_.is_validator() || !context_.genesis.IsStub(stub)) return;
-  NoteStub();
-  if (!takes_part()) return ShowClosing(stub);
-  // A stub would not know to leave out the grants of those that have not gone back.
-  if (fences_.goes_back()) return;
-  if (superseded_ || lacks_permitted_version()) return;
-  const bool promised = promise_ && promise_->stub == stub && promise_->claim.term == claim.term;
-  const Time now = context_.runtime.Now();
-  if (!claim.again && claim.term > record_.term) {
-    if (promise_ && promise_->stub == stub && heard_term_ < promise_->claim.term) {
-      repeat_claimant_ = stub;
-    }
-    RaiseTerm(claim.term);
-    promise_ = {stub, claim, writes_started_ + 1, false, now};
-    NoteClaimant(stub, now);
-    must_write_ = true;
-    ++context_.counters.terms_granted;
-  } else if (promised &&
-             (claim.again ? record_.term == claim.term : promise_->claim.nonce == claim.nonce)) {
-    // The stub's second question, or else its first once more, because the grant went astray.
-    NoteClaimant(stub, now);
-    if (claim.again) confirmed_term_ = claim.term;
-    if (promise_->durable) SendGrant(claim.nonce);
-  } else {
-    context_.messenger.Send(stub,
-                            wire::Grant{.nonce = claim.nonce, .term = record_.term, .boot = boot_});
-  }
-}
-
-void Voter::NoteClaimant(NodeId stub, Time now) {
-  if (stub != repeat_claimant_) {
-    claimant_ = stub;
-    claimed_at_ = now;
-  } else if (stub == claimant_) {
-    claimant_.reset();
-  }
-}
-
-std::optional<NodeId> Voter::Claimant(Time now) const {
-  const bool is_under_way = promise_ && promise_->claim.term == record_.term &&
-                            heard_term_ != record_.term &&
-                            now < claimed_at_ + StubSilence(context_.timing);
-  return is_under_way ? claimant_ : std::nullopt;
-}
-
-std::optional<wire::Answer> Voter::OnAsk(const wire::Ask& ask) {
-  if (superseded_ || !takes_part()) return std::nullopt;
-  // A follower's answer counts towards nothing, but a healer may need its evidence.
-  if (!context_.is_validator())
-    return ask.wants_evidence ? std::optional(AnswerOf(ask)) : std::nullopt;
-  if (!healed() && !ask.of_unhealed_too) return std::nullopt;
-  // One that has not gone back must not heal before it can be told of the fence.
-  if (fences_.goes_back() && ask.own && ask.own->version > fences_.fence().version)
-    return std::nullopt;
-  if (ask.raise_to) {
-    if (ask.raise_to > record_.term && IsResting(context_.runtime.Now())) return std::nullopt;
-    // This need not be synced. A restart changes the boot id, and then heals past the term.
-    RaiseTerm(*ask.raise_to);
-  }
-  return AnswerOf(ask);
-}
-
-wire::Answer Voter::AnswerOf(const wire::Ask& ask) {
-  TrackCommitPoint();
-  wire::Answer answer{.nonce = ask.nonce,
-                      .term = record_.term,
-                      .boot = boot_,
-                      .blank = blank(),
-                      .founding = founding(),
-                      .fence = fences_.told(),
-                      .seat = seat_};
-  answer.can_vote = CanVote();
-  answer.term_is_unused = term_is_unused_;
-  answer.reached = permit_.reached();
-  if (ask.raise_to) answer.voted = ListVotes();
-  if (ask.raise_to || ask.seats_mark.value_or(seats_.mark()) != seats_.mark()) {
-    answer.seatings = seats_.List();
-  }
-  if (ask.seating) {
-    const auto confirmed = confirmed_before_seat_.find(ask.seating->validator);
-    answer.seat_came_late = confirmed != confirmed_before_seat_.end() &&
-                            confirmed->second != Term{0} && confirmed->second >= ask.raise_to;
-  }
-  if (!record_.committed) return answer;
-  const Header& header = record_.committed->header;
-  answer.committed = header.version;
-  answer.certified_in = TermOf(*record_.committed);
-  if (ask.wants_evidence && header.version != Version{0} && header != ask.own) {
-    answer.evidence = record_.committed;
-  }
-  return answer;
 }
 
 void Voter::OnBulletin(const wire::Bulletin& bulletin) {
@@ -305,9 +98,7 @@ void Voter::OnBulletin(const wire::Bulletin& bulletin) {
   if (bulletin.term == record_.term) repeat_claimant_.reset();
   if (bulletin.term == record_.term && std::exchange(heard_term_, bulletin.term) != bulletin.term &&
       promise_ && promise_->claim.term == bulletin.term) {
-    const Time now = context_.runtime.Now();
-    rest_until_ = now + std::clamp(kRestPerCampaign * (now - promise_->made_at),
-                                   LeastRest(context_.timing), LongestRest(context_.timing));
+    RestAfter(context_.runtime.Now() - promise_->made_at);
   }
 
   const bool reminded = bulletin.is_reminder();
@@ -472,56 +263,6 @@ void Voter::RemoveOldGenerations() {
       context_.Log(Severity::kWarning, "trimming the vote log: {}", removed.message());
     }
   });
-}
-
-void Voter::LearnFenceOfPermit() {
-  if (permit()) fences_.Learn(permit()->fence);
-  // Only once, since a quorum that holds more makes the node drop it.
-  const Fence intended = permit() ? permit()->intended() : Fence{};
-  if (std::exchange(heeded_, intended) != intended) fences_.Intend(intended);
-}
-
-void Voter::UsePermit(Term highest) {
-  context_.Log(Severity::kInfo, "used its permit to go on from version {}", Number(held()));
-  RaiseTerm(permit()->FirstTerm(highest));
-  record_.blank = false;
-  must_write_ = true;
-}
-
-void Voter::SendGrant(std::uint64_t nonce) {
-  if (superseded_ || !takes_part()) return;
-  wire::Grant grant{.nonce = nonce,
-                    .granted = true,
-                    .term = record_.term,
-                    .voted = ListVotes(),
-                    .boot = boot_,
-                    .blank = blank(),
-                    .founding = founding(),
-                    .fence = fences_.told(),
-                    .seat = seat_,
-                    .seatings = seats_.List(),
-                    .clock_ms = context_.options.wall_clock_ms()};
-  if (record_.committed && record_.committed->header.version != Version{0}) {
-    Result<Confirmation> confirmation = DecodeConfirmation(record_.committed->certificate);
-    // Without its certificate the commit point cannot be reported, and a grant must not hide it.
-    if (!confirmation.ok()) return;
-    if (grant.fence.Voids(confirmation->certificate) &&
-        grant.fence.version == record_.committed->header.version) {
-      grant.confirmed = record_.committed;
-    } else {
-      grant.certificate = std::move(confirmation->certificate);
-    }
-  }
-  context_.messenger.Send(promise_->stub, grant);
-}
-
-std::vector<wire::Voted> Voter::ListVotes() const {
-  std::vector<wire::Voted> votes;
-  votes.reserve(record_.voted.size());
-  for (const auto& [version, vote] : record_.voted) {
-    votes.push_back({vote.term, wire::IdOf(*vote.block), vote.block->parent});
-  }
-  return votes;
 }
 
 CommitPoint Voter::Report() const {

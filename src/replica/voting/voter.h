@@ -166,6 +166,7 @@ class Voter {
   void KeepSeats(std::span<const wire::Seating> seatings);
   void DrivePin();
   void NoteClaimant(NodeId stub, Time now);
+  void RestAfter(Duration campaign);
   // Whether healers must wait to raise its term.
   bool IsResting(Time now) const;
   void ForgetGivenUp();

@@ -1,0 +1,112 @@
+// How a voter comes to count: its seat, its blankness and its permit (A8, A9, A12).
+
+#include <algorithm>
+#include <utility>
+
+#include "replica/voting/voter.h"
+
+namespace tallyfold::replica {
+
+void Voter::BeginHealing() {
+  health_ = Health::kUnhealed;
+  keeps_seat_ = keeps_seat_ && !outranked();
+  if (!keeps_seat_) seat_.reset();
+}
+
+// A permit's term outranks the seats that blank disks have forgotten.
+wire::Seating Voter::TakeSeat(Term term) {
+  const NodeId self = context_.self();
+  const wire::Seating last = seats_.Of(self).value_or(wire::Seating{});
+  if (seat_ == last.seat) return last;
+  seat_ = {std::max(last.seat.number + 1, Number(term)), boot_};
+  const wire::Seating taken{self, *seat_, last.seat};
+  KeepSeats({&taken, 1});
+  return taken;
+}
+
+void Voter::KeepSeats(std::span<const wire::Seating> seatings) {
+  const std::vector<wire::Seating> news = seats_.Learn(seatings);
+  if (news.empty() || !context_.is_validator()) return;
+  for (const wire::Seating& one : news) confirmed_before_seat_[one.validator] = confirmed_term_;
+  unwritten_.seats.Learn(news);
+  must_write_ = open_;
+}
+
+// A higher seat may be a dead process's, which the first round missed. One that names this process
+// was taken while this one ran. So was one that follows a seat above that with which it healed.
+void Voter::LearnSeats(std::span<const wire::Seating> seatings) {
+  if (!knows_seats()) return;
+  KeepSeats(seatings);
+  if (!outranked()) return;
+  const wire::Seat displaced = seats_.Of(context_.self())->displaced;
+  const bool is_twice_outranked = has_healed_with_seat() && displaced.number > seat_->number;
+  if (displaced.boot != boot_ && !is_twice_outranked) return;
+  context_.Log(
+      Severity::kError,
+      "another process has the same key and has taken over, so this one takes no further part");
+  superseded_ = true;
+  context_.messenger.transport().Withdraw();
+  BeginHealing();
+}
+
+void Voter::FinishHealing(const std::map<Version, VoteRecord::Voted>& adopted) {
+  TrackCommitPoint();
+  for (const auto& [version, vote] : adopted) {
+    const auto own = record_.voted.find(version);
+    if (record_.committed && version <= record_.committed->header.version) continue;
+    if (own != record_.voted.end() && own->second.term >= vote.term) continue;
+    record_.voted[version] = vote;
+    // Only a generation's first record may hold blocks of older terms.
+    must_replace_ = true;
+  }
+  record_.blank = false;
+  must_write_ = true;
+  health_ = Health::kSyncing;
+  healing_write_ = writes_started_ + 1;
+}
+
+void Voter::OnLogLost() {
+  context_.Log(Severity::kWarning, "its vote log has gone, so its disk is blank until it heals");
+  BecomeBlank();
+}
+
+// Once its stores no longer hold a version that was given up, nothing binds it to reach that. The
+// commit point stood for its votes, so without it the disk is blank.
+void Voter::ForgetGivenUp() {
+  const auto is_void = [this](const std::optional<Committed>& committed) {
+    return committed &&
+           (fences_.agreed().Voids(*committed) || context_.view->Voids(committed->header));
+  };
+  if (!is_void(record_.committed) || is_void(committer_.committed())) return;
+  context_.Log(Severity::kWarning, "it forgets version {}, which the network has given up",
+               Number(record_.committed->header.version));
+  record_.committed.reset();
+  record_.voted.clear();
+  unwritten_ = {};
+  if (context_.is_validator()) BecomeBlank();
+}
+
+void Voter::BecomeBlank() {
+  keeps_seat_ = false;
+  BeginHealing();
+  boot_ = wire::BootId{context_.runtime.Random()};
+  promise_.reset();
+  secured_.reset();
+  record_.blank = blank_on_disk_ = must_write_ = must_replace_ = true;
+}
+
+void Voter::LearnFenceOfPermit() {
+  if (permit()) fences_.Learn(permit()->fence);
+  // Only once, since a quorum that holds more makes the node drop it.
+  const Fence intended = permit() ? permit()->intended() : Fence{};
+  if (std::exchange(heeded_, intended) != intended) fences_.Intend(intended);
+}
+
+void Voter::UsePermit(Term highest) {
+  context_.Log(Severity::kInfo, "used its permit to go on from version {}", Number(held()));
+  RaiseTerm(permit()->FirstTerm(highest));
+  record_.blank = false;
+  must_write_ = true;
+}
+
+}  // namespace tallyfold::replica

@@ -1,0 +1,174 @@
+// A voter's terms: its grants to stubs, and its answers to healers (A3, A8).
+
+#include <algorithm>
+#include <utility>
+
+#include "replica/voting/voter.h"
+
+namespace tallyfold::replica {
+namespace {
+
+// Every start ends the stub's term. So after each rise of its term a validator rests, and keeps
+// healers waiting: starts then share one change of term, and a crash loop leaves the ledger most of
+// its time. The rest is this many times as long as the stub took from the grant to its bulletin.
+// Until that bulletin it rests for as long as it hears a stub, which may be several trips away.
+constexpr int kRestPerCampaign = 8;
+Duration LeastRest(const Timing& timing) { return timing.takeover / 4; }
+Duration LongestRest(const Timing& timing) { return 4 * timing.takeover; }
+Duration StubSilence(const Timing& timing) { return 2 * timing.takeover; }
+
+}  // namespace
+
+void Voter::RaiseTerm(Term term) {
+  if (term > context_.view->floor_term()) term_is_unused_ = false;
+  if (term <= record_.term) return;
+  record_.term = term;
+  raised_at_ = context_.runtime.Now();
+  rest_until_ = raised_at_ + LeastRest(context_.timing);
+}
+
+void Voter::RestAfter(Duration campaign) {
+  rest_until_ =
+      context_.runtime.Now() + std::clamp(kRestPerCampaign * campaign, LeastRest(context_.timing),
+                                          LongestRest(context_.timing));
+}
+
+// A stub that keeps claiming in vain shuts no healer out, since each claim closes a term too.
+bool Voter::IsResting(Time now) const {
+  const Timing& timing = context_.timing;
+  const bool awaits_stub = heard_term_ != record_.term && now < raised_at_ + LongestRest(timing) &&
+                           now < stub_heard_at_ + StubSilence(timing);
+  return now < rest_until_ || awaits_stub;
+}
+
+void Voter::OnClaim(NodeId stub, const wire::Claim& claim) {
+  if (!open_ || !context_.is_validator() || !context_.genesis.IsStub(stub)) return;
+  NoteStub();
+  if (!takes_part()) return ShowClosing(stub);
+  // A stub would not know to leave out the grants of those that have not gone back.
+  if (fences_.goes_back()) return;
+  if (superseded_ || lacks_permitted_version()) return;
+  const bool promised = promise_ && promise_->stub == stub && promise_->claim.term == claim.term;
+  const Time now = context_.runtime.Now();
+  if (!claim.again && claim.term > record_.term) {
+    if (promise_ && promise_->stub == stub && heard_term_ < promise_->claim.term) {
+      repeat_claimant_ = stub;
+    }
+    RaiseTerm(claim.term);
+    promise_ = {stub, claim, writes_started_ + 1, false, now};
+    NoteClaimant(stub, now);
+    must_write_ = true;
+    ++context_.counters.terms_granted;
+  } else if (promised &&
+             (claim.again ? record_.term == claim.term : promise_->claim.nonce == claim.nonce)) {
+    // The stub's second question, or else its first once more, because the grant went astray.
+    NoteClaimant(stub, now);
+    if (claim.again) confirmed_term_ = claim.term;
+    if (promise_->durable) SendGrant(claim.nonce);
+  } else {
+    context_.messenger.Send(stub,
+                            wire::Grant{.nonce = claim.nonce, .term = record_.term, .boot = boot_});
+  }
+}
+
+void Voter::NoteClaimant(NodeId stub, Time now) {
+  if (stub != repeat_claimant_) {
+    claimant_ = stub;
+    claimed_at_ = now;
+  } else if (stub == claimant_) {
+    claimant_.reset();
+  }
+}
+
+std::optional<NodeId> Voter::Claimant(Time now) const {
+  const bool is_under_way = promise_ && promise_->claim.term == record_.term &&
+                            heard_term_ != record_.term &&
+                            now < claimed_at_ + StubSilence(context_.timing);
+  return is_under_way ? claimant_ : std::nullopt;
+}
+
+std::optional<wire::Answer> Voter::OnAsk(const wire::Ask& ask) {
+  if (superseded_ || !takes_part()) return std::nullopt;
+  // A follower's answer counts towards nothing, but a healer may need its evidence.
+  if (!context_.is_validator())
+    return ask.wants_evidence ? std::optional(AnswerOf(ask)) : std::nullopt;
+  if (!healed() && !ask.of_unhealed_too) return std::nullopt;
+  // One that has not gone back must not heal before it can be told of the fence.
+  if (fences_.goes_back() && ask.own && ask.own->version > fences_.fence().version)
+    return std::nullopt;
+  if (ask.raise_to) {
+    if (ask.raise_to > record_.term && IsResting(context_.runtime.Now())) return std::nullopt;
+    // This need not be synced. A restart changes the boot id, and then heals past the term.
+    RaiseTerm(*ask.raise_to);
+  }
+  return AnswerOf(ask);
+}
+
+wire::Answer Voter::AnswerOf(const wire::Ask& ask) {
+  TrackCommitPoint();
+  wire::Answer answer{.nonce = ask.nonce,
+                      .term = record_.term,
+                      .boot = boot_,
+                      .blank = blank(),
+                      .founding = founding(),
+                      .fence = fences_.told(),
+                      .seat = seat_};
+  answer.can_vote = CanVote();
+  answer.term_is_unused = term_is_unused_;
+  answer.reached = permit_.reached();
+  if (ask.raise_to) answer.voted = ListVotes();
+  if (ask.raise_to || ask.seats_mark.value_or(seats_.mark()) != seats_.mark()) {
+    answer.seatings = seats_.List();
+  }
+  if (ask.seating) {
+    const auto confirmed = confirmed_before_seat_.find(ask.seating->validator);
+    answer.seat_came_late = confirmed != confirmed_before_seat_.end() &&
+                            confirmed->second != Term{0} && confirmed->second >= ask.raise_to;
+  }
+  if (!record_.committed) return answer;
+  const Header& header = record_.committed->header;
+  answer.committed = header.version;
+  answer.certified_in = TermOf(*record_.committed);
+  if (ask.wants_evidence && header.version != Version{0} && header != ask.own) {
+    answer.evidence = record_.committed;
+  }
+  return answer;
+}
+
+void Voter::SendGrant(std::uint64_t nonce) {
+  if (superseded_ || !takes_part()) return;
+  wire::Grant grant{.nonce = nonce,
+                    .granted = true,
+                    .term = record_.term,
+                    .voted = ListVotes(),
+                    .boot = boot_,
+                    .blank = blank(),
+                    .founding = founding(),
+                    .fence = fences_.told(),
+                    .seat = seat_,
+                    .seatings = seats_.List(),
+                    .clock_ms = context_.options.wall_clock_ms()};
+  if (record_.committed && record_.committed->header.version != Version{0}) {
+    Result<Confirmation> confirmation = DecodeConfirmation(record_.committed->certificate);
+    // Without its certificate the commit point cannot be reported, and a grant must not hide it.
+    if (!confirmation.ok()) return;
+    if (grant.fence.Voids(confirmation->certificate) &&
+        grant.fence.version == record_.committed->header.version) {
+      grant.confirmed = record_.committed;
+    } else {
+      grant.certificate = std::move(confirmation->certificate);
+    }
+  }
+  context_.messenger.Send(promise_->stub, grant);
+}
+
+std::vector<wire::Voted> Voter::ListVotes() const {
+  std::vector<wire::Voted> votes;
+  votes.reserve(record_.voted.size());
+  for (const auto& [version, vote] : record_.voted) {
+    votes.push_back({vote.term, wire::IdOf(*vote.block), vote.block->parent});
+  }
+  return votes;
+}
+
+}  // namespace tallyfold::replica
