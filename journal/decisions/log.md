@@ -2,7 +2,7 @@
 
 Twenty-two stores and the vote log need the same things: append a version, make it durable with its
 progress marker, cut back to any version, read a few bytes from anywhere, and notice damage. They
-also need all that with no memory per version. [The format](../../docs/reference/log-format.md) is the result.
+also need all that with no memory per version. [The format](../../src/log/README.md) is the result.
 
 Figures are from `bench/log`, on ext4 without a journal on a virtual disk with 4,096-byte sectors,
 while other builds ran on the machine. They compare options; they are not product figures.

@@ -1,6 +1,6 @@
 #pragma once
 
-// The one append-only log, under all 22 stores and the vote log. docs/reference/log-format.md has
+// The one append-only log, under all 22 stores and the vote log. README.md here has
 // the bytes.
 //
 // - A version is one frame. Versions are consecutive, and the first may be any version.

@@ -1,4 +1,4 @@
-// Gaps 1 to 6 of docs/evidence/fault-tests.md: what can go wrong inside one commit.
+// Gaps 1 to 6 of tests/faults/README.md: what can go wrong inside one commit.
 
 #include <gmock/gmock.h>
 

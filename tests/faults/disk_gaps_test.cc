@@ -1,4 +1,4 @@
-// Gaps 18 to 23 of docs/evidence/fault-tests.md: what real disks and file systems do.
+// Gaps 18 to 23 of tests/faults/README.md: what real disks and file systems do.
 
 #include "disk/files.h"
 #include "faults/scenarios.h"

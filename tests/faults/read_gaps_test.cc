@@ -1,4 +1,4 @@
-// Gaps 33 and 34 of docs/evidence/fault-tests.md, and the half of 15 that forges a log: wrong
+// Gaps 33 and 34 of tests/faults/README.md, and the half of 15 that forges a log: wrong
 // reads.
 
 #include <algorithm>

@@ -1,4 +1,4 @@
-// Gaps 7 to 12 of docs/evidence/fault-tests.md: finding the commit point, and cutting back to it.
+// Gaps 7 to 12 of tests/faults/README.md: finding the commit point, and cutting back to it.
 
 #include <algorithm>
 

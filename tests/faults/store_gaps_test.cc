@@ -1,4 +1,4 @@
-// Gaps 13 to 17 of docs/evidence/fault-tests.md: stores that lag, and stores that do not belong.
+// Gaps 13 to 17 of tests/faults/README.md: stores that lag, and stores that do not belong.
 
 #include "disk/files.h"
 #include "faults/scenarios.h"

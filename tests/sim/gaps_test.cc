@@ -1,4 +1,4 @@
-// The schedules of docs/evidence/fault-tests.md that concern votes, terms and agreement.
+// The schedules of tests/faults/README.md that concern votes, terms and agreement.
 
 #include "sim/scenario.h"
 
