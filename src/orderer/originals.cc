@@ -21,6 +21,7 @@ void Originals::Add(const std::shared_ptr<Original>& original) {
   std::optional<Sender> previous;
   for (std::size_t index = 0; index < transactions.size(); ++index) {
     if (IsCover(transactions[index])) continue;
+    if (SetsOwner(transactions[index])) by_key_.clear();
     const std::optional<Sender> sender = SenderOf(transactions[index]);
     const bool continues = sender && previous && sender->client == previous->client &&
                            sender->sequence > previous->sequence;

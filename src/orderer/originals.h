@@ -6,6 +6,7 @@
 // A retry is shared only if running it again could not change its outcome. So it must be the same
 // bytes, covers included, numbered upwards by one client, and nothing with a lower number of that
 // client's may have come since the original: that could have closed a gap which made it fail.
+// Nor may a new owner, who could make its signature count.
 
 #include <cstdint>
 #include <map>

@@ -1,6 +1,5 @@
 #include "orderer/originals.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "settlement/transaction.h"
@@ -63,7 +62,6 @@ TEST(Originals, ALowerNumberThatComesLaterMakesARetryWorthRunning) {
   }
 }
 
-// Known issue: A retry can end as `unsigned` just after its key was appointed
 TEST(Originals, SoDoesANewOwner) {
   wire::Offer covered;
   covered.transactions.Add(
@@ -75,7 +73,7 @@ TEST(Originals, SoDoesANewOwner) {
   Originals originals;
   Add(originals, covered);
   Add(originals, appointment);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(originals.Find(covered), nullptr) << "stale", "stale");
+  EXPECT_EQ(originals.Find(covered), nullptr);
 }
 
 }  // namespace

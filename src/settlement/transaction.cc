@@ -213,6 +213,7 @@ std::optional<Sender> SenderOf(std::string_view bytes) {
 
 bool IsTick(std::string_view bytes) { return KindOf(bytes) == Tick::kKind; }
 bool IsCover(std::string_view bytes) { return KindOf(bytes) == Cover::kKind; }
+bool SetsOwner(std::string_view bytes) { return KindOf(bytes) == SetOwner::kKind; }
 bool NeedsRules(std::string_view bytes) { return KindOf(bytes) > ChangeMembers::kKind; }
 
 Status CheckPrefix(std::string_view prefix) {

@@ -41,6 +41,7 @@ std::optional<Sender> SenderOf(std::string_view bytes);
 // These read only the first byte.
 bool IsTick(std::string_view bytes);
 bool IsCover(std::string_view bytes);
+bool SetsOwner(std::string_view bytes);
 // Whether a ledger without settlement rules refuses it.
 bool NeedsRules(std::string_view bytes);
 inline bool NeedsRules(const Transaction& transaction) {
