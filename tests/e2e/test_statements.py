@@ -233,6 +233,23 @@ def test_a_statement_that_retention_overtakes_at_a_delete_is_pruned(make_cluster
         assert versions_until_pruned(client.record_history("hold", since=2)) == [3]
 
 
+def test_a_hold_that_ended_below_the_floor_has_no_whole_statement(make_cluster):
+    cluster = make_cluster("--rules", 1, "--retain", 4, validators=1, followers=0)
+    hold = {"id": "h", "from": "a", "to": "b"}
+    opens = [open_account("a", 9), open_account("b", 0)]
+    steps = [{"hold": hold | {"amount": 9, "expires": 2**50}}, {"post": hold | {"amount": 9}}]
+    ended = cluster.submit([opens, *([step] for step in steps)], "--as-blocks")[-1]
+    assert ended["outcome"] == "ok"
+    cluster.submit([[transfer("b", "a", 1)]] * 9, "--as-blocks")
+    node = Connection(cluster)
+
+    def statement():
+        return node.call("GetStatement", key={"hold": hold})
+
+    wait_for(lambda: statement().floor > ended["version"], "the hold to be pruned")
+    assert statement().first_version > ended["version"]
+
+
 def test_one_page_of_the_command_keeps_to_one_history(bank, go_back):  # noqa: F811
     there_and_back = [[transfer("alice", "bob", 70)], [transfer("bob", "alice", 60)]]
     bank.submit(there_and_back, "--as-blocks", "--node", "v0")

@@ -51,8 +51,7 @@ class Audit {
 
   Status CheckUnchanged(Version first, Version top) {
     TF_ASSIGN(const v1::Entry entry, At(top));
-    // Only records are deleted, so any other key that is absent has no earlier changes.
-    if (!entry.found() && !key_.has_record() && !key_.has_hold()) return {};
+    if (!entry.found() && !CanBeDeleted(key_)) return {};
     TF_TRY(CheckHolds(first, entry));
     TF_ASSIGN(std::optional<bool> changed, DiffersBefore(first));
     if (!changed) {

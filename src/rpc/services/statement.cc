@@ -115,8 +115,7 @@ class StatementPage {
 
   Status ReadFloor(const Snapshot& floor) {
     const Version version = floor.header().version;
-    if (!key_.has_record()) {
-      // Only records are ever deleted, so any other key that is absent has no earlier history.
+    if (!CanBeDeleted(key_)) {
       const std::string_view key = state_key_;
       TF_ASSIGN(const std::vector<Value> held, floor.Get({&key, 1}));
       if (!held[0]) return Cover(Version{0}, {});
@@ -125,7 +124,7 @@ class StatementPage {
     if (!write) return Cover(version, {});
     if (write->value) return Cover(version, {&*write, 1});
     return Error(Code::kPruned,
-                 "version {} deleted the record, and only older history shows whether it was there",
+                 "version {} deleted the key, and only older history shows whether it was there",
                  Number(version));
   }
 
