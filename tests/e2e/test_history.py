@@ -7,7 +7,16 @@ import pytest
 from harness import DENIED, MISMATCH, NOT_READY, PRUNED, spawn, tallyfold, wait_for
 from saved_data import inspect
 from test_monitoring import fetch
-from test_sync import data_of, floor_of, make_gap, open_accounts, pay_bob, status_of, wipe
+from test_sync import (
+    data_of,
+    floor_of,
+    make_gap,
+    open_accounts,
+    pay_bob,
+    resync_fully,
+    status_of,
+    wipe,
+)
 
 
 def edit(path, pattern, replacement):
@@ -158,7 +167,9 @@ def test_filling_in_history_leaves_a_small_disk_to_the_commits(cluster):
     open_accounts(cluster)
     pay_bob(cluster, 300)
     last = cluster.converge()["version"]
-    make_gap(cluster, "f0")
+    resync_fully(cluster, "f0")
+    cluster.fault("f0", "partition")
+    cluster.run("history", "drop", "--attached", "--node", "f0", "--yes", "--last-copy")
     assert floor_of(cluster, "f0") == last
     data = data_of(cluster, "f0")
     wait_for(lambda: not any(data.glob("state_*/*.sealed")), "the dropped files to go")
@@ -168,9 +179,7 @@ def test_filling_in_history_leaves_a_small_disk_to_the_commits(cluster):
 
     cluster.fault("f0", "quota bytes=64MiB")
     cluster.fault("f0", f"quota bytes={wait_for(used_bytes, 'the quota') + (700 << 10)}")
-    # An attempt that is held has already measured the room.
-    cluster.fault("f0", "fail op=write path=.sealed error=full")
-    cluster.fault("f0", "release")
+    cluster.fault("f0", "heal")
 
     def obstacle():
         return status_of(cluster, "f0")["history"]["obstacle"]
