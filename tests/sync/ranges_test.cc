@@ -155,7 +155,8 @@ class Rig {
             may_lack);
       }
     }
-    ExpectWritesMatch(*ours, model, {.limit = 5}, floor);
+    // Version 0 has no transactions, so none is lacking from version 1 on.
+    ExpectWritesMatch(*ours, model, {.limit = 5}, floor == Version{1} ? Version{0} : floor);
     for (const std::string& key : model.Keys()) CompareChanges(*ours, *theirs, key, floor);
   }
 
@@ -310,6 +311,22 @@ TEST(Ranges, WhatIsSetAsideCanBeReadOfflineAndDroppedWithNoCommitPoint) {
   });
 }
 
+TEST(Ranges, WhatIsSetAsideIsBackedUpWithTheRangesThatWereJoinedToIt) {
+  WithRig([](Rig& rig) {
+    ASSERT_OK(rig.Hold(2, 3));
+    ASSERT_OK(rig.Fill());
+    ASSERT_OK(rig.Rejoin(6, 6));
+    EngineOptions options = rig.node.options();
+    options.set_aside_through = Version{3};
+    const auto old = Engine::OpenReadOnly(options, rig.node.disk(), rig.node.runtime());
+    ASSERT_OK(old);
+    ASSERT_EQ((*old)->held(), Spans{Span(0, 3)});
+    for (Version version{0}; version <= Version{3}; version = Next(version)) {
+      EXPECT_TRUE(MatchesAt(**old, rig.ledger->model(), version));
+    }
+  });
+}
+
 TEST(Ranges, AHostThatStopsEndsTheSealingAndNothingIsDiscarded) {
   WithRig([](Rig& rig) {
     rig.node.options().should_stop = [] { return true; };
@@ -372,7 +389,7 @@ TEST(Ranges, LostFilesOfEveryKindComeBackWithOrWithoutTheCatalog) {
       EXPECT_THAT(rig.statistics().damage, IsEmpty());
       ASSERT_TRUE(rig.Mend());
       // Nothing says that the second range had its first version's records.
-      if (loses_catalog) ASSERT_OK(rig.Fill());
+      ASSERT_OK(loses_catalog ? rig.Fill() : Status());
       rig.ExpectHolds(loses_catalog ? Spans{Span(0, 14)} : kThreeRanges);
     });
   }

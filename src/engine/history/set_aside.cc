@@ -1,6 +1,7 @@
 #include "engine/history/set_aside.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/check.h"
 #include "engine/history/older.h"
@@ -38,6 +39,36 @@ std::optional<OlderRange> LiveRangeOf(const sealed::Catalog& catalog, Version fl
     }
   }
   return range;
+}
+
+Result<sealed::Boundary> StartOf(const sealed::Workshop& workshop, const sealed::Catalog& catalog,
+                                 const OlderRange& range) {
+  const ListedFile* const file = catalog.Part(range.id).Find(
+      sealed::Kind::kRecords, 0, std::min(Next(range.first), range.last));
+  if (file == nullptr) return Error(Code::kCorrupt, "a range has lost its first records");
+  TF_ASSIGN(const auto records, workshop.Open<sealed::Records>(*file));
+  sealed::RecordsCursor cursor(*records);
+  if (file->description.first > range.first) return cursor.Start();
+  TF_ASSIGN(const auto summary, cursor.Summarise(range.first));
+  return summary.end;
+}
+
+// The range and all that lead up to it, oldest first. Those that were filled in have no certificate
+// of their own.
+Result<std::vector<OlderRange>> JoinedTo(StoreSet& stores, const sealed::Catalog& catalog,
+                                         const OlderRange& newest) {
+  const sealed::Workshop workshop = stores.sealed().WorkshopOn(stores.site().disk);
+  std::vector<OlderRange> all = stores.opened_at().set_aside;
+  std::ranges::sort(all, [](const OlderRange& one, const OlderRange& other) {
+    return std::pair(other.last, one.first) < std::pair(one.last, other.first);
+  });
+  std::vector<OlderRange> joined = {newest};
+  for (const OlderRange& range : all) {
+    if (range.last != joined.front().first || range.id == newest.id) continue;
+    TF_ASSIGN(const sealed::Boundary start, StartOf(workshop, catalog, joined.front()));
+    if (HeaderHash(start.header) == range.last_header) joined.insert(joined.begin(), range);
+  }
+  return joined;
 }
 
 }  // namespace
@@ -84,20 +115,11 @@ Status FetchStarts(const Site& site, Gate& gate, std::uint64_t margin_bytes, Rep
   };
   const auto fetch = [&](const OlderRange& range) -> Status {
     TF_ASSIGN(const sealed::Catalog catalog, read_catalog());
-    const ListedFile* const file = catalog.Part(range.id).Find(
-        sealed::Kind::kRecords, 0, std::min(Next(range.first), range.last));
-    if (file == nullptr) return {};
     for (const std::uint8_t shard : ShardsWithNoStart(catalog, range)) {
       Drafts drafts(site, [&] { return peers.stopped(); });
       const sealed::Workshop& workshop = drafts.workshop();
       TF_TRY(CheckMargin(workshop.disk, workshop.table_folders[shard], margin_bytes));
-      TF_ASSIGN(const auto records, workshop.Open<sealed::Records>(*file));
-      sealed::RecordsCursor cursor(*records);
-      TF_ASSIGN(sealed::Boundary start, cursor.Start());
-      if (start.header.version < range.first) {
-        TF_ASSIGN(const auto summary, cursor.Summarise(range.first));
-        start = summary.end;
-      }
+      TF_ASSIGN(const sealed::Boundary start, StartOf(workshop, catalog, range));
       TF_ASSIGN(ListedFile snapshot, FetchSnapshotAt(workshop, shard, start, peers));
       snapshot.range = range.id;
       snapshot.is_set_aside = true;
@@ -129,11 +151,12 @@ Result<OverallMarker> MarkerOfSetAside(StoreSet& stores, Version last) {
     }
     TF_ASSIGN(const auto records, stores.sealed().Open<sealed::Records>(*file));
     TF_ASSIGN(const auto summary, sealed::RecordsCursor(*records).Summarise(last));
+    TF_ASSIGN(std::vector<OlderRange> joined, JoinedTo(stores, *catalog, range));
     return OverallMarker{.phase = Phase::kLive,
                          .identity = own.identity,
                          .committed = {summary.end.header, file->certificate},
                          .floor = Next(last),
-                         .older = {range}};
+                         .older = std::move(joined)};
   }
   std::string ranges;
   for (const OlderRange& range : own.set_aside) {

@@ -27,8 +27,8 @@ std::vector<std::uint8_t> ShardsWithNoStart(const sealed::Catalog& catalog,
 Status FetchStarts(const Site& site, Gate& gate, std::uint64_t margin_bytes, RepairSource& peers,
                    const std::function<Status(const sealed::ListedFile&)>& publish);
 
-// For readers only: a marker whose one range is the one that is set aside up to this version, and
-// whose floor lies above that.
+// For readers only: a marker with the range that is set aside up to this version and those joined
+// to it, and whose floor lies above them.
 Result<OverallMarker> MarkerOfSetAside(StoreSet& stores, Version last);
 
 // Gives an Empty marker the history that stays of the one `before`, and writes nothing. If any
