@@ -90,7 +90,7 @@ struct OverallMarker {
   Hash catalog;  // Of the sealed files (sealing/catalog_files.h). All zeros if there is none.
   sealed::ColdFolder cold;  // That catalog's, which no search could tell from another node's.
 
-  // History that a discard has left (history/set_aside.h). These may overlap, and have no bridges.
+  // History that a discard has left (history/set_aside.h). These may overlap.
   std::vector<OlderRange> set_aside;
   // Unless it is zero, the stored catalog is from before a discard, and its live files are this
   // range's.

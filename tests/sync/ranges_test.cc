@@ -327,6 +327,27 @@ TEST(Ranges, WhatIsSetAsideIsBackedUpWithTheRangesThatWereJoinedToIt) {
   });
 }
 
+TEST(Ranges, ABridgeOutlastsAResyncAndNeedsNoPeer) {
+  WithGaps([](Rig& rig) {
+    ASSERT_OK(rig.Rejoin(14, 14));
+    ASSERT_OK(rig.engine().JoinSetAside());
+    rig.ExpectHolds(kThreeRanges);
+  });
+}
+
+TEST(Ranges, ABridgeIntoAnotherHistoryServesNothing) {
+  WithRig([](Rig& rig) {
+    ASSERT_OK(rig.Hold(0, 1));
+    ASSERT_OK(rig.Rejoin(3, 3));
+    ASSERT_OK(rig.Bridge());
+    ServingLedger other(rig.node.runtime(), {.seed = 1000, .accounts = 10, .versions = 8});
+    rig.ledger = &other;
+    ASSERT_OK(rig.Rejoin(2, 8));
+    ASSERT_OK(rig.engine().JoinSetAside());
+    EXPECT_EQ(rig.engine().held(), Spans{Span(2, 8)});
+  });
+}
+
 TEST(Ranges, AHostThatStopsEndsTheSealingAndNothingIsDiscarded) {
   WithRig([](Rig& rig) {
     rig.node.options().should_stop = [] { return true; };

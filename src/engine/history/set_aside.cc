@@ -171,7 +171,7 @@ Result<OverallMarker> MarkerOfSetAside(StoreSet& stores, Version last) {
 Result<std::vector<std::string>> CarryHistory(const Site& site, const OverallMarker& before,
                                               Keeping keeping, OverallMarker& empty) {
   std::vector<OlderRange> ranges = before.set_aside;
-  for (const OlderRange& range : before.older) ranges.emplace_back(range).bridge = {};
+  ranges.insert(ranges.end(), before.older.begin(), before.older.end());
   std::vector<std::string> paths;
   if (ranges.empty() && keeping == Keeping::kOlderHistory) return paths;
 

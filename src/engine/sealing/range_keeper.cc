@@ -1,6 +1,8 @@
 #include "engine/sealing/range_keeper.h"
 
 #include <algorithm>
+#include <numeric>
+#include <ranges>
 
 #include "base/check.h"
 #include "disk/files.h"
@@ -17,6 +19,29 @@ namespace {
 
 bool HasStart(const sealed::Catalog& catalog, const OlderRange& range) {
   return ShardsWithNoStart(catalog, range).empty();
+}
+
+// The first header whose accumulator has that size or more, unless it may be of one that is not
+// held.
+Result<std::optional<Header>> HeaderOfSize(const View& view, std::uint64_t size) {
+  for (auto [low, high] : view.marker->held() | std::views::reverse) {
+    TF_ASSIGN(VersionSummary found, SummaryAt(view, low));
+    if (found.header.accumulator_size > size) continue;
+    if (found.header.accumulator_size == size) return std::optional(found.header);
+    TF_ASSIGN(found, SummaryAt(view, high));
+    if (found.header.accumulator_size < size) break;
+    while (Next(low) < found.header.version) {
+      const Version middle{std::midpoint(Number(low), Number(found.header.version))};
+      TF_ASSIGN(const VersionSummary probed, SummaryAt(view, middle));
+      if (probed.header.accumulator_size < size) {
+        low = middle;
+      } else {
+        found = probed;
+      }
+    }
+    return std::optional(found.header);
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -142,20 +167,37 @@ Result<bool> RangeKeeper::DropIfHeld(const OlderRange& aside) {
 Result<bool> RangeKeeper::JoinOne(const OlderRange& aside) {
   const std::vector<VersionSpan> held = gate_.marker()->held();
   const auto above = std::ranges::upper_bound(held, aside.first, {}, &VersionSpan::first);
-  if (above == held.end() || above->first > aside.last ||
-      differing_.contains({aside.id, above->first})) {
-    return false;
-  }
+  if (above == held.end()) return false;
+  if (above->first > aside.last) return CrossOwnBridge(aside);
+  if (differing_.contains({aside.id, above->first})) return false;
+  return AdoptThrough(aside, above->first, {}, {});
+}
+
+Result<bool> RangeKeeper::AdoptThrough(const OlderRange& aside, Version last, const Header& anchor,
+                                       std::span<const Hash> path) {
   const sealed::Catalog catalog = Current();
-  const ListedFile* const file = catalog.Part(aside.id).Find(Kind::kRecords, 0, above->first);
+  const ListedFile* const file = catalog.Part(aside.id).Find(Kind::kRecords, 0, last);
   if (file == nullptr || !HasStart(catalog, aside)) return false;
   TF_ASSIGN(const auto records, workshop_.Open<sealed::Records>(*file));
-  TF_ASSIGN(const auto shared, sealed::RecordsCursor(*records, &stores_.sealed().large_piece_turn())
-                                   .Summarise(above->first));
-  const Status adopted = Adopt(aside, shared.end.header, {}, {});
+  TF_ASSIGN(const auto shared,
+            sealed::RecordsCursor(*records, &stores_.sealed().large_piece_turn()).Summarise(last));
+  const Status adopted = Adopt(aside, shared.end.header, anchor, path);
   if (adopted.code() != Code::kMismatch) TF_TRY(adopted);
-  if (!adopted.ok()) differing_.emplace(aside.id, above->first);
+  if (!adopted.ok()) differing_.emplace(aside.id, last);
   return adopted.ok();
+}
+
+// No peer may hold the range's last version any more.
+Result<bool> RangeKeeper::CrossOwnBridge(const OlderRange& aside) {
+  if (aside.bridge.hashes.empty() || differing_.contains({aside.id, aside.last})) return false;
+  const auto find_anchor = [&]() -> Result<std::optional<Header>> {
+    TF_ASSIGN(const Gate::Pass pass, gate_.Enter());
+    if (pass->Holds(aside.last)) return std::nullopt;
+    return HeaderOfSize(*pass, aside.bridge.tree_size);
+  };
+  TF_ASSIGN(const std::optional<Header> anchor, find_anchor());
+  if (!anchor) return false;
+  return AdoptThrough(aside, aside.last, *anchor, std::span(aside.bridge.hashes).subspan(1));
 }
 
 Status RangeKeeper::Bridge(const Header& last, const Header& anchor, std::span<const Hash> path) {

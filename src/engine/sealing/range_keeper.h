@@ -6,7 +6,9 @@
 //   Add          a batch that was filled in (history/older.h)
 //   StandAlone   snapshots at the floor, so that the live range's files can outlast its stores
 //   AddStart     such a snapshot from peers, where a discard could not write it
-//   Join         what was set aside, up to a version that is held with the same header
+//   Join         what was set aside, up to a version that is held with the same header, or up to
+//   its
+//                last if the bridge that it has kept leads to one
 //   Bridge       the same, up to its last version, which a proof shows to be an ancestor
 //   Drop         the retirement of files that no range in the marker needs
 //
@@ -45,8 +47,11 @@ class RangeKeeper {
   // The ranges of `after` take the place of those of `before`, unless they have changed meanwhile.
   Status Publish(const sealed::CatalogChange& change, const OverallMarker& before,
                  const OverallMarker& after);
-  // These two say whether they have changed the marker.
+  // These say whether they have changed the marker.
   Result<bool> JoinOne(const OlderRange& aside);
+  Result<bool> CrossOwnBridge(const OlderRange& aside);
+  Result<bool> AdoptThrough(const OlderRange& aside, Version last, const Header& anchor,
+                            std::span<const Hash> path);
   Result<bool> DropIfHeld(const OlderRange& aside);
   // Serves the range from the start of the gap that `last` lies in or ends.
   Status Adopt(const OlderRange& aside, const Header& last, const Header& anchor,
