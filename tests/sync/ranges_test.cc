@@ -348,6 +348,32 @@ TEST(Ranges, ABridgeIntoAnotherHistoryServesNothing) {
   });
 }
 
+TEST(Ranges, LostRecordsAreNotMadeUpForByTheStartOfALongerFile) {
+  const auto body = [](Rig& rig) {
+    ASSERT_OK(rig.Hold(0, 6));
+    // Nothing is joined within a restore, so the two ranges overlap.
+    rig.node.options().within_restore = true;
+    ASSERT_OK(rig.node.Open());
+    ASSERT_OK(rig.Rejoin(0, 3));
+    ASSERT_OK(rig.Rejoin(9, 9));
+    const auto anchor = *rig.ledger->node().engine().ReadAt(Version{9});
+    const Header last = rig.ledger->model().header(Version{3});
+    ASSERT_OK(rig.engine().BridgeSetAside(last, anchor->header(),
+                                          *anchor->ProveInclusion(last.accumulator_size)));
+    ASSERT_OK(rig.Bridge());
+    ASSERT_EQ(rig.engine().held(), (Spans{Span(0, 6), Span(9, 9)}));
+    rig.node.Close();
+    const sealed::Catalog catalog = rig.Catalog();
+    for (const sealed::ListedFile& file : catalog.listed()) {
+      if (file.description.kind == Kind::kRecords && file.description.last == last.version)
+        rig.Remove(NameOf(file.identity));
+    }
+    ASSERT_OK(rig.node.Open());
+    EXPECT_TRUE(HasCode(rig.engine().ShardRoots(last.version, 1), Code::kCorrupt));
+  };
+  WithRig(body, {.accounts = 300, .versions = 9});
+}
+
 TEST(Ranges, AHostThatStopsEndsTheSealingAndNothingIsDiscarded) {
   WithRig([](Rig& rig) {
     rig.node.options().should_stop = [] { return true; };

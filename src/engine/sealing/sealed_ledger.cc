@@ -55,7 +55,9 @@ Result<sealed::Boundary> SealedLedger::EndOf(Version version) {
   if (GoTo(file)) {
     if (const auto summary = Take(cursor_->Summarise(version))) return summary->end;
   }
-  if (const ListedFile* const next = FileOf(Next(version)); next != file && GoTo(next)) {
+  // Another range's file may start lower.
+  if (const ListedFile* const next = FileOf(Next(version));
+      next != nullptr && next->description.first == Next(version) && GoTo(next)) {
     if (const auto start = Take(cursor_->Start())) return *start;
   }
   return Trouble(version);
