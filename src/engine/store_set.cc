@@ -23,8 +23,8 @@ std::uint64_t LedgerCacheBytes(const EngineOptions& options) {
 std::uint64_t StateBytes(const EngineOptions& options, const OverallMarker& marker) {
   const Version floor = marker.phase == Phase::kRestoring ? marker.version() : marker.floor;
   const bool has_archive = marker.archive == ArchiveState::kAttached;
-  const bool may_fill =
-      has_archive || !marker.older.empty() || (floor > Version{0} && !options.prunes());
+  const bool may_fill = has_archive || !marker.older.empty() || !marker.set_aside.empty() ||
+                        (floor > Version{0} && !options.prunes());
   const std::uint64_t archive_bytes =
       has_archive ? std::min(ArchiveOptions(options).memory_bytes, options.memory_bytes / 2) : 0;
   return options.memory_bytes - LedgerCacheBytes(options) - SealingBytes(options) -

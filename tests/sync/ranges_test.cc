@@ -374,6 +374,18 @@ TEST(Ranges, LostRecordsAreNotMadeUpForByTheStartOfALongerFile) {
   WithRig(body, {.accounts = 300, .versions = 9});
 }
 
+TEST(Ranges, AWindowHasItsGapsFilledButNothingBelowItsOldestVersion) {
+  WithRig([](Rig& rig) {
+    rig.node.options().retained_versions = 100;
+    ASSERT_OK(rig.node.Open());
+    ASSERT_OK(rig.Hold(2, 3));
+    ASSERT_OK(rig.Rejoin(6, 6));
+    ASSERT_OK(rig.Bridge());
+    ASSERT_OK(rig.Fill());
+    rig.ExpectHolds({Span(2, 6)});
+  });
+}
+
 TEST(Ranges, AHostThatStopsEndsTheSealingAndNothingIsDiscarded) {
   WithRig([](Rig& rig) {
     rig.node.options().should_stop = [] { return true; };
