@@ -10,6 +10,7 @@
 #include "replica/voting/permit.h"
 #include "replica/wrong_state.h"
 #include "settlement/block_run.h"
+#include "sim/costly_disk.h"
 #include "sync/engine_source.h"
 #include "tallyfold/directory.h"
 
@@ -190,8 +191,13 @@ void Cluster::Start(NodeId id) {
     return;
   }
   oracle_.NoteStart(id);
+  if (options_.work_per_byte > Duration{}) {
+    member.costly_disk =
+        std::make_unique<CostlyDisk>(*member.disk, runtime_, options_.work_per_byte);
+  }
+  Disk& disk = member.costly_disk ? *member.costly_disk : *member.disk;
   std::shared_ptr<Replica> replica =
-      *Replica::Start(OptionsOf(id), *member.disk, *member.runtime, network_.TransportOf(id));
+      *Replica::Start(OptionsOf(id), disk, *member.runtime, network_.TransportOf(id));
   network_.SetReceiver(id, *replica);
   const std::lock_guard lock(mutex_);
   member.replica = std::move(replica);

@@ -28,6 +28,7 @@ struct ClusterOptions {
   std::size_t stubs = 1;
   std::size_t followers = 0;
   Duration disk_latency = std::chrono::microseconds(300);
+  Duration work_per_byte{};  // See costly_disk.h.
   Timing timing;
   BlockLimit block_limit;
   KeyValues more_state;  // At version 0, beside the usual accounts.
@@ -131,6 +132,7 @@ class Cluster {
     std::unique_ptr<NamedRuntime> runtime;
     std::unique_ptr<Disk> base_disk;
     std::unique_ptr<FaultDisk> disk;
+    std::unique_ptr<Disk> costly_disk;
     std::unique_ptr<Disk> image;
     std::optional<std::string> imaged_pin;
     std::atomic<std::uint64_t> replacements = 0;

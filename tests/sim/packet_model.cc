@@ -15,6 +15,8 @@ constexpr std::uint64_t kMessageOverheadBytes = 46;
 constexpr std::uint64_t kFirstWindowBytes = 10 * kPayloadBytes;
 constexpr std::uint64_t kLargestWindowBytes = 4 << 20;
 constexpr std::uint64_t kQueueBytes = 16 << 20;
+// A real lane has backed up once more waits than its socket and one piece take.
+constexpr std::uint64_t kBackedUpBytes = 40 << 10;
 // For TCP, TLS and the greeting.
 constexpr int kDialRoundTrips = 3;
 // Linux waits this much longer to resend a lone packet, whose acknowledgement may be delayed.
@@ -34,6 +36,8 @@ void PacketModel::Send(NodeId from, NodeId to, Lane lane, std::size_t bytes, Tim
   Flow& flow = FlowOf(from, to, lane);
   if (flow.written_bytes - flow.sent_bytes >= kQueueBytes) return;
   if (!flow.open_at) Dial(from, to, lane, now);
+  if (flow.written_bytes - flow.sent_bytes > kBackedUpBytes) flow.shrinks = false;
+  ShrinkIfIdle(flow, now);
   flow.written_bytes += bytes + kMessageOverheadBytes;
   flow.messages.emplace_back(flow.written_bytes, std::move(arrived));
   AskForTurn(flow, now);
@@ -54,7 +58,12 @@ bool PacketModel::IsCarrying(NodeId from, NodeId to, Lane lane) const {
 
 PacketModel::Flow& PacketModel::FlowOf(NodeId from, NodeId to, Lane lane) {
   const auto [entry, is_new] = flows_.try_emplace({from, to, lane});
-  if (is_new) entry->second = {.from = from, .to = to, .window_bytes = kFirstWindowBytes};
+  if (is_new) {
+    entry->second = {.from = from,
+                     .to = to,
+                     .window_bytes = kFirstWindowBytes,
+                     .shrinks = topology_.windows_shrink && lane != Lane::kCalls};
+  }
   return entry->second;
 }
 
@@ -101,8 +110,9 @@ void PacketModel::Schedule(Time time, Step step, Flow& flow, const Packet& packe
 void PacketModel::Handle(const Event& event) {
   Flow& flow = *event.flow;
   const Packet& packet = event.packet;
-  const auto resend_through = [&flow](std::uint64_t serial) {
+  const auto resend_through = [&](std::uint64_t serial) {
     const auto end = std::ranges::upper_bound(flow.lost, serial, {}, &Packet::serial);
+    if (end != flow.lost.begin()) ShrinkAfterLoss(flow, event.time);
     flow.to_resend.insert(flow.to_resend.end(), flow.lost.begin(), end);
     flow.lost.erase(flow.lost.begin(), end);
   };
@@ -117,10 +127,7 @@ void PacketModel::Handle(const Event& event) {
     case Step::kReceive:
       return Receive(flow, packet, event.time);
     case Step::kAcknowledge:
-      // Only a window that is in use grows.
-      if (flow.sent_bytes < flow.written_bytes || 2 * flow.flying_bytes > flow.window_bytes) {
-        flow.window_bytes = std::min(flow.window_bytes + packet.bytes, kLargestWindowBytes);
-      }
+      Grow(flow, packet);
       flow.flying_bytes -= packet.bytes;
       [[fallthrough]];
     case Step::kTimeOut:
@@ -129,6 +136,30 @@ void PacketModel::Handle(const Event& event) {
     case Step::kOpen:
       return AskForTurn(flow, event.time);
   }
+}
+
+// Only a window that is in use grows. After a loss it gains half a packet in a round trip.
+void PacketModel::Grow(Flow& flow, const Packet& acknowledged) {
+  if (flow.sent_bytes == flow.written_bytes && 2 * flow.flying_bytes <= flow.window_bytes) return;
+  const std::uint64_t gain = !flow.shrinks || flow.window_bytes < flow.doubles_below_bytes
+                                 ? acknowledged.bytes
+                                 : acknowledged.bytes * kPayloadBytes / (2 * flow.window_bytes);
+  flow.window_bytes = std::min(flow.window_bytes + gain, kLargestWindowBytes);
+}
+
+void PacketModel::ShrinkAfterLoss(Flow& flow, Time now) {
+  if (!flow.shrinks || now < flow.shrunk_at + RoundTrip(flow)) return;
+  flow.shrunk_at = now;
+  flow.window_bytes = flow.doubles_below_bytes =
+      std::max(2 * kPayloadBytes, flow.window_bytes * 7 / 10);
+}
+
+// Linux halves it for each timeout of a lone packet that has gone by.
+void PacketModel::ShrinkIfIdle(Flow& flow, Time now) {
+  if (!flow.shrinks || flow.received_bytes < flow.written_bytes) return;
+  const auto timeouts = (now - flow.sent_at) / (RoundTrip(flow) + kLonePacketDelay);
+  flow.window_bytes = std::max(flow.window_bytes >> std::min<std::int64_t>(timeouts, 32),
+                               std::min(flow.window_bytes, kFirstWindowBytes));
 }
 
 void PacketModel::AskForTurn(Flow& flow, Time now) {
@@ -162,6 +193,7 @@ void PacketModel::Transmit(Flow& waker, Time now) {
     flow.to_resend.erase(flow.to_resend.begin());
   }
   packet.serial = ++flow.serial;
+  flow.sent_at = now;
   host.sent_bytes += packet.bytes + kPacketOverheadBytes;
 
   const Time left = now + TimeOnWire(flow.from, packet);
@@ -179,7 +211,11 @@ void PacketModel::Transmit(Flow& waker, Time now) {
 
 void PacketModel::Receive(Flow& flow, const Packet& packet, Time now) {
   Schedule(now + RoundTrip(flow) / 2, Step::kAcknowledge, flow, packet);
-  flow.early.emplace(packet.offset, packet.offset + packet.bytes);
+  if (packet.offset == flow.received_bytes) {
+    flow.received_bytes += packet.bytes;
+  } else {
+    flow.early.emplace(packet.offset, packet.offset + packet.bytes);
+  }
   while (!flow.early.empty() && flow.early.begin()->first == flow.received_bytes) {
     flow.received_bytes = flow.early.extract(flow.early.begin()).mapped();
   }

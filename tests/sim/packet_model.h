@@ -7,8 +7,8 @@
 // - A lane's first use waits for a dial, and its window then starts small.
 // - A host may stand still, neither sending nor receiving.
 //
-// It is kinder than a real network: no queue drops a packet, and as under BBR, loss never shrinks a
-// window. It is harsher in that a lane has one connection.
+// It is kinder than a real network: no queue drops a packet, and by default, as under BBR, loss
+// never shrinks a window. It is harsher in that a lane has one connection.
 
 #include <cstddef>
 #include <cstdint>
@@ -44,6 +44,9 @@ struct Topology {
   Duration near_round_trip = std::chrono::milliseconds(2);
   Duration far_round_trip = std::chrono::milliseconds(80);
   double far_loss = 0;  // Of packets.
+  // As under CUBIC, a window shrinks at a loss and while it is idle, and is slow to grow back.
+  // That spares the calls' lanes, and any that has backed up, since real ones then have BBR.
+  bool windows_shrink = false;
 };
 
 // It has no clock or thread of its own. One thread at a time may call it.
@@ -81,6 +84,10 @@ class PacketModel {
     std::uint64_t received_bytes = 0;  // With no gap before them.
     std::uint64_t flying_bytes = 0;
     std::uint64_t window_bytes = 0;
+    bool shrinks = false;
+    std::uint64_t doubles_below_bytes = UINT64_MAX;
+    Time sent_at;
+    Time shrunk_at;
     std::uint64_t serial = 0;
     bool has_turn = false;
     std::deque<std::pair<std::uint64_t, Arrived>> messages;  // By where each ends.
@@ -118,6 +125,9 @@ class PacketModel {
   Time AwakeAt(NodeId host, Time now);
   void Schedule(Time time, Step step, Flow& flow, const Packet& packet);
   void Handle(const Event& event);
+  static void Grow(Flow& flow, const Packet& acknowledged);
+  void ShrinkAfterLoss(Flow& flow, Time now);
+  void ShrinkIfIdle(Flow& flow, Time now);
   void AskForTurn(Flow& flow, Time now);
   void Transmit(Flow& waker, Time now);
   void Receive(Flow& flow, const Packet& packet, Time now);

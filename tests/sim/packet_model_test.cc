@@ -73,6 +73,17 @@ TEST_F(Packets, ALostPacketHoldsUpThoseBehindItForARoundTrip) {
   EXPECT_LT(SlowerThan(41ms), 300);
 }
 
+TEST_F(Packets, ALaneThatWasIdleNeedsAnotherRoundTripIfWindowsShrink) {
+  model_.emplace(Topology{.hosts = {{}, {}, {.site = 1}}, .windows_shrink = true}, 1, now_);
+  for (const Duration then_idle : {800ms, 2000ms, 1000ms}) {
+    Send(kFar, Lane::kBlocks, 28'000);
+    Wait(then_idle);
+  }
+  ASSERT_EQ(took_.size(), 3);
+  EXPECT_EQ(took_[1] / 1ms, 40);
+  EXPECT_EQ(took_[2] / 1ms, 120);
+}
+
 TEST_F(Packets, AHostThatPausesSendsLate) {
   Begin({.pause = 100ms, .between_pauses = 400ms});
   Trickle(kNear);

@@ -22,6 +22,8 @@ constexpr std::size_t kTransferBytes = 150;
 constexpr Duration kCoolDown = 1s;
 constexpr Duration kAfterSurge = 2s;
 constexpr Duration kLongestReturn = 60s;
+// A validator of four cores is full at about 140,000 transfers a second.
+constexpr Duration kWorkPerByte = 45ns;
 
 // Submits at a fixed rate, whatever the answers, and tries each refused submission elsewhere.
 class Load {
@@ -87,7 +89,9 @@ class Load {
     const std::string from = RandomName();
     const std::string to = RandomName();
     Submission submission;
-    submission.transactions.Add(EncodeTransaction({Transfer{from, to, 1}}));
+    Transaction transaction{Transfer{from, to, 1}};
+    if (given_.is_harsh) transaction.sender = {std::string_view(from).substr(0, 16), 1};
+    submission.transactions.Add(EncodeTransaction(transaction));
     replica->Submit(std::move(submission), given_.patience,
                     [this, id, &runtime = cluster.runtime()](const auto& answer) {
                       if (answer.status().code() == Code::kOverloaded &&
@@ -121,6 +125,7 @@ ClusterOptions OptionsOf(const WideAreaCase& given) {
                          .stubs = 2,
                          .followers = given.followers,
                          .disk_latency = 4ms,
+                         .work_per_byte = given.is_harsh ? kWorkPerByte : Duration{},
                          .log = given.log,
                          .members_change = given.replaces_validator};
   options.adjust_stub = [&given](OrdererOptions& stub) {
@@ -137,13 +142,17 @@ ClusterOptions OptionsOf(const WideAreaCase& given) {
 
 Topology TopologyOf(const WideAreaCase& given) {
   Topology topology{.hosts = std::vector(given.validators, given.validator),
-                    .far_loss = given.loss};
+                    .far_loss = given.loss,
+                    .windows_shrink = given.is_harsh};
   topology.hosts.insert(topology.hosts.end(), 2, given.stub);
   topology.hosts.insert(topology.hosts.end(), given.followers, given.validator);
   std::fill_n(
       topology.hosts.begin(), given.sick_validators,
       Host{.megabits_per_second = given.validator.megabits_per_second / 10, .pause = 500ms});
-  for (std::size_t i = 0; i < topology.hosts.size(); ++i) topology.hosts[i].site = i % kSites;
+  for (std::size_t i = 0; i < topology.hosts.size(); ++i) {
+    topology.hosts[i].site =
+        given.is_harsh ? std::min(i * kSites / given.validators, kSites - 1) : i % kSites;
+  }
   return topology;
 }
 
@@ -239,6 +248,8 @@ Result<WideAreaFigures> Measure(Runtime& runtime, const WideAreaCase& given) {
   };
   add_sent(-1);
   is_measuring = true;
+  const Time measured_from = runtime.Now();
+  const Version first_measured = certified.first;
   if (given.replaces_validator) {
     const auto next = std::span(cluster.replicas()).subspan(1, given.validators);
     const NodeId newcomer = next.back();
@@ -248,6 +259,8 @@ Result<WideAreaFigures> Measure(Runtime& runtime, const WideAreaCase& given) {
   load->RunUntil(cluster, runtime.Now() + given.measured);
   is_measuring = false;
   add_sent(1);
+  figures.blocks_per_second =
+      static_cast<double>(Number(certified.first) - Number(first_measured)) / seconds;
   if (given.replaces_validator &&
       (cluster.chain().epoch() == Epoch{0} || certified.first == cluster.chain().floor())) {
     return Error(Code::kUnavailable, "the ledger did not go on after the change");
@@ -265,6 +278,7 @@ Result<WideAreaFigures> Measure(Runtime& runtime, const WideAreaCase& given) {
     const Time until = runtime.Now();
     load->RunUntil(cluster, until + kCoolDown);
     figures.later_p99 = load->Percentile(99, from, until, runtime.Now());
+    figures.whole_p99 = load->Percentile(99, measured_from, until, runtime.Now());
   }
 
   load->Describe(runtime.Now(), figures);
@@ -300,9 +314,10 @@ std::string Describe(const WideAreaCase& given, const WideAreaFigures& figures) 
   if (given.replaces_validator)
     text += fmt::format("; commits paused for {} ms", figures.longest_pause / 1ms);
   if (given.dead_return) {
-    text += fmt::format("; all serve after {} ms and {} terms, with a p99 of {} ms meanwhile",
-                        figures.until_all_serve / 1ms, figures.terms_until_all_serve,
-                        figures.later_p99 / 1ms);
+    text += fmt::format(
+        "; all serve after {} ms and {} terms, with a p99 of {} ms meanwhile and {} in all",
+        figures.until_all_serve / 1ms, figures.terms_until_all_serve, figures.later_p99 / 1ms,
+        figures.whole_p99 / 1ms);
   }
   if (given.surge_per_second > 0) {
     text += fmt::format("; {:.0f} tx/s refused, {:.0f} sent to the stub; from 2 s later, p99 {} ms",

@@ -4,8 +4,8 @@
 //
 // One transaction stands for kTransfersEach transfers with names of 64 hex digits. It has as many
 // bytes, and they are random hex digits, so every size, limit and compression is the real one. Its
-// accounts do not exist, which makes it cheap to execute. Processor time is not charged, and each
-// client sits beside a random validator.
+// accounts do not exist, which makes it cheap to execute. Each client sits beside a random
+// validator, and knows at once when that has died.
 
 #include <cstddef>
 #include <cstdint>
@@ -23,7 +23,10 @@ struct WideAreaCase {
   std::size_t validators = 120;
   std::size_t followers = 0;
   std::size_t fan_out = 11;
-  // Members are dealt to the sites in turn.
+  // What runs on separate machines have shown: TCP's windows shrink, a block takes processor time,
+  // transfers are numbered, and each site has a third of the genesis, with the stubs at the last.
+  // Otherwise none of that holds, and members are dealt to the sites in turn.
+  bool is_harsh = false;
   Host validator;
   Host stub;
   // So many validators have a tenth of the link, long pauses and slow disks, and no clients.
@@ -56,6 +59,7 @@ struct WideAreaFigures {
   double refused_per_second = 0;
   // Of the 2 s that begin 2 s after a surge, or of the time until the dead serve again.
   Duration later_p99{};
+  Duration whole_p99{};  // From the deaths until all serve again.
   Duration until_all_serve{};
   std::uint64_t terms_until_all_serve = 0;
   Duration longest_pause{};  // Between two new certificates, in the measured time.
@@ -68,6 +72,7 @@ struct WideAreaFigures {
   // The blocks in answers to Wants, in copies of the load before compression.
   double stub_repairs = 0;
   double validator_repairs = 0;
+  double blocks_per_second = 0;
   double offered_per_second = 0;  // The transfers that were sent to the stub, repeats included.
 };
 

@@ -9,6 +9,7 @@
 #include <zstd.h>
 
 #include <algorithm>
+#include <cmath>
 #include <cstdio>
 #include <map>
 #include <ranges>
@@ -50,6 +51,22 @@ std::size_t __wrap_ZSTD_compressCCtx(ZSTD_CCtx* context, char* out, std::size_t 
 int main(int argc, char** argv) {
   using namespace std::chrono_literals;
   using namespace tallyfold::sim;
+  // As those of the runs on separate machines, whose hosts withheld 7% of their time.
+  const Host machine{.megabits_per_second = 700, .pause = 7ms, .between_pauses = 100ms};
+  const auto returning_harsh = [&](std::size_t validators) {
+    const std::size_t dying = (validators - 1) / 3;
+    return WideAreaCase{.validators = validators,
+                        .fan_out = static_cast<std::size_t>(std::ceil(std::sqrt(validators))),
+                        .is_harsh = true,
+                        .validator = machine,
+                        .stub = machine,
+                        .transfers_per_second = 80'000,
+                        .dying_validators = dying,
+                        .dead_return = true,
+                        .between_starts = 3200ms / dying,
+                        .warm_up = 1500ms,
+                        .measured = 3s};
+  };
   const std::map<std::string, WideAreaCase> cases = {
       {"healthy", {}},
       {"weak",
@@ -65,6 +82,14 @@ int main(int argc, char** argv) {
         .between_starts = 40ms,
         .warm_up = 1500ms,
         .measured = 3s}},
+      {"national-harsh",
+       {.is_harsh = true,
+        .validator = machine,
+        .stub = machine,
+        .transfers_per_second = 100'000,
+        .measured = 3s}},
+      {"returning-harsh", returning_harsh(120)},
+      {"returning-harsh-36", returning_harsh(36)},
       {"sick", {.validator = {.megabits_per_second = 200}, .sick_validators = 10}},
       {"thin", {.validator = {.megabits_per_second = 30}, .transfers_per_second = 10'000}},
       {"overload",
