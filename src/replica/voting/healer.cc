@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "protocol/era.h"
+#include "protocol/window.h"
 
 namespace tallyfold::replica {
 namespace {
@@ -16,6 +17,8 @@ using Answers = std::map<NodeId, wire::Answer>;
 Duration WaitForOthers(const Timing& timing) { return 2 * timing.takeover; }
 // Machines that get their power back together start within about this time.
 Duration LongestGathering(const Timing& timing) { return 3 * timing.takeover; }
+// In case it cannot catch up before it has healed.
+Duration LongestSparing(const Timing& timing) { return 20 * timing.takeover; }
 
 template <typename T>
 T Highest(const Answers& answers, T wire::Answer::* field) {
@@ -174,6 +177,7 @@ void Healer::DriveRounds(Time now) {
   FollowFirstRound();
   FollowFollowers();
   AskFollowers(now);
+  WatchLedger(now);
   if (SeeksPermittedVersion()) return rounds_->Poll(context_.messenger, now);
   if (!rounds_->done() || begin_again_at_)
     rounds_->Drive(context_.messenger, now, WhomToSpare(now));
@@ -205,9 +209,15 @@ void Healer::DriveRounds(Time now) {
   step_ = Step::kCatchingUp;
 }
 
+void Healer::WatchLedger(Time now) {
+  const Version before = std::exchange(certified_, committer_.order().certified);
+  if (before != Version{0} && certified_ > before) certified_at_ = now;
+}
+
 // The second question ends the term, so while the ledger commits without this node it is held back,
-// as a slow network might hold it. It waits for others that are away to start too. And it goes to
-// voters first, since only they know how long to rest after the last change of term.
+// as a slow network might hold it. It waits for others that are away to start too, and for longer
+// while this node is too far behind to vote. And it goes to voters first, since only they know how
+// long to rest after the last change of term.
 IsDeferred Healer::WhomToSpare(Time now) const {
   const Duration waited = now - second_began_.value_or(now);
   const Answers& first = rounds_->first();
@@ -218,16 +228,28 @@ IsDeferred Healer::WhomToSpare(Time now) const {
   const std::size_t voters = std::ranges::count_if(first, votes);
   const std::size_t unheard = validators - first.size();
   const std::size_t on_their_way = waited < context_.timing.takeover / 4 ? unheard : 0;
-  if (voters + on_their_way < context_.genesis.quorum() ||
-      waited >= LongestGathering(context_.timing)) {
-    return {};
-  }
-  const bool gathers = unheard > 0 && voters + 2 < validators;
+  // One slow dial hides a bare quorum, but not its certificates.
+  const bool commits = now < certified_at_ + context_.timing.takeover;
+  const bool is_early = waited < LongestGathering(context_.timing) &&
+                        (commits || voters + on_their_way >= context_.genesis.quorum());
+  const bool is_behind =
+      waited < LongestSparing(context_.timing) && commits &&
+      Number(committer_.chain().base().version) + kWindowVersions < Number(certified_);
+  if (!is_early && !is_behind) return {};
+  const bool gathers = voters + 2 < validators && (is_behind || !HaveAllTakenSeats());
   return [this, &first, votes, gathers](NodeId validator) {
     if (!rounds_->second()->empty() || voter_.term() >= second_ask_.raise_to) return false;
     const auto answer = first.find(validator);
     return gathers || answer == first.end() || !votes(*answer);
   };
+}
+
+bool Healer::HaveAllTakenSeats() const {
+  const auto is_seated = [this](const Answers::value_type& entry) {
+    const std::optional<wire::Seating> seating = voter_.seats().Of(entry.first);
+    return entry.second.seat || (seating && seating->seat.boot == entry.second.boot);
+  };
+  return HasHeardEveryValidator() && std::ranges::all_of(rounds_->first(), is_seated);
 }
 
 // The node need not wait for round two to begin catching up. Among too many blank disks it follows

@@ -52,7 +52,9 @@ class Healer {
   Canvass<wire::Answer> AskAgain(const std::map<NodeId, wire::Answer>& first);
   void Announce(const wire::Seating& seating);
   void DriveRounds(Time now);
+  void WatchLedger(Time now);
   IsDeferred WhomToSpare(Time now) const;
+  bool HaveAllTakenSeats() const;
   void FollowFirstRound();
   void FollowFollowers();
   bool HasHeardEveryValidator() const;
@@ -94,6 +96,8 @@ class Healer {
   Time ask_followers_at_ = Time::min();
   std::optional<Time> others_due_at_;  // From when a quorum sufficed in the present rounds.
   std::optional<Time> second_began_;   // The first time, in the present rounds.
+  Version certified_{};                // By the bulletins.
+  Time certified_at_ = Time::min();    // When it last saw that rise.
   bool weighed_others_ = false;
   std::optional<Time> begin_again_at_;  // While its quorum falls short of its pin.
   Time ask_behind_at_ = Time::min();
