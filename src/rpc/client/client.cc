@@ -163,6 +163,7 @@ class Client::Tour {
       start_at_ = now + Lateness() / 2;
       return;
     }
+    if (attempts_.size() > 0) PreferLiveNode();
     attempted_at_ = now;
     was_overtaken_ = false;
 
@@ -194,6 +195,14 @@ class Client::Tour {
     if (!hedges.TakeScout()) return false;
     ++scouts_;
     return true;
+  }
+
+  // Nodes often die together, and a copy that went to another of them would wait as long again.
+  void PreferLiveNode() {
+    const auto live = std::find_if(round_.rbegin(), round_.rend(), [this](std::size_t node) {
+      return options_.ranking->HasAnsweredSince(options_.nodes[node], began_);
+    });
+    if (live != round_.rend()) std::rotate(round_.rbegin(), live, std::next(live));
   }
 
   std::uint64_t CardsKnown(std::size_t node) const {
@@ -252,7 +261,7 @@ class Client::Tour {
                           .During(options_.nodes[ended.node].name);
       return false;
     }
-    options_.ranking->NoteAnswered(options_.nodes[ended.node]);
+    options_.ranking->NoteAnswered(options_.nodes[ended.node], ended.began);
     options_.hedges->NoteAnswered(ended.began);
     for (const std::size_t outrun : attempts_.BeganBefore(ended.began)) {
       options_.ranking->NoteSlow(options_.nodes[outrun], now);

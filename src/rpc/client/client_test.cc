@@ -109,6 +109,24 @@ TEST(Client, ALateRequestIsNotCopiedWhileScoutsFindTheLedgerSlowToo) {
   }}));
 }
 
+TEST(Client, ALateRequestIsCopiedToANodeThatHasAnsweredOthersSince) {
+  const ClientOptions options{
+      .nodes = Nodes(100), .attempt_timeout = 1h, .patience = 1h, .hedge = true};
+  Client client(options);
+  std::latch answered(1);
+  const Script script{[&](int attempt) {
+    if (attempt == 1) return grpc::Status::OK;
+    answered.wait();
+    return grpc::Status::CANCELLED;
+  }};
+  options.ranking->NoteAnswered(options.nodes[57], NodeRanking::Clock::now() + 1h);
+  ASSERT_OK(client.Call(&ScriptedStub::Call, script, [&](int) {
+    answered.count_down();
+    return Status();
+  }));
+  EXPECT_EQ(client.current_node().address, options.nodes[57].address);
+}
+
 TEST(Client, PausesAmongOverloadedNodesAndDrivesNoOtherClientFromThem) {
   const ClientOptions options{.nodes = Nodes(9), .patience = 1h};
   Client client(options);

@@ -13,11 +13,20 @@ constexpr std::chrono::seconds kSlowFor{30};
 void NodeRanking::NoteSlow(const Endpoint& node, Clock::time_point now) {
   const std::lock_guard lock(mutex_);
   slow_until_[node.address] = now + kSlowFor;
+  answered_.erase(node.address);
 }
 
-void NodeRanking::NoteAnswered(const Endpoint& node) {
+void NodeRanking::NoteAnswered(const Endpoint& node, Clock::time_point asked_at) {
   const std::lock_guard lock(mutex_);
   slow_until_.erase(node.address);
+  Clock::time_point& newest = answered_[node.address];
+  newest = std::max(newest, asked_at);
+}
+
+bool NodeRanking::HasAnsweredSince(const Endpoint& node, Clock::time_point time) {
+  const std::lock_guard lock(mutex_);
+  const auto newest = answered_.find(node.address);
+  return newest != answered_.end() && newest->second > time;
 }
 
 std::vector<std::size_t> NodeRanking::Order(std::span<const Endpoint> nodes, std::size_t current,

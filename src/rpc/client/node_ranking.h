@@ -25,7 +25,9 @@ class NodeRanking {
   explicit NodeRanking(std::set<std::string> own = {}) : own_(std::move(own)) {}
 
   void NoteSlow(const Endpoint& node, Clock::time_point now);
-  void NoteAnswered(const Endpoint& node);
+  void NoteAnswered(const Endpoint& node, Clock::time_point asked_at);
+  // Whether it has answered a request that was sent after this time, and has not been slow since.
+  bool HasAnsweredSince(const Endpoint& node, Clock::time_point time);
 
   // The order in which to ask: `current`, then the others at random, which keeps the clients of a
   // failed node from crowding one neighbour. Slow nodes come last, the most recently slow at the
@@ -37,6 +39,7 @@ class NodeRanking {
   const std::set<std::string> own_;
   std::mutex mutex_;                                     // Guards the rest.
   std::map<std::string, Clock::time_point> slow_until_;  // By address.
+  std::map<std::string, Clock::time_point> answered_;    // When the newest such was sent.
   std::minstd_rand random_{std::random_device()()};
 };
 
