@@ -1,4 +1,4 @@
-"""Members at two sites 80 ms apart, whose kernels refuse BBR."""
+"""Members at two sites 80 ms apart, whose kernels refuse BBR unless a test says otherwise."""
 
 import base64
 import json
@@ -15,10 +15,10 @@ ROUND_TRIP_SECONDS = 0.08
 
 
 @pytest.fixture
-def link(cleanup):
+def link(cleanup, request):
     assert shutil.which("ip")
     with skipping_if_refused("network namespaces"):
-        made = LongLink(ROUND_TRIP_SECONDS, "lock cubic")
+        made = LongLink(ROUND_TRIP_SECONDS, getattr(request, "param", "lock cubic"))
     cleanup.callback(made.close)
     return made
 
@@ -57,6 +57,24 @@ def test_a_lossy_link_is_widened_and_shown(link, ends):
     metrics = site.run(lambda: fetch(cluster.nodes()["v0"], "/metrics"))[1]
     for name in ("round_trip_seconds", "sent_bytes_per_second", "backlog_bytes"):
         assert f'tallyfold_link_{name}{{peer="{widest["name"]}"}}' in metrics
+
+
+@pytest.mark.quiet
+@pytest.mark.parametrize("link", ["cubic"], indirect=True)
+@pytest.mark.parametrize(("loss", "size"), [(0.05, 12_000), (0, 1 << 18)], ids=["loss", "backlog"])
+def test_a_lane_takes_up_bbr_only_once_it_needs_it(link, ends, loss, size):
+    site, cluster = ends[1]
+    luck = random.Random(1)
+
+    def has_bbr_after_writing(size):
+        put = {"key": "k", "value": base64.b64encode(luck.randbytes(size)).decode()}
+        site.run(cluster.submit, [[{"write": {"puts": [put]}}]])
+        assert site.run(cluster.get, "record", "k", "--prove")["value"] == put["value"]
+        return any(peer.get("bbr") for peer in links_of(ends[1], "v0").values())
+
+    assert not has_bbr_after_writing(1 << 10)
+    link.loss = loss
+    wait_for(lambda: has_bbr_after_writing(size), "the lane to take up BBR")
 
 
 def test_a_link_that_is_cut_is_given_up_and_dialled_afresh(link, ends):
