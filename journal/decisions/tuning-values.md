@@ -109,7 +109,7 @@ times as long as the step took, and for 5 s at most. The floor still moves each 
 ## How blocks spread
 
 The stub sends each bulletin to 11 validators, and each of those relays it to at most 11 more. Where there are relays, a block of 4 KiB to 3 MiB
-instead goes in up to 30 signed **shards**, of which any third rebuild it. The validators that are on time take turns to pass one shard to all the others. A forged or damaged shard is dropped.
+instead goes in up to 30 signed **shards**, of which any third rebuild it. Beyond 77 KiB, packed, it takes up to 128, of which under half do. The validators that are on time take turns to pass one shard to all the others. A forged or damaged shard is dropped.
 Unfinished shards take a 128th of a node's memory at most, or 4 MiB if that is more. Followers subscribe to a validator or an
 earlier follower, which takes at most 16, and move on after 300 ms of silence. Votes go straight to the stub.
 

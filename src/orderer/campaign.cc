@@ -37,7 +37,7 @@ Inheritance Inherit(Term term, const std::map<NodeId, wire::Grant>& grants,
     inheritance = {term, wire::IdOf(floor->header), *floor};
   }
   for (const auto& [validator, grant] : grants) {
-    inheritance.granters.push_back(validator);
+    inheritance.granters.try_emplace(validator);
     inheritance.fence = std::max(inheritance.fence, grant.fence);
   }
   const std::map<Version, LatestVote> latest = LatestVotes(grants, inheritance.fence);
@@ -86,6 +86,9 @@ void Campaign::OnGrant(NodeId from, const wire::Grant& grant) {
   Seats& seats = context_.seats;
   if (seats.Refuse(from, grant.seat, context_.messenger)) return;
   if (!claiming_ || !claiming_->Add(from, grant)) return;
+  if (claiming_->second() != nullptr && claiming_->second()->contains(from)) {
+    round_trips_.try_emplace(from, context_.runtime.Now() - claimed_at_);
+  }
   fence_ = std::max(fence_, grant.fence);
   seats.Learn(grant.seatings);
   claiming_->RejectIf([&](NodeId validator, const wire::Grant& one) {
@@ -155,6 +158,8 @@ void Campaign::Claim(Time now) {
 }
 
 Canvass<wire::Grant> Campaign::NewClaim(bool again) {
+  claimed_at_ = context_.runtime.Now();
+  round_trips_.clear();
   return {context_.genesis, context_.self(),
           wire::Claim{claimed_, context_.runtime.Random(), again, context_.badge},
           context_.timing.retry, context_.timing.heartbeat};
@@ -168,6 +173,7 @@ std::optional<Inheritance> Campaign::DriveClaiming(Time now) {
     const auto& [validator, grant] = *HighestOf(*chosen);
     if (CheckBase(*context_.view, grant, context_.workers).ok()) {
       Inheritance inheritance = Inherit(claimed_, *chosen, context_.view->floor_certificate());
+      for (auto& [granter, round_trip] : inheritance.granters) round_trip = round_trips_[granter];
       const std::optional<Certificate> returned = std::exchange(context_.returned, std::nullopt);
       if (returned && returned->header.version > inheritance.head() &&
           !inheritance.fence.Voids(*returned)) {

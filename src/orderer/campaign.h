@@ -37,8 +37,8 @@ struct Inheritance {
   wire::BlockId base;                      // The highest commit point reported.
   std::optional<Certificate> certificate;  // Its own, if it has one.
   std::vector<Voted> blocks;               // Above it, in order. Any of them may be certified.
-  std::vector<NodeId> granters;
-  Fence fence;  // The newest that they know of.
+  std::map<NodeId, Duration> granters;     // With how long each took to answer.
+  Fence fence;                             // The newest that they know of.
 
   // No earlier term can have certified anything above this.
   Version head() const { return blocks.empty() ? base.version : blocks.back().block.version; }
@@ -98,6 +98,9 @@ class Campaign {
   std::optional<Time> avoid_until_;
   std::optional<Canvass<wire::Answer>> asking_;
   std::optional<TwoRounds<wire::Grant>> claiming_;
+  Time claimed_at_;  // With the newest question.
+  // To the second, which waits for no disk.
+  std::map<NodeId, Duration> round_trips_;
   std::optional<Hearing> hearing_;
 };
 

@@ -4,8 +4,6 @@
 #include <functional>
 #include <random>
 
-#include "protocol/shards.h"
-
 namespace tallyfold::orderer {
 namespace {
 
@@ -14,16 +12,23 @@ constexpr std::size_t kQuickReminders = 4;
 
 }  // namespace
 
-Roster::Roster(const StubContext& context, std::span<const NodeId> granters, Time now)
-    : context_(context),
-      members_(context.genesis.validators.size(), Member{now}),
-      route_(granters.begin(), granters.end()) {
+Roster::Roster(const StubContext& context, const std::map<NodeId, Duration>& granters, Time now)
+    : context_(context), members_(context.genesis.validators.size(), Member{now}) {
+  Duration longest{};
+  for (const auto& [validator, round_trip] : granters) {
+    route_.push_back(validator);
+    members_[Number(validator)].round_trip = round_trip;
+    longest = std::max(longest, round_trip);
+  }
   for (std::size_t i = 0; i < members_.size(); ++i) {
     const NodeId validator = Genesis::Validator(i);
-    if (std::ranges::find(granters, validator) == granters.end()) route_.push_back(validator);
+    if (granters.contains(validator)) continue;
+    route_.push_back(validator);
+    members_[i].round_trip = longest;
   }
   turns_ = route_;
   std::ranges::shuffle(turns_, std::mt19937_64(now.time_since_epoch().count()));
+  ReplaceFarRelays();
 }
 
 void Roster::NoteBallot(NodeId validator, CommitPoint committed, bool can_vote, Time now) {
@@ -59,6 +64,7 @@ std::vector<NodeId> Roster::Review(const Due& due, Time now) {
     }
   }
   ReplaceSlowRelays(due.patience);
+  ReplaceFarRelays();
   return to_remind;
 }
 
@@ -77,7 +83,7 @@ std::vector<NodeId> Roster::Holders(Version version) const {
   return holders;
 }
 
-std::vector<NodeId> Roster::NextShardHolders() {
+std::vector<NodeId> Roster::NextShardHolders(std::size_t most) {
   // When most are late, the few others could not carry the load.
   const auto are_few = [this](bool Member::* flag) {
     return members_.size() - std::ranges::count_if(members_, flag) >= context_.genesis.quorum();
@@ -85,7 +91,7 @@ std::vector<NodeId> Roster::NextShardHolders() {
   const bool skips_late = are_few(&Member::late);
   const bool skips_silent = are_few(&Member::silent);
   std::vector<NodeId> holders;
-  for (std::size_t tried = 0; tried < turns_.size() && holders.size() < kMostShards; ++tried) {
+  for (std::size_t tried = 0; tried < turns_.size() && holders.size() < most; ++tried) {
     const NodeId validator = turns_[next_turn_++ % turns_.size()];
     const Member& member = members_[Number(validator)];
     if ((skips_late && member.late) || (skips_silent && member.silent)) continue;
@@ -121,18 +127,21 @@ std::size_t Roster::ReadySince(Time time) const {
 void Roster::ReplaceSlowRelays(Duration patience) {
   const Duration longest_silence = context_.timing.heartbeat + context_.timing.retry / 2;
   const auto leaves = route_.begin() + static_cast<std::ptrdiff_t>(relays());
-  const auto slowness = [this](NodeId validator) {
+  const Time newest = std::ranges::max_element(members_, {}, &Member::heard)->heard;
+  const auto slowness = [&](NodeId validator) {
     const Member& member = members_[Number(validator)];
     // One that has not voted yet has shown nothing, and may be catching up.
     const std::uint64_t behind = member.late ? UINT64_MAX - Number(member.voted) : 0;
-    return std::tuple{behind, member.voted == Version{0}, member.delay};
+    // One that died with the relay is not late yet, and looks as fast as ever.
+    const bool is_quiet = member.heard + longest_silence < newest;
+    return std::tuple{behind, member.voted == Version{0}, is_quiet, member.delay};
   };
   for (auto relay = route_.begin(); relay != leaves; ++relay) {
     const auto fastest = std::ranges::min_element(leaves, route_.end(), {}, slowness);
     const Member& current = members_[Number(*relay)];
     const Member& candidate = members_[Number(*fastest)];
-    const bool much_faster = candidate.voted != Version{0} &&
-                             current.delay > 2 * candidate.delay + context_.timing.retry / 2;
+    const bool much_faster =
+        candidate.voted != Version{0} && IsMuchLonger(current.delay, candidate.delay);
     // A swap costs nothing, so it need not wait until the relay is late. And while many relays are
     // dead everyone is late, and would stay so until they were replaced.
     const bool outlives = candidate.voted > current.voted &&
@@ -140,6 +149,21 @@ void Roster::ReplaceSlowRelays(Duration patience) {
     if (candidate.late ? current.late && outlives : current.late || outlives || much_faster) {
       std::iter_swap(relay, fastest);
     }
+  }
+}
+
+// Votes cannot show who is near, since every validator waits for shards from other sites.
+void Roster::ReplaceFarRelays() {
+  const auto leaves = route_.begin() + static_cast<std::ptrdiff_t>(relays());
+  for (auto relay = route_.begin(); relay != leaves; ++relay) {
+    const Member& current = members_[Number(*relay)];
+    const auto nearer = std::ranges::find_if(leaves, route_.end(), [&](NodeId validator) {
+      const Member& leaf = members_[Number(validator)];
+      return IsMuchLonger(current.round_trip, leaf.round_trip) && !leaf.late &&
+             leaf.voted >= current.voted && leaf.heard >= current.heard &&
+             !IsMuchLonger(leaf.delay, current.delay);
+    });
+    if (nearer != route_.end()) std::iter_swap(relay, nearer);
   }
 }
 

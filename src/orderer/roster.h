@@ -4,10 +4,11 @@
 //
 // The first few validators of the route relay to the rest. When a relay dies, it and those below
 // it fall late. The stub reminds each directly, naming peers that have what it missed, and puts a
-// prompt validator in the relay's place. Relays are also traded for much faster validators, so
-// across sites they gather near the stub.
+// prompt validator in the relay's place. Relays are also traded for much faster validators, and
+// for much nearer ones. So they gather at the stub's site, and a certificate crosses one long link.
 
 #include <cstddef>
+#include <map>
 #include <optional>
 #include <span>
 #include <vector>
@@ -19,8 +20,8 @@ namespace tallyfold::orderer {
 // Runs on the stub's loop.
 class Roster {
  public:
-  // Those that granted the term are known to be up, so they relay first.
-  Roster(const StubContext& context, std::span<const NodeId> granters, Time now);
+  // Those that granted the term are known to be up, so the nearest of them relay first.
+  Roster(const StubContext& context, const std::map<NodeId, Duration>& granters, Time now);
 
   void NoteHeard(NodeId validator, Time now) { members_[Number(validator)].heard = now; }
   // `committed` is empty unless it was reported in this term (A6).
@@ -43,7 +44,7 @@ class Roster {
   // since their answers would delay new blocks.
   std::vector<NodeId> Holders(Version version) const;
   // Those that are to pass on the next block's shards. The validators that are on time take turns.
-  std::vector<NodeId> NextShardHolders();
+  std::vector<NodeId> NextShardHolders(std::size_t most);
   // The highest version whose marker a quorum holds (A6).
   Version QuorumCommitted() const;
   std::size_t HeardSince(Time time) const;
@@ -58,7 +59,8 @@ class Roster {
     Time ready_at = Time::min();
     Version voted{};
     Version committed{};
-    Duration delay{};  // Smoothed.
+    Duration delay{};       // Smoothed.
+    Duration round_trip{};  // When the term began. At least this, if it was not a granter.
     bool can_vote = true;
     bool silent = false;
     bool late = false;
@@ -66,7 +68,11 @@ class Roster {
     Time remind_at = Time::min();
   };
 
+  bool IsMuchLonger(Duration one, Duration other) const {
+    return one > 2 * other + context_.timing.retry / 2;
+  }
   void ReplaceSlowRelays(Duration patience);
+  void ReplaceFarRelays();
 
   const StubContext& context_;
   std::vector<Member> members_;

@@ -64,9 +64,13 @@ Sequencer::Sequencer(StubContext& context, Yielder& yielder, Retriever& retrieve
       certificate_(std::move(inheritance.certificate)),
       review_at_(began_) {
   Resume(unfinished);
-  Broadcast({.certificate = certificate_, .seatings = context.seats.List()}, began_);
+  Broadcast({.certificate = certificate_,
+             .origins = OrderWithoutSending(unfinished),
+             .seatings = context.seats.List()},
+            began_);
   // Nodes serve only a version with a certificate of its own, so no client could bring the next.
-  if (!certificate_ && inherited_.empty() && head_.version > Version{0}) OrderEmptyBlock(began_);
+  if (!certificate_ && inherited_head_ == inherited_version_ && head_.version > Version{0})
+    OrderEmptyBlock(began_);
 }
 
 // Validators outside the quorum may have executed blocks that it had not logged, and would have to
@@ -84,9 +88,32 @@ void Sequencer::Resume(const Unfinished& unfinished) {
   for (const BlockPointer& block : unfinished.blocks) retriever_.Take(block, began_);
 }
 
+// If the links worked a moment ago, validators have these blocks, and naming the last orders all.
+// A second copy would fill the links just as a backlog needs them. Whoever lacks one fetches it.
+OriginFacts Sequencer::OrderWithoutSending(const Unfinished& unfinished) {
+  OriginFacts facts;
+  if (began_ > unfinished.progressed_at + 2 * context_.timing.takeover) return facts;
+  for (const BlockPointer& block : unfinished.blocks) {
+    if (inherited_.empty() || EraOf(inherited_.back().term) != EraOf(term_)) break;
+    if (inherited_.front().block != wire::IdOf(*block) || block->parent != head_.hash) continue;
+    Slot& slot = AddSlot(AsInherited(block), began_);
+    inherited_.pop_front();
+    facts.origins.push_back(slot.origin);
+    slot.is_coded = head_is_coded_ = true;
+    relayed_head_ = head_;
+  }
+  return facts;
+}
+
+Intake::NewBlock Sequencer::AsInherited(BlockPointer block) const {
+  Origin origin{term_, block->version, inherited_.front().term};
+  const std::uint64_t cost_bytes = CostOf(block->transactions).memory_bytes;
+  return {std::move(block), std::move(origin), cost_bytes};
+}
+
 // A change must be judged afresh. And until an era has its fence, what it inherits draws that.
 Unfinished Sequencer::ListUnfinished() const {
-  Unfinished unfinished{term_};
+  Unfinished unfinished{term_, progressed_at_};
   if (EraOf(term_) > EraOf(fence_.term)) return unfinished;
   for (const Slot& slot : slots_) {
     if (slot.is_coded && slot.block->version > acknowledged_ &&
@@ -113,9 +140,10 @@ void Sequencer::OnBallot(NodeId from, const wire::Ballot& ballot) {
     Slot* const slot = SlotAt(header.version);
     if (ballot.term != term_ || slot == nullptr || header.block != slot->block->hash) continue;
     if (const Duration delay = now - slot->ordered_at;
-        roster_.NoteVote(from, header.version, delay) &&
-        std::cmp_less_equal(held_us, delay / microseconds(1))) {
-      slot->crossings.push_back(delay - microseconds(held_us));
+        roster_.NoteVote(from, header.version, delay)) {
+      slot->voted_at.push_back(now);
+      if (std::cmp_less_equal(held_us, delay / microseconds(1)))
+        slot->crossings.push_back(delay - microseconds(held_us));
     }
     if (header.version > certified()) slot->tally.Add(header, {from, signature});
   }
@@ -271,10 +299,7 @@ void Sequencer::OrderInherited(Time now) {
   for (; knows_head && !inherited_.empty(); inherited_.pop_front()) {
     const BlockPointer block = retriever_.Find(inherited_.front().block.version);
     if (block == nullptr || block->parent != head_.hash) break;
-    Order({block,
-           {term_, block->version, inherited_.front().term},
-           CostOf(block->transactions).memory_bytes},
-          now);
+    Order(AsInherited(block), now);
     if (EndsEpoch(*block)) {
       intake_.EndEpoch();
       inherited_.resize(1);
@@ -324,7 +349,7 @@ bool Sequencer::AnswerRepeatedBlock() {
   return false;
 }
 
-void Sequencer::Order(Intake::NewBlock next, Time now) {
+Sequencer::Slot& Sequencer::AddSlot(Intake::NewBlock next, Time now) {
   auto& [block, origin, cost_bytes] = next;
   head_ = wire::IdOf(*block);
   slot_bytes_ += BlockBytes(*block);
@@ -337,12 +362,16 @@ void Sequencer::Order(Intake::NewBlock next, Time now) {
   context_.status.transactions_ordered += block->transactions.size();
   slots_.push_back({block, cost_bytes, now, {context_.genesis, term_, context_.workers}, origin});
   slots_.back().bytes_under_way = window_bytes_;
+  return slots_.back();
+}
 
-  const std::size_t bytes = BlockBytes(*block);
-  wire::Bulletin bulletin{.block = std::move(block), .origins = {{std::move(origin)}}};
+void Sequencer::Order(Intake::NewBlock next, Time now) {
+  Slot& slot = AddSlot(std::move(next), now);
+  const std::size_t bytes = BlockBytes(*slot.block);
+  wire::Bulletin bulletin{.block = slot.block, .origins = {{slot.origin}}};
   head_is_coded_ = roster_.relays() > 0 && bytes >= context_.options.least_coded_bytes &&
                    bytes <= kMostCodedBlockBytes;
-  slots_.back().is_coded = head_is_coded_;
+  slot.is_coded = head_is_coded_;
   if (head_is_coded_) return BroadcastInShards(std::move(bulletin));
   relayed_head_ = head_;
   Broadcast(std::move(bulletin), now);
@@ -358,7 +387,10 @@ Time Sequencer::NextCut() const {
 Duration Sequencer::BlockInterval() const {
   const Duration least = context_.options.block_interval.value_or(
       std::max<Duration>(milliseconds(4), microseconds(200) * context_.genesis.validators.size()));
-  return std::max(least, time_to_acknowledge_ / kBlocksUnderWay);
+  // A bare quorum waits twice for whoever has lost a packet or stalled. Larger blocks would only
+  // lengthen that, and so grow again.
+  const Duration chance = std::min(2 * wait_for_stragglers_, time_to_acknowledge_ / 2);
+  return std::max(least, (time_to_acknowledge_ - chance) / kBlocksUnderWay);
 }
 
 // A certificate confirms every earlier version too, so under backlog the others are skipped.
@@ -403,7 +435,7 @@ void Sequencer::Acknowledge(Time now) {
   }
   if (slowest) Smooth(time_to_acknowledge_, *slowest, 3 * context_.timing.takeover);
   for (Slot& slot : slots_) {
-    if (slot.block->version > acknowledged_ && slot.block->version <= reached) TellPacer(slot, now);
+    if (slot.block->version > acknowledged_ && slot.block->version <= reached) LearnPace(slot, now);
   }
   acknowledged_ = reached;
   progressed_at_ = now;
@@ -416,14 +448,17 @@ void Sequencer::Acknowledge(Time now) {
 }
 
 // Validators had an inherited block before it was sent. The crossing is that of the same share of
-// those who are up, since the last of a bare quorum shows one machine's stalls, and not the links.
-void Sequencer::TellPacer(Slot& slot, Time now) {
+// those who can vote, since the last of a bare quorum shows one machine's stalls, and not the
+// links.
+void Sequencer::LearnPace(Slot& slot, Time now) {
   const std::size_t quorum = context_.genesis.quorum();
   if (slot.origin.inherited_from || slot.crossings.size() < quorum) return;
   std::ranges::sort(slot.crossings);
-  const std::size_t up = std::max(quorum, roster_.HeardSince(slot.ordered_at));
-  const Duration crossing = slot.crossings[(quorum * up - 1) / context_.genesis.validators.size()];
-  context_.pacer.Note({slot.bytes_under_way, crossing, now - slot.ordered_at});
+  const std::size_t up = std::max(quorum, roster_.ReadySince(slot.ordered_at));
+  const std::size_t usual = (quorum * up - 1) / context_.genesis.validators.size();
+  context_.pacer.Note({slot.bytes_under_way, slot.crossings[usual], now - slot.ordered_at});
+  Smooth(wait_for_stragglers_, slot.voted_at[quorum - 1] - slot.voted_at[usual],
+         context_.timing.takeover);
 }
 
 // A client's copy for a second node may arrive just after a quorum has committed. On a slow
@@ -546,7 +581,7 @@ void Sequencer::BroadcastInShards(wire::Bulletin bulletin) {
   bulletin.head = head_;
   bulletin.fan_out = 0;
   const wire::Bytes bytes = wire::Pack(Sign(std::move(bulletin)));
-  const std::vector<NodeId> holders = roster_.NextShardHolders();
+  const std::vector<NodeId> holders = roster_.NextShardHolders(ShardsFor(bytes->size()));
   const wire::ShardLabel label{.term = term_,
                                .serial = serial_,
                                .shards = static_cast<std::uint8_t>(holders.size()),

@@ -36,6 +36,7 @@ namespace tallyfold::orderer {
 // The blocks that a stub had sent in shards, and not seen acknowledged, when its term ended.
 struct Unfinished {
   Term term{};
+  Time progressed_at;
   std::vector<BlockPointer> blocks;  // Oldest first.
 };
 
@@ -76,6 +77,7 @@ class Sequencer {
     std::map<NodeId, Time> supply_again_at;
     std::size_t bytes_under_way = 0;  // These two are for the pacer.
     std::vector<Duration> crossings;
+    std::vector<Time> voted_at;  // Of each vote, as they came.
     bool is_coded = false;
 
     // The first that it was cut from, unless it is inherited.
@@ -95,6 +97,9 @@ class Sequencer {
   void NoteClients(NodeId from);
   BlockPointer TakeForSupply(const wire::BlockId& id, NodeId asker, Time now);
   void Resume(const Unfinished& unfinished);
+  // Returns the origins of the blocks that it has ordered, for the next bulletin.
+  OriginFacts OrderWithoutSending(const Unfinished& unfinished);
+  Intake::NewBlock AsInherited(BlockPointer block) const;
   void OrderInherited(Time now);
   void CutBlocks(Time now);
   void OrderEmptyBlock(Time now);
@@ -104,13 +109,14 @@ class Sequencer {
   void DriveChange(Time now);
   bool AnswerRepeatedBlock();
   void Order(Intake::NewBlock next, Time now);
+  Slot& AddSlot(Intake::NewBlock next, Time now);
   Time NextCut() const;
   Duration BlockInterval() const;
 
   void CertifyHighest(Time now);
   void Publish(Certificate certificate, Time now);
   void Acknowledge(Time now);
-  void TellPacer(Slot& slot, Time now);
+  void LearnPace(Slot& slot, Time now);
   // The newest version whose clients have probably all had their answers.
   Version Answered(Time now);
   void Review(Time now);
@@ -161,6 +167,7 @@ class Sequencer {
   // Smoothed, from a block's cutting.
   Duration time_to_certify_{};
   Duration time_to_acknowledge_{};
+  Duration wait_for_stragglers_{};  // From the usual share of the votes until a quorum's.
 
   std::uint64_t serial_ = 0;
   Time cut_at_ = Time::min();

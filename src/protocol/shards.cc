@@ -14,10 +14,20 @@ namespace tallyfold {
 namespace {
 
 constexpr std::size_t kMostGatherings = 256;
+// Fewer would too often leave under a third of the holders alive.
+constexpr std::size_t kLeastShards = 30;
+// The share of dead holders varies less among more, so twice the need will do, with this margin.
+constexpr std::size_t kSpareShards = 10;
+// A holder's votes wait behind its copies of a shard, and a lossy link's window may hold only ten
+// packets. Smaller shards would add messages.
+constexpr std::size_t kUsualShardBytes = 7 << 10;
 
 using Matrix = std::vector<std::uint8_t>;  // Row by row, over GF(256).
 
-std::size_t NeededShards(const wire::ShardLabel& label) { return (label.shards + 2) / 3; }
+std::size_t NeededShards(const wire::ShardLabel& label) {
+  const std::size_t shards = label.shards;
+  return shards <= kLeastShards ? (shards + 2) / 3 : (shards - kSpareShards) / 2;
+}
 
 std::size_t ShardBytes(const wire::ShardLabel& label) {
   return (label.bytes + NeededShards(label) - 1) / NeededShards(label);
@@ -92,6 +102,10 @@ Status CheckLabel(const wire::Shard& shard) {
 }
 
 }  // namespace
+
+std::size_t ShardsFor(std::size_t bytes) {
+  return std::clamp(2 * (bytes / kUsualShardBytes) + kSpareShards, kLeastShards, kMostShards);
+}
 
 std::vector<wire::Shard> CutIntoShards(std::string_view bulletin, wire::ShardLabel label,
                                        const SigningKey& stub_key) {

@@ -1,8 +1,9 @@
 #pragma once
 
 // The erasure code by which a block's bulletin reaches a large network. The stub sends one shard to
-// each of a few holders, and each holder passes its own to every other validator. Any third of the
-// shards rebuild the bulletin, so no validator waits for a holder that is dead or slow.
+// each holder, and each holder passes its own to every other validator. Any third of up to 30
+// shards rebuild the bulletin, and under half of more, so no validator waits for a holder that is
+// dead or slow.
 //
 // - A shard is kept or passed on only if it lies under a root that a listed stub has signed.
 // - What is rebuilt is then checked like any other bulletin, so a block never rests on this code.
@@ -19,11 +20,13 @@
 
 namespace tallyfold {
 
-// More would add messages, and fewer would too often leave under a third of the holders alive.
-inline constexpr std::size_t kMostShards = 30;
+inline constexpr std::size_t kMostShards = 128;
 // A larger block travels whole, since links find room in memory for a message by its size. The
 // margin is for the rest of its bulletin.
 inline constexpr std::size_t kMostCodedBlockBytes = wire::kMostPackedBytes / 4 * 3;
+
+// How many shards suit a bulletin of this size, if there are so many holders.
+std::size_t ShardsFor(std::size_t bytes);
 
 // `label` gives the term, the serial and the number of shards.
 std::vector<wire::Shard> CutIntoShards(std::string_view bulletin, wire::ShardLabel label,

@@ -29,19 +29,29 @@ class Shards : public testing::Test {
   std::uint64_t serial_ = 0;
 };
 
-TEST_F(Shards, AnyThirdRebuildsTheBulletinOnce) {
-  for (std::uint8_t count = 1; count <= kMostShards; ++count) {
+TEST_F(Shards, AnyThirdOfFewOrHalfOfManyRebuildTheBulletinOnce) {
+  for (std::uint8_t count = 1; count <= kMostShards; count += count < 32 ? 1 : 32) {
+    const int needed = count <= 30 ? (count + 2) / 3 : count / 2 - 5;
     for (const std::size_t bytes : {1, 9, 31, 640, 4097, 70'001}) {
       const std::string bulletin = Noise(bytes);
       std::vector<wire::Shard> shards = Cut(bulletin, count);
       std::ranges::shuffle(shards, random_);
       for (int i = 0; i < count; ++i) {
         const wire::Bytes rebuilt = collector_.Add(kHolder, shards[i])->bulletin;
-        ASSERT_EQ(rebuilt ? *rebuilt : "", i == (count - 1) / 3 ? bulletin : "");
+        ASSERT_EQ(rebuilt ? *rebuilt : "", i + 1 == needed ? bulletin : "");
         ASSERT_EQ(collector_.Add(kHolder, shards[i])->bulletin, nullptr);
       }
       EXPECT_EQ(collector_.pending_bytes(), 0);
     }
+  }
+}
+
+TEST_F(Shards, ABusyLedgersShardFitsInTenPacketsAndAllMakeAtMostThreeCopies) {
+  for (std::size_t bytes = 30'000; bytes < 800'000; bytes += bytes / 2) {
+    const std::size_t count = ShardsFor(bytes);
+    const wire::Shard shard = Cut(std::string(bytes, 'x'), static_cast<std::uint8_t>(count))[0];
+    EXPECT_LT(wire::Encode(shard)->size(), 14'000);
+    EXPECT_LE(count * (shard.bytes.size() - 1), 3 * bytes);
   }
 }
 

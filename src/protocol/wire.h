@@ -48,7 +48,7 @@
 namespace tallyfold::wire {
 
 // It rises with any release that changes a message's fields or meaning.
-inline constexpr std::uint8_t kProtocol = 6;
+inline constexpr std::uint8_t kProtocol = 7;
 
 // A transport must carry messages of this size, which the largest legal block stays under.
 inline constexpr std::size_t kMaxMessageBytes = std::size_t{256} << 20;

@@ -151,6 +151,14 @@ class Coded : public Relayed {
     s.AwaitServing(s.replicas(), answer->version);
   }
 
+  // Enough for their block to go in shards.
+  static Submission ManyPayments(Scenario& s) {
+    Submission payments;
+    while (payments.transactions.size() < 200)
+      payments.transactions.Append(s.NextPayment().transactions);
+    return payments;
+  }
+
   static constexpr std::size_t kNoiseBytes = 200'000;
 };
 
@@ -240,6 +248,93 @@ TEST_F(Coded, ANewTermGoesOnWithABlockThatItsQuorumNeverSaw) {
     EXPECT_EQ(s.StatusOf(early).counters.blocks_replaced, 0);
     ASSERT_OK(*answer);
     EXPECT_EQ((*answer)->version, last);
+  });
+}
+
+TEST_F(Coded, ANewTermSendsNeitherItsBlocksNorTheirPaymentsAgain) {
+  Run([](Scenario& s) {
+    const Term term = s.StatusOf(kA).term;
+    const std::uint64_t votes = s.StatusOf(kA).counters.votes_cast;
+    std::size_t sent_again = 0;
+    s.network().SetFilter([&](NodeId, NodeId, const wire::Message* message) {
+      if (const auto* shard = std::get_if<wire::Shard>(message)) {
+        sent_again += shard->label.term > term ? 1 : 0;
+      } else if (const auto* offer = std::get_if<wire::Offer>(message)) {
+        sent_again += offer->stream.term > term ? 1 : 0;
+      }
+      const auto* const ballot = std::get_if<wire::Ballot>(message);
+      return ballot == nullptr || ballot->term > term || ballot->votes.empty();
+    });
+    std::optional<Result<Acknowledgement>> answer;
+    s.replica(kA)->Submit(ManyPayments(s), kPatience, [&](const auto& given) { answer = given; });
+    s.Await([&] { return s.StatusOf(kA).counters.votes_cast > votes; });
+    const Version placed = s.StatusOf(kA).ordered;
+    s.Stop(kB, Cluster::Ending::kKill);
+    s.Bring({kB});
+    s.Await([&] { return answer.has_value(); });
+    s.Heal();
+    EXPECT_EQ(sent_again, 0);
+    ASSERT_OK(*answer);
+    EXPECT_EQ((*answer)->version, placed);
+    EXPECT_EQ((*answer)->credits.back(), Credit::kThisCall);
+    EXPECT_EQ(s.Pay(kA), Next(placed));
+  });
+}
+
+TEST_F(Coded, PaymentsThatKeptTheirPlaceAreOfferedAgainIfALaterTermLosesIt) {
+  Run([](Scenario& s) {
+    const Term term = s.StatusOf(kA).term;
+    const std::uint64_t votes = s.StatusOf(kA).counters.votes_cast;
+    s.network().SetFilter([](NodeId from, NodeId to, const wire::Message* message) {
+      if (Is<wire::Grant>(message)) return from != kA;
+      return to == kA ||
+             !(Is<wire::Supply>(message) || (Is<wire::Shard>(message) && from != kItsStub));
+    });
+    std::optional<Result<Acknowledgement>> answer;
+    s.replica(kA)->Submit(ManyPayments(s), kPatience, [&](const auto& given) { answer = given; });
+    s.Await([&] { return s.StatusOf(kA).counters.votes_cast == votes + 1; });
+    s.Stop(kB, Cluster::Ending::kKill);
+    s.network().SetFilter([](NodeId from, NodeId to, const wire::Message* message) {
+      const bool tells_of_it = Is<wire::Grant>(message) || Is<wire::Answer>(message);
+      return !(tells_of_it && from == kA) && !(Is<wire::Supply>(message) && to != kA);
+    });
+    s.Bring({kB});
+    s.Await([&] { return s.StatusOf(kA).counters.votes_cast == votes + 2; });
+    EXPECT_GT(s.StatusOf(kA).term, term);
+    EXPECT_FALSE(answer.has_value());
+    s.Stop(kItsStub, Cluster::Ending::kKill);
+    s.Start(kItsStub);
+    s.Await([&] { return answer.has_value(); });
+    s.Heal();
+    ASSERT_OK(*answer);
+    EXPECT_EQ((*answer)->credits.back(), Credit::kThisCall);
+  });
+}
+
+TEST(Relays, AreAtTheStubsSiteBeforeAnyVoteAndAfterOneDies) {
+  const auto adjust = [](OrdererOptions& options) {
+    options.fan_out = 4;
+    options.least_coded_bytes = 0;
+  };
+  Scenario::Run({.validators = 16, .adjust_stub = adjust}, [](Scenario& s) {
+    std::vector<NodeId> route;
+    s.on_message = [&](NodeId, NodeId, const wire::Message& message) {
+      const auto* const bulletin = std::get_if<wire::Bulletin>(&message);
+      if (bulletin != nullptr && !bulletin->route.empty()) route = bulletin->route;
+    };
+    const auto far_relays = [&] {
+      return std::ranges::count_if(std::span(route).first(3),
+                                   [](NodeId relay) { return Number(relay) % 4 != 0; });
+    };
+    s.network().SetWeather({.sites = 4, .site_delay = 40ms});
+    s.BringAll();
+    s.Await([&] { return !route.empty(); });
+    s.Sleep(1s);
+    EXPECT_EQ(far_relays(), 0);
+    s.Stop(route.front(), Cluster::Ending::kKill);
+    s.Pay(route.back(), 10);
+    EXPECT_EQ(far_relays(), 0);
+    s.on_message = {};
   });
 }
 

@@ -68,6 +68,18 @@ TEST(WideArea, AThirdLosePowerAndReturn) {
   EXPECT_LT(figures.until_all_serve, 20s);
 }
 
+TEST(WideArea, ABareQuorumsStallsDoNotSpaceItsBlocksOut) {
+  const WideAreaFigures figures = Measure({.validators = 16,
+                                           .fan_out = 4,
+                                           .is_harsh = true,
+                                           .validator = {.pause = 60ms, .between_pauses = 400ms},
+                                           .transfers_per_second = 4'000,
+                                           .dying_validators = 5,
+                                           .warm_up = 200ms,
+                                           .measured = 3s});
+  EXPECT_GT(figures.blocks_per_second, 28);
+}
+
 TEST(WideArea, StartsThatAreSpreadOutShareOneChangeOfTerm) {
   const WideAreaFigures figures = Measure({.validators = 16,
                                            .fan_out = 4,

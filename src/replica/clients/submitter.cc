@@ -1,5 +1,6 @@
 #include "replica/clients/submitter.h"
 
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -223,8 +224,13 @@ void Submitter::BeginStream(Term term, NodeId stub) {
   offered_.clear();
   first_unplaced_ = recalled_below_ = offered_bytes_ = 0;
 
+  std::set<EntryPointer> kept;
+  for (const auto& [version, placed] : placed_) {
+    if (KeepsPlace(placed)) kept.insert(placed.entry);
+  }
   std::vector<EntryPointer> in_doubt;
   for (const auto& [serial, entry] : live_) {
+    if (kept.contains(entry)) continue;
     if (entry->open() && entry->request.safe_to_repeat) {
       if (entry->stage != Entry::Stage::kUnsent) entry->held_since.reset();
       Requeue(entry);
@@ -237,6 +243,18 @@ void Submitter::BeginStream(Term term, NodeId stub) {
                         "the ordering stub changed, so these unnumbered transactions may or may "
                         "not have been ordered"));
   }
+}
+
+// Its block comes before all that this term will be offered, so a copy would only be a duplicate.
+// A whole block or a change must be offered again, in case that place is traced to another sender.
+bool Submitter::KeepsPlace(const Placed& placed) const {
+  const Entry& entry = *placed.entry;
+  const wire::BlockId& block = placed.placement.block;
+  const Chain::Link* const link = committer_.chain().At(block.version);
+  return entry.stage == Entry::Stage::kPlaced && placed.offer == entry.offers &&
+         !entry.is_whole() && !IsLoneChange(entry.transactions()) &&
+         committer_.order().term == term_ && block.version <= committer_.order().followed &&
+         link != nullptr && link->block->hash == block.hash;
 }
 
 void Submitter::OfferUnsent(Time now, const Engine& engine) {

@@ -6,9 +6,10 @@
 //
 // Within a term, offers are numbered, so the stub orders each once and in order however often it
 // is sent. A new term starts from nothing, and what was offered to the old one may or may not
-// commit. Numbered transactions and whole blocks are simply offered again. Any other submission
-// waits for the block that it was placed in, or fails if nobody said which that was. If that block
-// is lost, it is offered again only if no later one has been, which keeps their order.
+// commit. Whole blocks are simply offered again, and so are numbered transactions unless the new
+// term has already ordered their block. Any other submission waits for the block that it was placed
+// in, or fails if nobody said which that was. If that block is lost, it is offered again only if no
+// later one has been, which keeps their order.
 //
 // A committed block that holds the right transactions may still be another sender's. So each is
 // traced to its request (origins.h) before it is acknowledged, by asking validators if need be.
@@ -127,6 +128,7 @@ class Submitter {
   bool IsBacklogged(Time now) const;
   void AskForMissedOrigins(const wire::Bulletin& bulletin);
   void BeginStream(Term term, NodeId stub);
+  bool KeepsPlace(const Placed& placed) const;
   void OfferUnsent(Time now, const Engine& engine);
   void ShedStale(Time now);
   bool AnswerRepeatedChange(const EntryPointer& entry);
