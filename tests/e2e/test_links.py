@@ -4,6 +4,7 @@ import base64
 import json
 import random
 import shutil
+import socket
 
 import pytest
 from harness import open_account, tallyfold, wait_for
@@ -63,6 +64,8 @@ def test_a_lossy_link_is_widened_and_shown(link, ends):
 @pytest.mark.parametrize("link", ["cubic"], indirect=True)
 @pytest.mark.parametrize(("loss", "size"), [(0.05, 12_000), (0, 1 << 18)], ids=["loss", "backlog"])
 def test_a_lane_takes_up_bbr_only_once_it_needs_it(link, ends, loss, size):
+    with skipping_if_refused("BBR"), socket.socket() as probe:
+        probe.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"bbr")
     site, cluster = ends[1]
     luck = random.Random(1)
 
