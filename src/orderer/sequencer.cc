@@ -349,7 +349,7 @@ bool Sequencer::AnswerRepeatedBlock() {
   return false;
 }
 
-Sequencer::Slot& Sequencer::AddSlot(Intake::NewBlock next, Time now) {
+Sequencer::Slot& Sequencer::AddSlot(const Intake::NewBlock& next, Time now) {
   auto& [block, origin, cost_bytes] = next;
   head_ = wire::IdOf(*block);
   slot_bytes_ += BlockBytes(*block);
@@ -365,8 +365,8 @@ Sequencer::Slot& Sequencer::AddSlot(Intake::NewBlock next, Time now) {
   return slots_.back();
 }
 
-void Sequencer::Order(Intake::NewBlock next, Time now) {
-  Slot& slot = AddSlot(std::move(next), now);
+void Sequencer::Order(const Intake::NewBlock& next, Time now) {
+  Slot& slot = AddSlot(next, now);
   const std::size_t bytes = BlockBytes(*slot.block);
   wire::Bulletin bulletin{.block = slot.block, .origins = {{slot.origin}}};
   head_is_coded_ = roster_.relays() > 0 && bytes >= context_.options.least_coded_bytes &&

@@ -108,8 +108,8 @@ class Sequencer {
   bool EndsEpoch(const Block& block) const;
   void DriveChange(Time now);
   bool AnswerRepeatedBlock();
-  void Order(Intake::NewBlock next, Time now);
-  Slot& AddSlot(Intake::NewBlock next, Time now);
+  void Order(const Intake::NewBlock& next, Time now);
+  Slot& AddSlot(const Intake::NewBlock& next, Time now);
   Time NextCut() const;
   Duration BlockInterval() const;
 
