@@ -177,7 +177,6 @@ void Revive(Cluster& cluster, Load& load, const std::vector<NodeId>& dead, Durat
             WideAreaFigures& figures) {
   Runtime& runtime = cluster.runtime();
   const Time began = runtime.Now();
-  const std::uint64_t terms = TermsTaken(cluster);
   for (const NodeId validator : dead) {
     cluster.Start(validator);
     load.RunUntil(cluster, runtime.Now() + between_starts);
@@ -186,7 +185,6 @@ void Revive(Cluster& cluster, Load& load, const std::vector<NodeId>& dead, Durat
     load.RunUntil(cluster, runtime.Now() + 100ms);
   }
   figures.until_all_serve = runtime.Now() - began;
-  figures.terms_until_all_serve = TermsTaken(cluster) - terms;
 }
 
 Result<WideAreaFigures> Measure(Runtime& runtime, const WideAreaCase& given) {
@@ -273,10 +271,13 @@ Result<WideAreaFigures> Measure(Runtime& runtime, const WideAreaCase& given) {
   load->RunUntil(cluster, runtime.Now() + (given.surge_per_second > 0 ? kAfterSurge : kCoolDown));
 
   if (const Time from = runtime.Now(); given.dead_return || given.surge_per_second > 0) {
+    const std::uint64_t terms = TermsTaken(cluster);
     if (given.dead_return) Revive(cluster, *load, dying, given.between_starts, figures);
     load->RunUntil(cluster, from + kAfterSurge);
     const Time until = runtime.Now();
     load->RunUntil(cluster, until + kCoolDown);
+    // Healers may serve before the stub has taken the term that follows.
+    figures.terms_until_all_serve = TermsTaken(cluster) - terms;
     figures.later_p99 = load->Percentile(99, from, until, runtime.Now());
     figures.whole_p99 = load->Percentile(99, measured_from, until, runtime.Now());
   }

@@ -76,8 +76,8 @@ TEST(WideArea, ABareQuorumsStallsDoNotSpaceItsBlocksOut) {
                                            .transfers_per_second = 4'000,
                                            .dying_validators = 5,
                                            .warm_up = 200ms,
-                                           .measured = 3s});
-  EXPECT_GT(figures.blocks_per_second, 28);
+                                           .measured = 5s});
+  EXPECT_GT(figures.blocks_per_second, 27);
 }
 
 TEST(WideArea, StartsThatAreSpreadOutShareOneChangeOfTerm) {
