@@ -129,4 +129,4 @@ After the first row they shared one ledger, in the order 100,000, 70,000, 80,000
 
 At 100,000 tx/s the stub received 16 MB/s to order 16, and a validator used 2.1 cores. The goal of 500 ms is missed there by 30 to 70, and no rate between it and 70,000 was tried.
 Losing 39 still misses its goal by far, though none of the other 81 rolled back. While they were away the median was 0.7 to 1 s at 56,000 tx/s, and at such waits the window of 8 MiB carries little more than that rate.
-So a backlog clears only once they vote again. The hosts withheld 7% of the median VM's busy time, and 30% of the worst one's. A larger window, and serving catch-up more gently while the quorum is bare, are the next things to try.
+So a backlog clears only once they vote again. The hosts withheld 7% of the median VM's busy time, and 30% of the worst one's. A larger window, and serving catch-up more gently while the quorum is bare, were the next things to try. [Other causes mattered more](high-rates-and-bare-quorums.md).

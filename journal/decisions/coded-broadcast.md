@@ -57,6 +57,17 @@ Four validators, with shards forced by a fan-out of 3. The real runs were one ea
 
 Shards there halve the stub's traffic, but nearly double the total and add a hop. So networks without relays go on sending directly.
 
+That was simulated again after [the work on high rates](high-rates-and-bare-quorums.md), as `wide_area four` and `four-coded`.
+
+| | Direct | Shards |
+|---|---|---|
+| 15,000 tx/s, three seeds: median | 278, 279 and 280 ms | 280, 279 and 280 ms |
+| Its p99 | 301, 362 and 350 ms | 306, 334 and 343 ms |
+| 100,000 tx/s, one seed: median and p99 | 306 and 431 ms | 292 and 374 ms |
+| Its Mbit/s from the stubs, and from the median validator | 267 and 17 | 135 and 118 |
+
+Shards gain only at high rates on lossy links, where a whole copy often meets a loss. Both stay within 500 ms there, and shards need seven times a validator's uplink, so the choice stands.
+
 ## With real processes (measured)
 
 24 validators and three followers ran over TLS on that machine, at 10,000 tx/s for 8 s, once each way. All 80,000 transfers were acknowledged. The median and p99 were 245 and 448 ms with shards, and 158 and 576 ms with the tree,
