@@ -25,7 +25,7 @@ A first version had no switch to BBR. With 10 or 36 validators each link then ca
 |---|---|---|
 | Before | 414, 480 | 528, 822 |
 | More shards for larger blocks, alone, by the second | 358 to 361, 408 to 420 | |
-| Near relays alone | NEAR | |
+| Near relays alone | 366, 423 | |
 | Both, with fewer spare shards, and no dead leaf offered as a relay | | 403, 529 |
 | **And blocks not spaced out for stragglers** | **321, 400** | **373, 505** |
 | And each certificate sent by two relays. Dropped | | 374, 491 |
@@ -50,7 +50,8 @@ So it leaves out twice the wait from the usual share of the votes to the last, a
 The larger window gains nothing once a commit takes 300 ms, since half of the present one is then free. Two more guesses were not built. Shards for the dead only wait in a queue that is dropped at each failed dial.
 And serving a catch-up already slows when commits are late, while the simulation cannot price it.
 
-RETURN
+With all fixes, a second seed gave 100,000 tx/s a median of 314 and a p99 of 355. When 39 of 120 died at 80,000 tx/s and returned, the p99 from the deaths until all served was 857. The stub took one term, and all served 13.7 s after the first start.
+That run takes 28 GB and a quarter of an hour, and was not made before the fixes.
 
 One small tail is left. A validator serves once it is within 64 versions, and takes submissions for 100 ms before it sees its own lag. That is probably why one later second had a p99 of 1,153.
 
