@@ -336,8 +336,11 @@ class Engine {
   // Drains every writer and recovers as at a restart, which drops all uncommitted versions. The
   // first I/O error latches, and this is the only way out of it. It may be repeated after a
   // failure. No other writing call may run beside it, and prefetch pins must be released first.
+  // If no error or damage has been met, the state's trees and caches are kept.
   virtual Status Abort() = 0;
-  // As Abort, and also rebuilds what statistics() lists as damaged, from the other stores or from
+  // As Abort, for a caller that has met an error of its own. It trusts nothing in memory.
+  virtual Status Reload() = 0;
+  // As Reload, and also rebuilds what statistics() lists as damaged, from the other stores or from
   // `peers`, which may be null. Old records that they have pruned stay listed. It passes on their
   // other errors, and may then be tried again. If it is then not live, kCorrupt means that only a
   // fresh restore will do.

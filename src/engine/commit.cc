@@ -73,13 +73,14 @@ Committer::Committer(const Site& site, StoreSet& stores, Gate& gate, CommitCount
   round_thread_ = site.runtime.Spawn("commit", [this] { RunRounds(); });
 }
 
-Committer::~Committer() {
+Status Committer::Stop() {
   {
     const std::lock_guard lock(mutex_);
     stopping_ = true;
   }
   staged_or_stopping_->NotifyAll();
   round_thread_.reset();
+  return error();
 }
 
 Result<std::vector<Header>> Committer::Prepare(std::span<const ExecutedBlock* const> blocks,

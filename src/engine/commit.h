@@ -50,8 +50,11 @@ class Committer {
   // The stores have been recovered to `marker`, where the accumulator's frontier is `frontier`.
   Committer(const Site& site, StoreSet& stores, Gate& gate, CommitCounters& counters,
             MarkerFiles marker_files, Stamper stamper, OverallMarker marker, Frontier frontier);
-  // Waits for the round that is under way, so that no write can land after a rollback.
-  ~Committer();
+  ~Committer() { static_cast<void>(Stop()); }
+
+  // Waits for the round that is under way, so that no write can land after a rollback. Returns the
+  // error that has latched by then.
+  Status Stop();
 
   Result<std::vector<Header>> Prepare(std::span<const ExecutedBlock* const> blocks,
                                       const std::function<void()>& on_room);

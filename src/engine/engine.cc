@@ -119,7 +119,8 @@ class LocalEngine final : public Engine {
                  Number(header.version));
   }
 
-  Status Abort() override { return lifecycle_.Abort(); }
+  Status Abort() override { return lifecycle_.Abort({.keeps_cache = true}); }
+  Status Reload() override { return lifecycle_.Abort({}); }
   Status Repair(RepairSource* peers) override { return lifecycle_.Repair(peers); }
   Status Discard() override { return lifecycle_.Discard(); }
   Status Compact() override { return lifecycle_.Compact(); }

@@ -224,6 +224,33 @@ TEST(Engine, AbortLeavesNoTraceOfAnAbandonedBlock) {
   ledger.ExpectMatchesModel();
 }
 
+TEST(Engine, OnlyAnAbortThatFollowsNoErrorKeepsTheCache) {
+  TestLedger ledger({.key_count = 2000, .genesis_keys = 2000});
+  ledger.Start();
+  // Every load of a shard reads this file.
+  const auto loads = [&](Status (Engine::*roll_back)()) {
+    ledger.disk->ClearFaults();
+    const std::uint64_t struck = ledger.disk->tally().struck;
+    ledger.disk->Inject({.operations = Operations::kRead, .path = "state_15/base_index_"});
+    static_cast<void>((*ledger.engine.*roll_back)());
+    const bool loaded = ledger.disk->tally().struck > struck;
+    ledger.disk->ClearFaults();
+    EXPECT_OK(ledger.engine->Abort());
+    return loaded;
+  };
+  const TestBlock dropped = RandomHistory({.seed = 99}).NextBlock();
+
+  ASSERT_OK(ledger.engine->Prepare(dropped.Executed()));
+  EXPECT_FALSE(loads(&Engine::Abort));
+  ASSERT_OK(ledger.engine->Prepare(dropped.Executed()));
+  EXPECT_TRUE(loads(&Engine::Reload));
+  ledger.disk->Inject({.path = "events"});
+  ASSERT_OK(ledger.engine->Prepare(dropped.Executed()));
+  ASSERT_TRUE(HasCode(ledger.engine->WaitSynced(Version{1}), Code::kIo));
+  EXPECT_TRUE(loads(&Engine::Abort));
+  ledger.CommitBlocks(1);
+}
+
 TEST(Engine, ReadersBesideRollbacksGetTheirVersionOrAnError) {
   TestLedger ledger;
   ledger.Start();

@@ -64,7 +64,7 @@ Status Lifecycle::OpenReadOnly(const OverallMarker& marker, bool marker_copy_los
   return {};
 }
 
-Status Lifecycle::Abort() {
+Status Lifecycle::Abort(const RecoveryRequest& request) {
   TF_TRY(CheckWritable());
   const std::lock_guard restart_lock(restart_mutex_);
   // While the disk stays full there is nothing to undo, and pruning had better not be interrupted.
@@ -74,7 +74,7 @@ Status Lifecycle::Abort() {
     TF_TRY(session_->committer->Latch(TakeReserve()));
     return HoldsReserves() ? Status() : KeepMakingRoom();
   }
-  return Restart({});
+  return Restart(request);
 }
 
 Status Lifecycle::Repair(RepairSource* peers) {
@@ -120,12 +120,12 @@ Status Lifecycle::Compact() {
 
 Status Lifecycle::Restart(const RecoveryRequest& request) {
   was_full_ = statistics().error.code() == Code::kDiskFull;
-  EndSession();
+  std::unique_ptr<State::Memory> kept = EndSession(request.keeps_cache && !was_full_);
   if (request.repair || request.repair_archives || request.discard) gate_->SetArchives({});
 
   Status status = CheckSameDirectory();
   if (status.ok() && was_full_) status = reserve_.ReleaseIfNeeded();
-  if (status.ok()) status = BeginSession(request);
+  if (status.ok()) status = BeginSession(request, std::move(kept));
   if (status.code() == Code::kDiskFull) {
     EndSession();
     status = reserve_.Release();
@@ -153,7 +153,7 @@ Status Lifecycle::Restart(const RecoveryRequest& request) {
 // Another directory at the same path is not locked, and may be the bare mount point of the volume.
 Status Lifecycle::CheckSameDirectory() const { return site_->disk.Check(); }
 
-void Lifecycle::EndSession() {
+std::unique_ptr<State::Memory> Lifecycle::EndSession(bool keeps_cache) {
   std::unique_ptr<Session> session;
   {
     const std::lock_guard lock(mutex_);
@@ -163,14 +163,19 @@ void Lifecycle::EndSession() {
     session->sealer.reset();
     session->upkeep.reset();
     session->loader.reset();
+    keeps_cache = keeps_cache && session->committer->Stop().ok();
     session->committer.reset();
   }
   shard_reserves_.Forget();
   // Readers went on while the writers drained. The stores go last, once both have left.
   gate_->Close();
+  const bool is_sound =
+      session != nullptr && gate_->marker()->phase == Phase::kLive && site_->damage.known().empty();
+  return keeps_cache && is_sound ? session->stores->state().Bequeath() : nullptr;
 }
 
-Status Lifecycle::BeginSession(const RecoveryRequest& request) {
+Status Lifecycle::BeginSession(const RecoveryRequest& request,
+                               std::unique_ptr<State::Memory> kept) {
   RecoveryRequest informed = request;
   informed.last_durable = gate_->marker();
   std::unique_ptr<RepairSource> archive;
@@ -178,7 +183,7 @@ Status Lifecycle::BeginSession(const RecoveryRequest& request) {
     archive = NewArchiveSource(ArchiveSite(0), request.peers);
     informed.peers = archive.get();
   }
-  TF_ASSIGN(Recovered recovered, Recover(*site_, informed));
+  TF_ASSIGN(Recovered recovered, Recover(*site_, informed, std::move(kept)));
   archive.reset();
   site_->runtime.Log(Severity::kInfo, recovered.report.ToString());
   gate_->Publish(recovered.marker);

@@ -26,7 +26,8 @@ struct Session {
 };
 
 // Takes an engine from one session to the next. There is no other rollback than this: drain the
-// writers, wait for the readers, destroy the stores with all their caches, and recover (C4).
+// writers, wait for the readers, destroy the stores, and recover. Only the state's trees and caches
+// may pass to the next session, and never after an error (C4).
 // Thread rules are those of the Engine calls of the same names.
 class Lifecycle {
  public:
@@ -37,7 +38,7 @@ class Lifecycle {
   Status Open();
   Status OpenReadOnly(const OverallMarker& marker, bool marker_copy_lost);
 
-  Status Abort();
+  Status Abort(const RecoveryRequest& request);
   Status Repair(RepairSource* peers);
   Status Discard();
   Status Compact();
@@ -65,8 +66,9 @@ class Lifecycle {
  private:
   // The caller holds restart_mutex_ for all of these.
   Status Restart(const RecoveryRequest& request);
-  void EndSession();
-  Status BeginSession(const RecoveryRequest& request);
+  std::unique_ptr<State::Memory> EndSession(bool keeps_cache = false);
+  Status BeginSession(const RecoveryRequest& request,
+                      std::unique_ptr<State::Memory> kept = nullptr);
   Status ResumeArchives(const RecoveryRequest& request);
   // These are of the archive that comes after those that are open.
   Status ResumeNextArchive(const RecoveryRequest& request);

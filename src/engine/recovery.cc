@@ -28,8 +28,12 @@ Status UnlessFull(const Status& stamped) {
 // Runs one recovery. Each method is a step of Run.
 class Recovery {
  public:
-  Recovery(const Site& site, const RecoveryRequest& request, MarkerFiles files)
-      : site_(site), request_(request), result_{.marker_files = std::move(files)} {}
+  Recovery(const Site& site, const RecoveryRequest& request, MarkerFiles files,
+           std::unique_ptr<State::Memory> kept)
+      : site_(site),
+        request_(request),
+        kept_(std::move(kept)),
+        result_{.marker_files = std::move(files)} {}
 
   Result<Recovered> Run() && {
     const Time began = site_.runtime.Now();
@@ -113,6 +117,9 @@ class Recovery {
     site_.damage.Recall(marker().damage);
     bool damaged =
         !plan_.damage.ok() || resumes_repair || (request_.repair && !site_.damage.known().empty());
+    if (auto kept = std::move(kept_); kept != nullptr && !damaged) {
+      result_.stores->state().Inherit(std::move(kept));
+    }
 
     // A repair of the ledger stores may be what first lets damage to the state show.
     constexpr int kMaxRepairs = 2;
@@ -295,6 +302,7 @@ class Recovery {
 
   const Site& site_;
   const RecoveryRequest request_;
+  std::unique_ptr<State::Memory> kept_;
   Recovered result_;
   RecoveryPlan plan_;
 };
@@ -358,10 +366,13 @@ Result<OverallMarker> AdoptMarker(const Site& site, const MarkerFiles& files) {
   return EmptyMarker(site);
 }
 
-Result<Recovered> Recover(const Site& site, const RecoveryRequest& request) {
-  site.watched_disk.ForgetAll();
+Result<Recovered> Recover(const Site& site, const RecoveryRequest& request,
+                          std::unique_ptr<State::Memory> kept) {
+  // What is kept has files open, which must stay the ones at their paths (C7).
+  if (kept != nullptr && !site.watched_disk.Check(SIZE_MAX).ok()) kept.reset();
+  if (kept == nullptr) site.watched_disk.ForgetAll();
   TF_ASSIGN(MarkerFiles files, MarkerFiles::Read(site.watched_disk, site.options.directory));
-  return Recovery(site, request, std::move(files)).Run();
+  return Recovery(site, request, std::move(files), std::move(kept)).Run();
 }
 
 Result<Survey> OpenCommitted(const Site& site, const OverallMarker& marker) {

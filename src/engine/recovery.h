@@ -65,6 +65,7 @@ struct RecoveryRequest {
   bool repair_archives = false;  // Even without `repair`.
   RepairSource* peers = nullptr;
   Version floor{};  // A repair raises a lower floor to this, if the peers have that version.
+  bool keeps_cache = false;    // Unless an error or damage has been met.
   bool reserve_spent = false;  // The disk is full, and nothing is left to free.
   // The newest marker that this engine has made durable, if it is running.
   std::shared_ptr<const OverallMarker> last_durable;
@@ -85,7 +86,9 @@ struct Recovered {
 };
 
 // The caller holds the directory's lock, and has destroyed the stores of any earlier recovery.
-Result<Recovered> Recover(const Site& site, const RecoveryRequest& request);
+// `kept` is what their state bequeathed, if they met no error. A repair drops it.
+Result<Recovered> Recover(const Site& site, const RecoveryRequest& request,
+                          std::unique_ptr<State::Memory> kept = nullptr);
 
 // Opens the stores at a live marker for reading, and writes nothing. Fails if any needs repair.
 Result<Survey> OpenCommitted(const Site& site, const OverallMarker& marker);

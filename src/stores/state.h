@@ -171,7 +171,7 @@ class ShardHistory {
 // The 16 state shards and the Merkle store: 17 of the 22 writers, and the reads over them.
 //
 // Opening writes nothing. The engine then examines and cuts the stores, and either resumes the
-// state or loads it. There is no rollback: the engine destroys the state, which stops and drains
+// state or loads it. To roll back, the engine destroys the state, which stops and drains
 // its background work, and opens it again. An error in background work latches, and the next
 // Apply returns it. Every key hash given to it is the SHA-256 of its key.
 class State {
@@ -184,6 +184,17 @@ class State {
   // Rebuilds what is in memory at `version`, where all 17 stores end, and returns its root.
   // When read-only, the stores may run past `version`.
   virtual Result<Hash> Resume(Version floor, Version version) = 0;
+
+  // A rollback that follows no error passes what is in memory from one state to the next.
+
+  struct Memory {
+    virtual ~Memory() = default;
+  };
+  // Gives up the trees and caches as they were at the commit point, or null if it cannot. No call
+  // may run beside it or follow it.
+  virtual std::unique_ptr<Memory> Bequeath() { return nullptr; }
+  // Spares Resume its loading. The stores have been examined, and nothing has changed their files.
+  virtual void Inherit(std::unique_ptr<Memory> /*memory*/) {}
 
   // Loading a genesis or a snapshot, into stores that were cut to nothing before the first try.
 

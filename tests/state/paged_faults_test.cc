@@ -72,6 +72,26 @@ TEST_P(PagedSweep, CommitsSplitsAndCheckpoints) {
   }
 }
 
+TEST_P(PagedSweep, RollbacksThatKeepTheCache) {
+  const auto work = [](PagedRig& rig) -> Status {
+    std::uint64_t struck = 0;
+    for (std::size_t round = 0; round < 6; ++round) {
+      std::vector<Write> writes;
+      for (std::size_t i = round; i < rig.keys.size(); i += 3) writes.push_back({rig.keys[i], "x"});
+      TF_TRY(rig.driver.Apply(BlockOf(writes)).status());
+      for (Store* store : rig.driver.state().stores()) TF_TRY(store->Flush(rig.driver.tip()));
+      TF_ASSIGN(const bool kept, rig.driver.RollBack());
+      EXPECT_EQ(kept, rig.disk->tally().struck == struck);
+      struck = rig.disk->tally().struck;
+      for (int i = 0; i < 2; ++i) TF_TRY(rig.CommitNext());
+    }
+    return {};
+  };
+  for (const char* path : {"state_00", "tree_00"}) {
+    Sweep(path, [](PagedRig&) {}, work, &PagedRig::Restart);
+  }
+}
+
 TEST_P(PagedSweep, Gap32_PruningLeavesWholeVersionsAndLeaksNoSpace) {
   Sweep(
       "state_00", [](PagedRig& rig) { rig.CommitBlocks(14); },

@@ -135,9 +135,19 @@ Result<std::vector<Store::Standing>> StateDriver::Examine() {
   return standings;
 }
 
-Result<Hash> StateDriver::Recover(bool read_only) {
+Result<Hash> StateDriver::Recover(bool read_only) { return RecoverWith(nullptr, read_only); }
+
+Result<bool> StateDriver::RollBack() {
+  std::unique_ptr<State::Memory> memory = state_->Bequeath();
+  const bool kept = memory != nullptr;
+  TF_TRY(RecoverWith(std::move(memory), /*read_only=*/false).status());
+  return kept;
+}
+
+Result<Hash> StateDriver::RecoverWith(std::unique_ptr<State::Memory> kept, bool read_only) {
   TF_TRY(Open(read_only));
   TF_ASSIGN(const std::vector<Store::Standing> standings, Examine());
+  if (kept != nullptr) state_->Inherit(std::move(kept));
   const std::vector<Store*> stores = state_->stores();
   TF_TRY(workers_.TryEach(stores.size(), [&](std::size_t index) -> Status {
     if (standings[index] != Store::Standing::kAtMarker &&

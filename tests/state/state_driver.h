@@ -53,8 +53,12 @@ class StateDriver {
   Result<std::vector<Store::Standing>> Examine();
   // Opens the state again at the marker, and returns the root there.
   Result<Hash> Recover(bool read_only = false);
+  // The same with what the state bequeaths, and says whether it did.
+  Result<bool> RollBack();
 
  private:
+  Result<Hash> RecoverWith(std::unique_ptr<State::Memory> kept, bool read_only);
+
   const Layout layout_;
   const std::unique_ptr<TemporaryDirectory> own_directory_;
   const std::unique_ptr<Runtime> own_runtime_;

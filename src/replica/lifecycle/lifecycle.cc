@@ -370,10 +370,12 @@ void Lifecycle::Do(const action::Recover& action) {
                        setbacks_.RepairIsDue(context_.runtime.Now());
   const bool was_damaged = !engine.statistics().damage.empty();
   RunPlainJob(
-      [this, repairs, newest = action.newest, peers = context_.LikelySources()] {
+      [this, repairs, keeps_cache = action.keeps_cache, newest = action.newest,
+       peers = context_.LikelySources()] {
         if (repairs) return storage_.Repair(peers, newest);
         // Damage that stops a rollback is new, so peers that could not mend the old may help.
-        const Status rolled_back = storage_.RollBack();
+        const Status rolled_back =
+            keeps_cache ? storage_.engine()->Abort() : storage_.engine()->Reload();
         return rolled_back.code() == Code::kCorrupt ? storage_.Repair(peers, newest) : rolled_back;
       },
       [this, mends = repairs && was_damaged, floor = engine.floor()](event::JobEnded& ended) {

@@ -116,7 +116,7 @@ class Rules {
     return SnapshotOr(state::Stranded{*facts_.committed});
   }
   Transition operator()(const Running auto& state, const event::BlocksReplaced& /*event*/) const {
-    return {state::Recovering{RouteOf(state)}, {action::Detach{}}};
+    return {state::Recovering{.route = RouteOf(state), .keeps_cache = true}, {action::Detach{}}};
   }
   Transition operator()(const Running auto& state, const event::CommitFailed& event) const {
     const Damaged damaged =
@@ -133,7 +133,7 @@ class Rules {
   // Recovering.
 
   Transition operator()(const state::Recovering& state, const event::Tick& /*event*/) const {
-    return Job(state, action::Recover{state.damaged, newest()});
+    return Job(state, action::Recover{state.damaged, newest(), state.keeps_cache});
   }
   Transition operator()(const state::Recovering& state, const event::JobEnded& event) const {
     const Code code = event.status.code();

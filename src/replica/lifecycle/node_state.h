@@ -79,6 +79,7 @@ struct Stranded {
 struct Recovering {
   Route route = Route::kShortest;
   Damaged damaged = Damaged::kPerhaps;
+  bool keeps_cache = false;  // Nothing has failed: it only drops prepared versions.
 };
 struct BeyondRepair {
   std::string cause;
@@ -168,6 +169,7 @@ struct FetchSnapshot {
 struct Recover {
   Damaged damaged = Damaged::kPerhaps;
   Version newest{};  // Of the ledger, as far as the node knows.
+  bool keeps_cache = false;
 };
 
 // These are done at once.

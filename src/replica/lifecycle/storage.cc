@@ -188,12 +188,10 @@ Status Storage::BuildGenesis() {
   return engine()->Initialize(context_.options.genesis.state).status();
 }
 
-Status Storage::RollBack() { return engine()->Abort(); }
-
 Status Storage::Repair(const std::vector<NodeId>& peers, Version newest) {
   Engine& stores = *engine();
   if (!IsDamaged(stores)) {
-    const Status aborted = RollBack();
+    const Status aborted = stores.Reload();
     if (aborted.code() != Code::kCorrupt && !IsDamaged(stores)) return aborted;
   }
   StopBackfill();

@@ -71,7 +71,6 @@ class Storage {
   // The record of the last change that the stores hold, if there is one and it can be read.
   std::optional<MemberRecord> ReadMembers() const;
   Status BuildGenesis();
-  Status RollBack();
   // Rolls back, and mends what is damaged. After kCorrupt or kPruned these peers cannot help.
   Status Repair(const std::vector<NodeId>& peers, Version newest);
   // Replaces all that the stores hold, once a peer offers `minimum_version` or a later one.

@@ -51,6 +51,10 @@ struct LeasePin final : Pin {
   std::shared_ptr<Leased> leased;
 };
 
+struct PagedMemory final : State::Memory {
+  std::array<std::unique_ptr<Shard::Memory>, kShardCount> shards;
+};
+
 class PagedState final : public State {
  public:
   explicit PagedState(StateOptions options)
@@ -78,6 +82,28 @@ class PagedState final : public State {
     }
     Start(floor, version, stored);
     return stored.root();
+  }
+
+  std::unique_ptr<Memory> Bequeath() override {
+    if (checkpointer_ == nullptr) return nullptr;
+    warmer_.reset();
+    const auto can_rewind = [&](const auto& shard) { return shard->tree().CanRewind(committed_); };
+    if (!checkpointer_->Stop().ok() || !shard_turns_->error().ok() ||
+        !std::ranges::all_of(shards_, can_rewind)) {
+      return nullptr;
+    }
+    auto memory = std::make_unique<PagedMemory>();
+    const Status rewound = EachShard([&](std::size_t index) -> Status {
+      TF_ASSIGN(memory->shards[index], shards_[index]->Bequeath(committed_));
+      return {};
+    });
+    return rewound.ok() ? std::move(memory) : nullptr;
+  }
+
+  void Inherit(std::unique_ptr<Memory> memory) override {
+    for (std::size_t i = 0; i < kShardCount; ++i) {
+      shards_[i]->Inherit(std::move(static_cast<PagedMemory&>(*memory).shards[i]));
+    }
   }
 
   Result<std::vector<Prefix>> BeginLoad(Version version) override {
@@ -364,7 +390,10 @@ class PagedState final : public State {
     return shards_to_prune_ == 0;
   }
 
-  void Interrupt() override { interrupted_ = true; }
+  void Interrupt() override {
+    interrupted_ = true;
+    if (checkpointer_ != nullptr) checkpointer_->Interrupt();
+  }
 
   Result<Hash> Verify(Version version) override {
     TF_ASSIGN(const std::shared_ptr<const Crown> crown, CrownAt(version));

@@ -34,6 +34,12 @@ FileFamily FamilyOf(const StateOptions& options, std::size_t index, std::string_
 
 }  // namespace
 
+Shard::Memory::Memory(const Place& place, FileFamily page_family, FileFamily checkpoint_family,
+                      std::size_t tree_bytes, const Tuning& tuning)
+    : pages(std::move(page_family), tuning),
+      tree(place, pages, {.memory_bytes = tree_bytes, .bucket_keys = tuning.bucket_keys}),
+      checkpoints(std::move(checkpoint_family), tree, tuning) {}
+
 Shard::Shard(const StateOptions& options, std::size_t index)
     : LogStore(options, NameOf(index)),
       options_(options),
@@ -42,10 +48,8 @@ Shard::Shard(const StateOptions& options, std::size_t index)
       base_files_{FamilyOf(options, index, name(), kBaseStem),
                   FamilyOf(options, index, name(), kBaseIndexStem)},
       checkpoint_files_(FamilyOf(options, index, kMerkleStore, CheckpointStem(index))),
-      pages_(FamilyOf(options, index, name(), kPagesStem), options.tuning),
-      tree_(place_, pages_,
-            {.memory_bytes = memory_bytes_, .bucket_keys = options.tuning.bucket_keys}),
-      checkpoints_(checkpoint_files_, tree_, options.tuning),
+      memory_(std::make_unique<Memory>(place_, FamilyOf(options, index, name(), kPagesStem),
+                                       checkpoint_files_, memory_bytes_, options.tuning)),
       load_mutex_(*options.runtime) {}
 
 Status Shard::Cut(const std::optional<Progress>& keep) {
@@ -59,33 +63,48 @@ Status Shard::Cut(const std::optional<Progress>& keep) {
 
 std::uint64_t Shard::disk_bytes() const {
   const std::shared_ptr<const Base> current = base();
-  return LogStore::disk_bytes() + pages_.total_bytes() + checkpoints_.disk_bytes() +
+  return LogStore::disk_bytes() + page_files().total_bytes() + checkpoints().disk_bytes() +
          (current == nullptr ? 0 : current->data_bytes());
 }
 
 std::shared_ptr<const Base> Shard::base() const {
   const std::lock_guard lock(base_mutex_);
-  return base_;
+  return memory_->base;
 }
 
 void Shard::SetBase(std::shared_ptr<const Base> base) {
-  tree_.SetAside(base->memory_bytes());
+  tree().SetAside(base->memory_bytes());
   const std::lock_guard lock(base_mutex_);
-  base_.swap(base);
+  memory_->base.swap(base);
+}
+
+Result<std::unique_ptr<Shard::Memory>> Shard::Bequeath(Version version) {
+  tree().SetPageMender(nullptr);
+  std::vector<BucketHandle> needed = tree().NeededToRewind(version);
+  TF_TRY(LoadBuckets(disk(), needed, {.cache = false}));
+  tree().Rewind(version, needed);
+  return std::move(memory_);
+}
+
+void Shard::Inherit(std::unique_ptr<Memory> memory) {
+  const std::optional<Progress> end = log().tip();
+  inherited_ = end && end->version == memory->tree.summary().tip.version &&
+               memory->tree.memory_bytes() == memory_bytes_;
+  if (inherited_) memory_ = std::move(memory);
 }
 
 Shard::Pressure Shard::pressure() const {
-  const std::uint64_t replay_from = checkpoints_.durable().log_position;
-  const Tree::Summary tree = tree_.summary();
+  const std::uint64_t replay_from = checkpoints().durable().log_position;
+  const Tree::Summary tree = memory_->tree.summary();
   const Tuning& tuning = options_.tuning;
   // However many buckets have changed, recovery need not do worse than read through all the files.
-  const double reads = std::min(tree.changed_buckets, pages_.total_bytes() / kScanGapBytes);
+  const double reads = std::min(tree.changed_buckets, page_files().total_bytes() / kScanGapBytes);
   const double log_bytes = tree.tip.log_position - replay_from;
   const double backlog = std::max(
       {reads * kShardCount / tuning.replay_reads, log_bytes * kShardCount / tuning.replay_bytes,
        tree.changed_bytes / (tree.cache_limit_bytes * kChangedShareOfCache),
        tree.dirty_bytes / (tree.cache_limit_bytes * kDirtyShareOfCache)});
-  return {backlog, checkpoints_.ShouldWriteEarly(tree)};
+  return {backlog, checkpoints().ShouldWriteEarly(tree)};
 }
 
 Result<Subtree> Shard::Apply(Version version, std::span<const Update> updates, Version committed,
@@ -96,7 +115,7 @@ Result<Subtree> Shard::Apply(Version version, std::span<const Update> updates, V
     TF_TRY(CheckEntrySize(size_bytes));
     update_bytes += size_bytes + kLogBytesPerUpdate;
   }
-  TF_ASSIGN(Located located, LoadAndLocate(disk(), tree_, updates, /*gap_bytes=*/0));
+  TF_ASSIGN(Located located, LoadAndLocate(disk(), tree(), updates, /*gap_bytes=*/0));
 
   const std::uint64_t forget_before = base()->log_position();
   FrameWriter frame(version, log().next_payload_position(), forget_before);
@@ -105,7 +124,7 @@ Result<Subtree> Shard::Apply(Version version, std::span<const Update> updates, V
   TF_ASSIGN(revision.rewritten, RewriteBuckets({.updates = updates,
                                                 .frame = &frame,
                                                 .forget_before = forget_before,
-                                                .heat_scale = &tree_.heat_scale(),
+                                                .heat_scale = &tree().heat_scale(),
                                                 .keeps_old_entries = revision.can_undo},
                                                located.targets));
 
@@ -124,12 +143,12 @@ Result<Subtree> Shard::Apply(Version version, std::span<const Update> updates, V
                                std::move(parts)});
   }
 
-  tree_.Plan(located, &frame, revision);
+  tree().Plan(located, &frame, revision);
   const Subtree root = revision.root;
   // The frame comes first, because a reader may follow a published chain into it at once.
   const FrameInfo staged = log().Stage(version, std::move(frame).Finish(root));
-  tree_.Publish(std::move(located), std::move(revision), {version, staged.progress.end_position},
-                committed);
+  tree().Publish(std::move(located), std::move(revision), {version, staged.progress.end_position},
+                 committed);
   return root;
 }
 

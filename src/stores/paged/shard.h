@@ -38,6 +38,18 @@ namespace tallyfold::paged {
 
 class Shard final : public LogStore {
  public:
+  // All that Resume makes. It needs only the disk, so it may outlive its shard.
+  struct Memory {
+    Memory(const Place& place, FileFamily page_family, FileFamily checkpoint_family,
+           std::size_t tree_bytes, const Tuning& tuning);
+
+    PageFiles pages;
+    Tree tree;
+    Checkpoints checkpoints;
+    std::shared_ptr<const Base> base;  // Guarded by its shard's base_mutex_.
+    bool warmed = false;
+  };
+
   // `options` must outlive the shard.
   Shard(const StateOptions& options, std::size_t index);
 
@@ -51,10 +63,10 @@ class Shard final : public LogStore {
   const Place& place() const { return place_; }
   Disk& disk() const { return *options_.disk; }
   const BaseFiles& base_files() const { return base_files_; }
-  Tree& tree() { return tree_; }
-  Checkpoints& checkpoints() { return checkpoints_; }
+  Tree& tree() const { return memory_->tree; }
+  Checkpoints& checkpoints() const { return memory_->checkpoints; }
   std::shared_ptr<const Base> base() const;
-  std::uint64_t page_bytes() const { return pages_.total_bytes(); }
+  std::uint64_t page_bytes() const { return page_files().total_bytes(); }
   std::uint64_t replayed_versions() const { return replayed_versions_; }
 
   struct Pressure {
@@ -89,6 +101,12 @@ class Shard final : public LogStore {
   // Durably removes the pages and the checkpoint, so that the next Resume starts from the origin.
   Status DiscardCheckpoint();
 
+  // As State's. The tree must be able to rewind.
+  Result<std::unique_ptr<Memory>> Bequeath(Version version);
+  void Inherit(std::unique_ptr<Memory> memory);
+  // For the warmer, which fills each cache only once.
+  bool& warmed() { return memory_->warmed; }
+
   // Without what it replaced, a version takes less memory, and earlier ones are read from the log.
   enum class OldBuckets : std::uint8_t { kKept, kDropped };
   // For the one writer. The updates are this shard's. Returns the shard's new root.
@@ -109,6 +127,7 @@ class Shard final : public LogStore {
   Status DropBelowBase();
 
  private:
+  PageFiles& page_files() const { return memory_->pages; }
   void SetBase(std::shared_ptr<const Base> base);
   // Visits the origin's entries under a place, with their positions as for BucketCutter::Add.
   using OriginVisitor = std::function<Status(const EntryList&, std::span<const std::uint64_t>)>;
@@ -148,16 +167,14 @@ class Shard final : public LogStore {
   const std::size_t memory_bytes_;
   const BaseFiles base_files_;
   const FileFamily checkpoint_files_;
-  PageFiles pages_;
-  Tree tree_;
-  Checkpoints checkpoints_;
+  std::unique_ptr<Memory> memory_;
+  bool inherited_ = false;
   LastBucketRoots last_bucket_roots_;
   std::uint64_t replayed_versions_ = 0;
   std::uint64_t most_dirty_bytes_ = UINT64_MAX;
   bool dropped_below_base_ = false;
 
   mutable std::mutex base_mutex_;
-  std::shared_ptr<const Base> base_;  // Guarded by base_mutex_.
   BlockingMutex mend_mutex_{*options_.runtime};
   std::size_t live_mends_ = 0;  // Guarded by mend_mutex_.
   BlockingMutex load_mutex_;

@@ -64,12 +64,14 @@ class ChunkedArray {
 
   void GrowTo(std::size_t size) {
     for (; size_ < size; ++size_) {
-      if (size_ % kPerChunk == 0) {
+      if (size_ / kPerChunk == chunks_.size()) {
         chunks_.push_back(reinterpret_cast<Item*>(pool_.Allocate(ChunkPool::kChunkBytes)));
       }
-      new (chunks_.back() + size_ % kPerChunk) Item();
+      new (&(*this)[size_]) Item();
     }
   }
+  // It keeps its chunks.
+  void ShrinkTo(std::size_t size) { size_ = size; }
 
  private:
   static_assert(std::is_trivially_destructible_v<Item>);

@@ -53,6 +53,12 @@ void Evictor::AddVisitor(NodeId id, std::size_t limit_bytes) {
   }
 }
 
+void Evictor::ForgetDroppedNodes() {
+  std::erase_if(visitors_, [&](const Visitor& visitor) { return visitor.id >= nodes_.size(); });
+  visitor_bytes_ = 0;
+  for (const Visitor& visitor : visitors_) visitor_bytes_ += visitor.bytes;
+}
+
 bool Evictor::CanThin(const Node& node) {
   return IndexOf(cache_.StandingOf(node).ticket) >= pins_.size() &&
          (cache_.Find(node)->whole == 0 || !nodes_.IsDirty(node));

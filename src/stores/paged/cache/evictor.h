@@ -34,6 +34,8 @@ class Evictor {
   // These take a bucket that has cells.
   void Pin(const Node& node, const CachePin& pin);
   void AddVisitor(NodeId id, std::size_t limit_bytes);
+  // After the tree has lost its last nodes.
+  void ForgetDroppedNodes();
 
   // Thins a few buckets. Returns false once the cache is within its limit, or as near as dirty and
   // pinned buckets allow. `position` is the end of the change log.

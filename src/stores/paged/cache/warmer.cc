@@ -94,15 +94,18 @@ Status AdmitWarmest(Shard& shard, std::span<BucketHandle* const> handles,
 
 Warmer::Warmer(const StateOptions& options, Shards shards) {
   const auto is_worth_it = [](const auto& one) {
-    return MayFitWhole(*one) || MayHaveHotKeys(*one);
+    return !one->warmed() && (MayFitWhole(*one) || MayHaveHotKeys(*one));
   };
-  if (std::ranges::none_of(shards, is_worth_it)) return;
+  for (const auto& shard : shards) shard->warmed() = !is_worth_it(shard);
+  if (std::ranges::all_of(shards, &Shard::warmed)) return;
   for (std::size_t i = 0; i <= options.workers->width() / kWorkersPerThread; ++i) {
     threads_.push_back(options.runtime->Spawn("warm", [this, shards] {
       for (std::size_t index; (index = next_shard_++) < shards.size() && !stopping_;) {
         Shard& shard = *shards[index];
-        if (MayFitWhole(shard) && ReadWhole(shard)) continue;
-        if (MayHaveHotKeys(shard)) ReadHotKeys(shard);
+        if (shard.warmed()) continue;
+        const bool is_whole = MayFitWhole(shard) && ReadWhole(shard);
+        if (!is_whole && MayHaveHotKeys(shard)) ReadHotKeys(shard);
+        shard.warmed() = !stopping_;
       }
     }));
   }

@@ -35,14 +35,21 @@ Checkpointer::Checkpointer(const StateOptions& options, Shards shards, Version c
   }
 }
 
-Checkpointer::~Checkpointer() {
+void Checkpointer::Interrupt() {
   {
     const std::lock_guard lock(mutex_);
     stopping_ = true;
   }
   work_offered_->NotifyAll();
   version_committed_->NotifyAll();
+  progressed_->NotifyAll();
+}
+
+Status Checkpointer::Stop() {
+  Interrupt();
   threads_.clear();
+  const std::lock_guard lock(mutex_);
+  return error_;
 }
 
 void Checkpointer::OnApplied() {
@@ -107,7 +114,7 @@ Status Checkpointer::WaitForRoom() {
 Status Checkpointer::Request(std::size_t shard, Version version) {
   const Time deadline = runtime_.Now() + kRequestPatience;
   const auto done = [&] {
-    return !error_.ok() || shards_[shard]->checkpoints().durable().version >= version;
+    return stopping_ || !error_.ok() || shards_[shard]->checkpoints().durable().version >= version;
   };
   std::unique_lock lock(mutex_);
   if (done()) return error_;
@@ -164,7 +171,7 @@ void Checkpointer::Work() {
 
 Status Checkpointer::Checkpoint(std::size_t index) {
   Shard& shard = *shards_[index];
-  TF_ASSIGN(const Checkpoints::Draft draft, shard.checkpoints().Write());
+  TF_ASSIGN(const Checkpoints::Draft draft, shard.checkpoints().Write(stopping_));
   const Version version = draft.capture.tip.version;
   std::unique_lock lock(mutex_);
   awaited_.push_back(version);
@@ -173,9 +180,10 @@ Status Checkpointer::Checkpoint(std::size_t index) {
   version_committed_->Wait(lock, [&] { return stopping_ || committed_ >= version; });
   standings_[index].awaits_commit = false;
   awaited_.erase(std::ranges::find(awaited_, version));
-  if (stopping_) return {};
   lock.unlock();
-  return shard.checkpoints().Publish(draft);
+  if (!stopping_) return shard.checkpoints().Publish(draft);
+  shard.tree().Abandon(draft.capture);
+  return {};
 }
 
 }  // namespace tallyfold::paged

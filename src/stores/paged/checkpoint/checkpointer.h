@@ -6,6 +6,7 @@
 // same threads write pages early for shards that are short of memory.
 
 #include <array>
+#include <atomic>
 #include <cstddef>
 #include <memory>
 #include <mutex>
@@ -21,8 +22,13 @@ namespace tallyfold::paged {
 class Checkpointer {
  public:
   Checkpointer(const StateOptions& options, Shards shards, Version committed);
-  // Waits for I/O under way. Drops any checkpoint that has not begun to publish, committed or not.
-  ~Checkpointer();
+  ~Checkpointer() { static_cast<void>(Stop()); }
+
+  // Waits for I/O under way. Abandons any checkpoint that has not begun to publish, committed or
+  // not. Returns the first error of any checkpoint.
+  Status Stop();
+  // Begins that, and ends the wait of every request.
+  void Interrupt();
 
   void OnApplied();
   void OnCommitted(Version version);
@@ -69,7 +75,7 @@ class Checkpointer {
   std::size_t last_chosen_ = 0;
   std::vector<Version> awaited_;  // The versions of checkpoints that wait for a commit.
   Status error_;
-  bool stopping_ = false;
+  std::atomic<bool> stopping_ = false;
   std::vector<std::unique_ptr<Thread>> threads_;
 };
 

@@ -116,13 +116,13 @@ void Checkpoints::StartAt(const Tip& tip) {
   durable_ = tip;
 }
 
-Status Checkpoints::Clean(std::uint64_t budget_bytes) {
+Status Checkpoints::Clean(std::uint64_t budget_bytes, const std::atomic<bool>& stopping) {
   const FileSet files = pages_.ChooseForCleaning(budget_bytes);
   if (files.none()) return {};
   NodeId next = 0;
   std::vector<PageHandle> live = tree_.PagesIn(files, next, budget_bytes);
   std::ranges::sort(live, {}, &PageHandle::address);
-  for (std::span<const PageHandle> rest = live; !rest.empty();) {
+  for (std::span<const PageHandle> rest = live; !rest.empty() && !stopping;) {
     std::vector<Extent> extents;
     // A round keeps to one stretch of one file, which bounds what it reads in between.
     for (const PageHandle& page : rest) {
@@ -178,14 +178,16 @@ Status Checkpoints::WriteAllEarly() {
   }
 }
 
-Result<Checkpoints::Draft> Checkpoints::Write() {
+Result<Checkpoints::Draft> Checkpoints::Write(const std::atomic<bool>& stopping) {
   // The first checkpoint has no earlier files to lean on.
-  return WriteSlice(files_.empty() ? tree_.summary().node_count : least_slice_nodes_);
+  return WriteSlice(files_.empty() ? tree_.summary().node_count : least_slice_nodes_, stopping);
 }
 
-Result<Checkpoints::Draft> Checkpoints::WriteSlice(std::size_t least_nodes) {
+Result<Checkpoints::Draft> Checkpoints::WriteSlice(std::size_t least_nodes,
+                                                   const std::atomic<bool>& stopping) {
   const Tree::Summary before = tree_.summary();
-  TF_TRY(Clean(std::max(kLeastCleanBytes, before.changed_bytes * kCleanedPerChangedByte)));
+  TF_TRY(
+      Clean(std::max(kLeastCleanBytes, before.changed_bytes * kCleanedPerChangedByte), stopping));
 
   // Nodes that are made after this are captured because they changed.
   const std::size_t end =
@@ -195,6 +197,7 @@ Result<Checkpoints::Draft> Checkpoints::WriteSlice(std::size_t least_nodes) {
               .next_sweep = end == before.node_count ? Sweep{sweep_.lap + 1, 0}
                                                      : Sweep{sweep_.lap, static_cast<NodeId>(end)}};
   while (true) {
+    if (stopping) return draft;
     std::vector<DirtyBucket> round = tree_.TakeCaptured(kPagesPerRound);
     if (round.empty()) break;
     TF_ASSIGN(const std::vector<PageAddress> addresses, WritePages(round));
@@ -232,7 +235,7 @@ Status Checkpoints::Publish(const Draft& draft) {
 
 Status Checkpoints::WriteWhole() {
   do {
-    TF_ASSIGN(const Draft draft, WriteSlice(kWholeSliceNodes));
+    TF_ASSIGN(const Draft draft, WriteSlice(kWholeSliceNodes, /*stopping=*/false));
     TF_TRY(Publish(draft));
   } while (!IsWholeLap(files_.front().sweep, sweep_));
   return {};

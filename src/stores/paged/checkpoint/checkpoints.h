@@ -45,14 +45,15 @@ class Checkpoints {
     NodeId node = 0;
     friend auto operator<=>(const Sweep&, const Sweep&) = default;
   };
-  // A checkpoint whose pages are durable. After an error, or if it is never published, the shard
-  // must be opened again.
+  // A checkpoint whose pages are durable. It must be published, or else its capture abandoned.
+  // After an error the shard must be opened again.
   struct Draft {
     Capture capture;
     Sweep next_sweep;
   };
-  // Captures the tip, which need not be committed yet.
-  Result<Draft> Write();
+  // Captures the tip, which need not be committed yet. Once `stopping` is set it ends early, and
+  // the draft can then only be abandoned.
+  Result<Draft> Write(const std::atomic<bool>& stopping = false);
   // The draft's version must be committed by now.
   Status Publish(const Draft& draft);
   // Checkpoints a committed tip, as often as it takes to hold every node.
@@ -77,10 +78,10 @@ class Checkpoints {
     std::uint64_t size_bytes;
   };
 
-  Result<Draft> WriteSlice(std::size_t least_nodes);
+  Result<Draft> WriteSlice(std::size_t least_nodes, const std::atomic<bool>& stopping);
   Result<std::vector<PageAddress>> WritePages(std::span<DirtyBucket> buckets);
   Status RemoveUnneeded();
-  Status Clean(std::uint64_t budget_bytes);
+  Status Clean(std::uint64_t budget_bytes, const std::atomic<bool>& stopping);
 
   const FileFamily family_;
   Tree& tree_;

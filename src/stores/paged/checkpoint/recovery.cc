@@ -33,7 +33,7 @@ constexpr std::size_t kLargestReplayBatchBytes = 8 << 20;
 
 Status Shard::DiscardCheckpoint() {
   TF_TRY(checkpoint_files_.RemoveAll());
-  return pages_.RemoveAll();
+  return page_files().RemoveAll();
 }
 
 Result<std::vector<Prefix>> Shard::BeginLoad(Version version) {
@@ -69,7 +69,7 @@ Status Shard::FinishLoad() {
 }
 
 void Shard::StageOriginFrame() {
-  const Tree::Summary built = tree_.summary();
+  const Tree::Summary built = tree().summary();
   log().StartWith(built.tip.version);
   log().Stage(built.tip.version, FrameWriter(built.tip.version, 0, 0).Finish(built.root));
 }
@@ -148,16 +148,16 @@ Status Shard::Build(std::string& outline, Version version) {
     std::vector<std::string> packed(bodies.size());
     for (std::size_t i = 0; i < bodies.size(); ++i) {
       if (write_pages) packed[i] = PackBody(bodies[i].bytes);
-      pages.push_back({tree_.Prepare(bodies[i].place), packed[i], /*packed=*/true});
+      pages.push_back({tree().Prepare(bodies[i].place), packed[i], /*packed=*/true});
       PutByte(outline, bodies[i].place.depth);
     }
     std::vector<PageAddress> addresses(pages.size());
     if (write_pages) {
-      TF_ASSIGN(addresses, pages_.Write(pages));
+      TF_ASSIGN(addresses, page_files().Write(pages));
     }
     for (std::size_t i = 0; i < pages.size(); ++i) {
-      write_pages ? tree_.Plant(pages[i].node, buckets[i].root, addresses[i])
-                  : tree_.Plant(pages[i].node, buckets[i]);
+      write_pages ? tree().Plant(pages[i].node, buckets[i].root, addresses[i])
+                  : tree().Plant(pages[i].node, buckets[i]);
     }
     return {};
   };
@@ -173,9 +173,9 @@ Status Shard::Build(std::string& outline, Version version) {
                       return Status();
                     }));
   TF_TRY(plant(cutter.Cut(/*no_more_entries=*/true)));
-  TF_TRY(tree_.Seal(origin, key_count));
-  checkpoints_.StartAt(origin);
-  return write_pages ? checkpoints_.WriteWhole() : Status();
+  TF_TRY(tree().Seal(origin, key_count));
+  checkpoints().StartAt(origin);
+  return write_pages ? checkpoints().WriteWhole() : Status();
 }
 
 Result<HashedBucket> Shard::BucketAtOrigin(const std::shared_ptr<const Base>& source,
@@ -191,18 +191,19 @@ Result<HashedBucket> Shard::BucketAtOrigin(const std::shared_ptr<const Base>& so
 }
 
 Status Shard::Resume(Version version, Pages pages) {
+  if (inherited_) return {};
   TF_ASSIGN(Base::Opened opened, Base::Open(base_files_));
   // New chains will forget what lies before this base, so its name must not be only in cache.
   if (opened.base->log_position() > 0 && !options_.read_only) {
     TF_TRY(base_files_.index.SyncNames());
   }
   SetBase(opened.base);
-  TF_TRY(pages_.Open());
-  TF_ASSIGN(const bool restored, checkpoints_.Restore());
-  if (!options_.read_only) TF_TRY(checkpoints_.RemoveLeftovers());
+  TF_TRY(page_files().Open());
+  TF_ASSIGN(const bool restored, checkpoints().Restore());
+  if (!options_.read_only) TF_TRY(checkpoints().RemoveLeftovers());
   if (!restored) TF_TRY(Build(opened.outline, version));
 
-  const Tip start = checkpoints_.durable();
+  const Tip start = checkpoints().durable();
   const Version oldest = OriginOver(*opened.base).version;
   if (start.version > version || start.version < oldest) {
     return Error(Code::kCorrupt, "its checkpoint is of version {}, outside {} to {}",
@@ -222,7 +223,7 @@ std::size_t Shard::ReplayBatchBytes() const {
 
 std::size_t Shard::AffordableBuckets() const {
   return std::max(kLeastReplayedBuckets,
-                  tree_.summary().cache_limit_bytes / kCacheBytesPerReplayedBucket);
+                  tree().summary().cache_limit_bytes / kCacheBytesPerReplayedBucket);
 }
 
 Status Shard::Replay(Version version) {
@@ -243,13 +244,13 @@ Status Shard::Replay(Version version) {
     }
     return {};
   };
-  return ScanFrames(log(), tree_.summary().tip, version, ReplayBatchBytes(), replay);
+  return ScanFrames(log(), tree().summary().tip, version, ReplayBatchBytes(), replay);
 }
 
 // Only a rebuild, a start with less memory, or a very wide block has more dirty buckets than fit.
 // Even that goes on in memory if the disk is full (C6).
 Result<bool> Shard::MustShedDirtyBuckets() const {
-  const Tree::Summary tree = tree_.summary();
+  const Tree::Summary tree = memory_->tree.summary();
   if (tree.dirty_bytes > most_dirty_bytes_) {
     return Error(Code::kOverloaded,
                  "the changes since its checkpoint do not fit in this memory: allow more");
@@ -261,8 +262,8 @@ Result<bool> Shard::MustShedDirtyBuckets() const {
 }
 
 Status Shard::WriteCheckpoint() {
-  TF_ASSIGN(const Checkpoints::Draft draft, checkpoints_.Write());
-  return checkpoints_.Publish(draft);
+  TF_ASSIGN(const Checkpoints::Draft draft, checkpoints().Write());
+  return checkpoints().Publish(draft);
 }
 
 // Many versions collapse into one rewrite, so a bucket is hashed once however often it changed. A
@@ -275,12 +276,12 @@ Result<Shard::Replayed> Shard::ReplayFrames(std::span<const Frame> frames) {
     return Error(Code::kCorrupt, "its log holds a key of another shard");
   }
   if (frames.size() > 1 && tops.size() > AffordableBuckets() &&
-      tree_.CountBuckets(tops) > AffordableBuckets()) {
+      tree().CountBuckets(tops) > AffordableBuckets()) {
     return Replayed::kNone;
   }
   const std::uint64_t forget_before = base()->log_position();
   const Progress& progress = frames.back().info.progress;
-  const Tip start = tree_.summary().tip;
+  const Tip start = tree().summary().tip;
   Replayed replayed = Replayed::kInMemory;
   auto split = batch.splits.begin();
   for (std::size_t begin = 0;;) {
@@ -289,17 +290,17 @@ Result<Shard::Replayed> Shard::ReplayFrames(std::span<const Frame> frames) {
     const RewriteJob job{.updates = std::span(batch.updates).subspan(begin, end - begin),
                          .logged = std::span(batch.logged).subspan(begin, end - begin),
                          .forget_before = forget_before,
-                         .heat_scale = &tree_.heat_scale()};
-    TF_ASSIGN(Located located, LoadAndLocate(disk(), tree_, job.updates, kScanGapBytes));
+                         .heat_scale = &tree().heat_scale()};
+    TF_ASSIGN(Located located, LoadAndLocate(disk(), tree(), job.updates, kScanGapBytes));
     Revision revision;
     TF_ASSIGN(revision.rewritten, RewriteBuckets(job, located.targets));
-    tree_.Plan(located, /*frame=*/nullptr, revision);
+    tree().Plan(located, /*frame=*/nullptr, revision);
     if (last && revision.root != batch.root) {
       return Error(Code::kCorrupt, "replay gives another root at version {}",
                    Number(progress.version));
     }
     const Tip tip = last ? Tip{progress.version, progress.end_position} : start;
-    tree_.Publish(std::move(located), std::move(revision), tip, tip.version);
+    tree().Publish(std::move(located), std::move(revision), tip, tip.version);
 
     // A bucket that has yet to split may be too long for a page. A frame lists them in order.
     for (; split != batch.splits.end() && (last || split->place.last() < tops[end]); ++split) {
@@ -309,12 +310,12 @@ Result<Shard::Replayed> Shard::ReplayFrames(std::span<const Frame> frames) {
     begin = end;
     TF_ASSIGN(const bool crowded, MustShedDirtyBuckets());
     if (!crowded) continue;
-    TF_TRY(checkpoints_.WriteAllEarly());
-    tree_.EmptyCache();
+    TF_TRY(checkpoints().WriteAllEarly());
+    tree().EmptyCache();
     replayed = Replayed::kWithEarlyPages;
   }
   for (const ReplayBatch::TierMark& tier : batch.tiers) {
-    TF_TRY(tree_.ExtendTier(tier.place, tier.version, tier.position, forget_before));
+    TF_TRY(tree().ExtendTier(tier.place, tier.version, tier.position, forget_before));
   }
   return replayed;
 }
@@ -322,19 +323,19 @@ Result<Shard::Replayed> Shard::ReplayFrames(std::span<const Frame> frames) {
 std::size_t Shard::EndOfLot(std::span<const std::uint64_t> tops, std::size_t begin) {
   const std::size_t least_end = begin + std::min(AffordableBuckets(), kMostLotKeys);
   if (least_end >= tops.size()) return tops.size();
-  const Place place = tree_.PlaceOf(tops[least_end - 1]);
+  const Place place = tree().PlaceOf(tops[least_end - 1]);
   return std::ranges::upper_bound(tops, place.last()) - tops.begin();
 }
 
 Status Shard::ReplaySplit(const Record& split) {
-  BucketHandle target = tree_.WholeBucketOf(split.place.bits);
+  BucketHandle target = tree().WholeBucketOf(split.place.bits);
   if (target.place != split.place) {
     return Error(Code::kCorrupt, "the split at {} names no bucket", split.position);
   }
   TF_TRY(LoadBuckets(disk(), std::span(&target, 1), {}));
   TF_ASSIGN(std::vector<PlacedBucket> parts,
             SplitBucket(*target.bucket, split.place, split.outline));
-  tree_.Replay({split.place, split.position, std::move(parts)});
+  tree().Replay({split.place, split.position, std::move(parts)});
   return {};
 }
 

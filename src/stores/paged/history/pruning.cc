@@ -157,7 +157,7 @@ Result<bool> Shard::WorthRebasing(Version version) const {
   }
   if (freed_bytes == 0) return false;
   if (freed_bytes >= current->data_bytes() / kBaseBytesPerFreedByte &&
-      (sealed.read || freed_bytes >= tree_.summary().key_count * kFreedBytesPerKey)) {
+      (sealed.read || freed_bytes >= tree().summary().key_count * kFreedBytesPerKey)) {
     return true;
   }
   TF_ASSIGN(const std::uint64_t free_bytes, disk().FreeBytes(log().options().directory));

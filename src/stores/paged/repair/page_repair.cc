@@ -49,7 +49,7 @@ Result<std::vector<BucketHandle>> Shard::FindDamagedPages() {
   std::vector<BucketHandle> damaged;
   for (std::uint64_t first = place_.bits;;) {
     std::vector<BucketHandle> handles;
-    for (OldPiece& piece : tree_.OldBuckets(UINT64_MAX, first, place_.last(), kBucketsPerRead)) {
+    for (OldPiece& piece : tree().OldBuckets(UINT64_MAX, first, place_.last(), kBucketsPerRead)) {
       handles.push_back(*std::move(piece.bucket));
     }
     const Status together = LoadBuckets(disk(), handles, kScan);
@@ -101,12 +101,12 @@ Status Shard::MendPages() {
   TF_ASSIGN(std::vector<BucketHandle> damaged, FindDamagedPages());
   if (damaged.empty()) return {};
   TF_TRY(RemakeBuckets(damaged));
-  TF_CHECK(tree_.ReplacePages(damaged).empty());
+  TF_CHECK(tree().ReplacePages(damaged).empty());
   return WriteCheckpoint();
 }
 
 void Shard::MendPagesAsMet(std::function<void()> on_mended) {
-  tree_.SetPageMender(
+  tree().SetPageMender(
       [this, on_mended = std::move(on_mended)](std::span<BucketHandle* const> handles) {
         Status mended = MendLivePages(handles);
         // The horizon may have moved on meanwhile.
@@ -131,7 +131,7 @@ Status Shard::MendLivePages(std::span<BucketHandle* const> handles) {
   // A cached part of a bucket may go on changing, until its delta is full.
   while (true) {
     const Version reached = mended.front().version;
-    mended = tree_.ReplacePages(mended);
+    mended = tree().ReplacePages(mended);
     if (mended.empty()) break;
     TF_ASSIGN(const FrameInfo frame, log().Find(reached));
     TF_TRY(AdvanceBuckets(mended, {reached, frame.progress.end_position}));

@@ -36,17 +36,23 @@ void Outline(std::span<const Entry> entries, const Place& place, std::size_t buc
 }
 
 // Takes the cell's own from the front of `old`.
-std::string OldCell(const Bucket& bucket, const Cell& cell, std::span<const Entry>& old) {
-  TF_CHECK(cell.held());
+std::string OldCell(const Bucket& bucket, const Cell& cell, std::span<const Entry>& old,
+                    std::size_t& entry_count) {
   const std::vector<Entry> entries = KeyedEntries(cell.entries());
   auto next = entries.begin();
   std::string bytes;
   for (; !old.empty() && SpotOf(old[0].key_hash.top(), bucket.depth) < cell.end();
        old = old.subspan(1)) {
     for (; next != entries.end() && next->key_hash <= old[0].key_hash; ++next) {
-      if (next->key_hash != old[0].key_hash) bytes.append(next->encoded);
+      if (next->key_hash != old[0].key_hash) {
+        bytes.append(next->encoded);
+      } else {
+        --entry_count;
+      }
     }
+    if (!old[0].present() && old[0].chain.empty()) continue;
     bytes.append(old[0].encoded);
+    ++entry_count;
   }
   for (; next != entries.end(); ++next) bytes.append(next->encoded);
   return bytes;
@@ -106,7 +112,8 @@ Result<std::vector<PlacedBucket>> SplitBucket(const Bucket& bucket, const Place&
   return parts;
 }
 
-BucketRef WithOldEntries(const Bucket& bucket, std::string_view old_entries) {
+BucketRef WithOldEntries(const Bucket& bucket, std::string_view old_entries,
+                         std::string_view delta) {
   std::vector<Entry> sorted = KeyedEntries(old_entries);
   std::ranges::stable_sort(sorted, {}, &Entry::key_hash);
   std::span<const Entry> entries(sorted.begin(),
@@ -114,9 +121,10 @@ BucketRef WithOldEntries(const Bucket& bucket, std::string_view old_entries) {
 
   std::vector<CellPatch> patches;
   std::string all_bytes;
+  std::size_t entry_count = bucket.entry_count;
   for (Cell cell(bucket); !entries.empty();) {
-    cell.Seek(SpotOf(entries[0].key_hash.top(), bucket.depth));
-    const std::string bytes = OldCell(bucket, cell, entries);
+    if (!cell.Seek(SpotOf(entries[0].key_hash.top(), bucket.depth)).held()) return nullptr;
+    const std::string bytes = OldCell(bucket, cell, entries, entry_count);
     std::vector<Entry> decoded = KeyedEntries(bytes);
     HashValues(decoded);
     CellPatch& patch = patches.emplace_back();
@@ -125,7 +133,7 @@ BucketRef WithOldEntries(const Bucket& bucket, std::string_view old_entries) {
     patch.new_bytes = bytes.size();
     all_bytes.append(bytes);
   }
-  return BucketPatch{patches, all_bytes, {}, bucket.entry_count}.ApplyToCopy(bucket);
+  return BucketPatch{patches, all_bytes, delta, entry_count}.ApplyToCopy(bucket);
 }
 
 }  // namespace tallyfold::paged

@@ -28,8 +28,10 @@ struct PlacedBucket {
 Result<std::vector<PlacedBucket>> SplitBucket(const Bucket& bucket, const Place& place,
                                               std::string_view outline);
 
-// The bucket with these entries put back, and no delta. It holds their cells. They lie end to end
-// in any order, and the first of each key counts.
-BucketRef WithOldEntries(const Bucket& bucket, std::string_view old_entries);
+// The bucket with these entries put back, and this delta. It is null unless it holds their cells.
+// They lie end to end in any order, and the first of each key counts. A deleted one with no history
+// stands for none.
+BucketRef WithOldEntries(const Bucket& bucket, std::string_view old_entries,
+                         std::string_view delta = {});
 
 }  // namespace tallyfold::paged

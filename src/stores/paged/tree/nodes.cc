@@ -29,6 +29,11 @@ void Nodes::Grow(std::size_t size) {
   nodes_.GrowTo(size);
 }
 
+void Nodes::Shrink(std::size_t size) {
+  for (NodeId id = size; id < nodes_.size(); ++id) Blank(nodes_[id]);
+  nodes_.ShrinkTo(size);
+}
+
 Reached Nodes::FindBucket(std::uint64_t top) const {
   Reached found{top, kRootNode, kShardBits};
   for (; nodes_[found.id].inner; ++found.depth) {
@@ -87,8 +92,18 @@ void Nodes::SetSubtree(Node& node, const Subtree& subtree) {
   node.shape = static_cast<int>(subtree.shape);
 }
 
+void Nodes::Unhash(Node& node) {
+  if (!node.hashed()) return;
+  if (const std::uint64_t chain = details_[node.detail].location; node.inner && chain != 0) {
+    chains_[chain].clear();
+    free_chains_.push_back(chain);
+  }
+  free_details_.push_back(node.detail);
+  node.detail = node.shape = 0;
+}
+
 void Nodes::Blank(Node& node) {
-  if (node.hashed()) free_details_.push_back(node.detail);
+  Unhash(node);
   node = {.changed = node.changed};
 }
 
@@ -120,8 +135,12 @@ std::uint64_t Nodes::SplitPosition(const Node& inner) const {
 std::string& Nodes::MutableChain(Node& tier) {
   Detail& detail = DetailOf(tier);
   if (detail.location == 0) {
-    detail.location = chains_.size();
-    chains_.emplace_back();
+    if (free_chains_.empty()) {
+      free_chains_.push_back(chains_.size());
+      chains_.emplace_back();
+    }
+    detail.location = free_chains_.back();
+    free_chains_.pop_back();
   }
   return chains_[detail.location];
 }

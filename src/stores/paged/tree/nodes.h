@@ -1,7 +1,7 @@
 #pragma once
 
 // The tree above a shard's buckets, which is all in memory. Buckets split and never merge, so a
-// node keeps its id for good. For each bucket there are
+// node keeps its id once its version is committed. For each bucket there are
 //
 //   16 bytes   two nodes, which are all that a search reads
 //   40 bytes   its root and its page
@@ -66,6 +66,8 @@ class Nodes {
 
   // Never moves a node.
   void Grow(std::size_t size);
+  // Those that go have left the cache.
+  void Shrink(std::size_t size);
 
   Reached FindBucket(std::uint64_t top) const;
   std::vector<Reached> FindBuckets(std::span<const Hash> key_hashes) const;
@@ -91,6 +93,9 @@ class Nodes {
   // Makes a bucket, which has left the cache, an inner node over two blank ones. The position is
   // that of the record that split it, or zero if the base has it split.
   void Split(Node& bucket, std::uint64_t position);
+  // Makes a node that is not in the cache a bucket with no root and no page.
+  void Blank(Node& node);
+  void Unhash(Node& node);
   std::uint64_t SplitPosition(const Node& inner) const;
   // Whether it was an inner node when the change log ended at `bound`.
   bool InnerAt(const Node& node, std::uint64_t bound) const {
@@ -128,7 +133,6 @@ class Nodes {
   }
   // Gives the node one if it has none.
   Detail& DetailOf(Node& node);
-  void Blank(Node& node);
   void SetSplitPosition(const Node& inner, std::uint64_t position);
   bool KeepsHash(const Node& inner, std::size_t depth) const;
 
@@ -136,6 +140,7 @@ class Nodes {
   ChunkedArray<Detail> details_;  // The first stays blank.
   std::vector<std::uint32_t> free_details_;
   std::deque<std::string> chains_{1};  // The first stays empty.
+  std::vector<std::uint32_t> free_chains_;
   // By half the id of the left child. A block of zeros is null.
   std::vector<std::unique_ptr<SplitBlock>> splits_;
   std::size_t split_blocks_ = 0;

@@ -56,6 +56,10 @@ struct Capture {
   std::size_t node_count = 0;
   std::string nodes;               // The records of all but the dirty buckets.
   std::vector<PageAddress> freed;  // Pages that this checkpoint no longer names.
+  // What the tree takes back if the checkpoint is abandoned.
+  std::vector<NodeId> changed;
+  std::size_t changed_buckets = 0;
+  std::size_t changed_bytes = 0;
 };
 
 struct TreeOptions {
@@ -190,10 +194,22 @@ class Tree {
   Status ExtendTier(const Place& place, Version version, std::uint64_t position,
                     std::uint64_t forget_before);
 
+  // For a rollback, which nothing runs beside. No published checkpoint is of a later version, and
+  // any other has been abandoned.
+
+  // Whether every later version still has what it replaced.
+  bool CanRewind(Version version) const;
+  // The buckets that were dirty then and have left the cache, by node id.
+  std::vector<BucketHandle> NeededToRewind(Version version);
+  // Makes the tree what it was at that version. Those buckets have been loaded.
+  void Rewind(Version version, std::span<const BucketHandle> loaded);
+
   // For the checkpointer, which reports each bucket that it takes as written before it takes more.
 
   // Includes the nodes from `begin` to `end` even if they have not changed.
   Capture CaptureCheckpoint(NodeId begin, NodeId end);
+  // The next capture will hold all that this one did.
+  void Abandon(const Capture& capture);
   // The next of the buckets that were dirty at the capture, as they were then.
   std::vector<DirtyBucket> TakeCaptured(std::size_t limit);
   // The next of those that are dirty now, oldest first.
@@ -205,6 +221,26 @@ class Tree {
   void Moved(std::span<const PageHandle> from, std::span<const PageAddress> to);
 
  private:
+  // What only a rollback needs of the tree before a version. The pages that it names stay on the
+  // disk, since only a checkpoint of that version or a later one can free them.
+  struct Reversal {
+    struct OldBucket {
+      Place place;
+      PageAddress page;
+      NodeId node;
+      std::uint32_t entry_count;
+      std::size_t delta_end;
+    };
+    Tip tip;
+    std::uint64_t key_count = 0;
+    std::size_t node_count = 0;
+    std::vector<OldBucket> buckets;
+    std::string deltas;
+    std::vector<Revision::Tier> tiers;
+    std::string tier_chains;
+
+    std::size_t memory_bytes() const;
+  };
   // What a version replaced.
   struct Undo {
     Version version;
@@ -212,8 +248,13 @@ class Tree {
     OldEntries entries;
     std::vector<std::pair<std::uint64_t, BucketRef>> split_buckets;  // By their places' bits.
     std::size_t memory_bytes = 0;
+    std::unique_ptr<Reversal> reversal;  // Until the version is committed.
+
+    // The bucket as it was before this version, if this split it.
+    BucketRef BucketSplitAt(const Place& place) const;
   };
   class RecentCursor;
+  struct Touch;
 
   class [[nodiscard]] BothLocks {
    public:
@@ -252,6 +293,11 @@ class Tree {
   // A whole bucket whose delta would pass this gets a new page instead.
   std::size_t DeltaLimit() const;
 
+  std::unique_ptr<Reversal> ReversalOf(std::span<const Target> targets,
+                                       const Revision& revision) const;
+  // What later versions did to the buckets of this one, by node id and then oldest first.
+  std::vector<Touch> TouchesAfter(Version version) const;
+
   // This needs the readers' lock, which alone guards the cache's pins and counts of reads.
   void CountRead(const Node& node);
 
@@ -265,6 +311,10 @@ class Tree {
   void Graft(const Split& split);
   void Take(std::deque<NodeId>& ids, Standing::Writing from, std::size_t limit,
             std::vector<DirtyBucket>& taken);
+  void RewindNodes(const Undo& undo);
+  // The touches are all of one bucket. `loaded` is null unless it was needed.
+  void RewindBucket(std::span<const Touch> touches, const Bucket* loaded);
+  void DropNodesFrom(NodeId end);
   // Returns those that it ends.
   std::vector<Undo> KeepRecent(Undo undo, bool can_undo, Version committed);
 

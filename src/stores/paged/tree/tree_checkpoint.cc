@@ -59,10 +59,26 @@ Capture Tree::CaptureCheckpoint(NodeId begin, NodeId end) {
     cache_.StandingOf(node).writing = Standing::Writing::kCaptured;
     captured_.push_back(id);
   }
-  changed_.clear();
+  capture.changed.swap(changed_);
+  capture.changed_buckets = std::exchange(changed_buckets_, 0);
+  capture.changed_bytes = std::exchange(changed_bytes_, 0);
   dirty_.clear();
-  changed_buckets_ = changed_bytes_ = 0;
   return capture;
+}
+
+void Tree::Abandon(const Capture& capture) {
+  const BothLocks locks(*this);
+  freed_.insert(freed_.end(), capture.freed.begin(), capture.freed.end());
+  changed_buckets_ += capture.changed_buckets;
+  changed_bytes_ += capture.changed_bytes;
+  for (const NodeId id : capture.changed) {
+    MarkChanged(id);
+    if (!nodes_.IsDirty(nodes_[id])) continue;
+    cache_.StandingOf(nodes_[id]).writing = Standing::Writing::kNo;
+    dirty_.push_back(id);
+  }
+  captured_.clear();
+  rescued_.clear();
 }
 
 DirtyBucket Tree::CopyDirty(NodeId id) const {

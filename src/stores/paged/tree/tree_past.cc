@@ -52,7 +52,7 @@ class Tree::RecentCursor {
   RecentBucket BucketFor(std::uint64_t top) const {
     RecentBucket recent{.later = {.tree = &tree_, .place = place_}};
     for (const Trail& trail : trails_) {
-      recent.later.bucket = BucketSplitBy(*trail.undo);
+      recent.later.bucket = trail.undo->BucketSplitAt(place_);
       if (recent.later.bucket != nullptr) return recent;
       recent.old_entries.append(trail.undo->entries.Between(place_.bits, place_.last()));
     }
@@ -81,19 +81,17 @@ class Tree::RecentCursor {
 
   const Node& node() const { return tree_.nodes_[id_]; }
 
-  // This bucket as it was before that version, if that split it.
-  BucketRef BucketSplitBy(const Undo& undo) const {
-    const auto found = std::ranges::partition_point(
-        undo.split_buckets, [&](const auto& one) { return one.first < place_.bits; });
-    return found != undo.split_buckets.end() && found->first == place_.bits ? found->second
-                                                                            : nullptr;
-  }
-
   Tree& tree_;
   NodeId id_ = kRootNode;
   Place place_;
   std::vector<Trail> trails_;  // Oldest first.
 };
+
+BucketRef Tree::Undo::BucketSplitAt(const Place& place) const {
+  const auto found = std::ranges::partition_point(
+      split_buckets, [&](const auto& one) { return one.first < place.bits; });
+  return found != split_buckets.end() && found->first == place.bits ? found->second : nullptr;
+}
 
 bool Tree::IsRecent(Version version) const {
   return version <= tip_.version && Number(tip_.version) - Number(version) <= recent_.size();

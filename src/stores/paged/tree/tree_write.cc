@@ -25,6 +25,10 @@ void Tree::Publish(Located located, Revision revision, const Tip& tip, Version c
   Undo undo{tip.version, std::move(revision.edits), std::move(revision.rewritten.old_entries)};
   undo.memory_bytes =
       sizeof(Undo) + undo.edits.capacity() * sizeof(Edit) + undo.entries.memory_bytes();
+  if (revision.can_undo && tip.version > committed) {
+    undo.reversal = ReversalOf(targets, revision);
+    undo.memory_bytes += undo.reversal->memory_bytes();
+  }
 
   std::unique_lock lock(mutex_);
   auto split = revision.splits.begin();
@@ -75,6 +79,12 @@ void Tree::Publish(Located located, Revision revision, const Tip& tip, Version c
 std::vector<Tree::Undo> Tree::KeepRecent(Undo undo, bool can_undo, Version committed) {
   recent_bytes_ += undo.memory_bytes;
   recent_.push_back(std::move(undo));
+  for (Undo& one : recent_) {
+    if (one.version > committed || one.reversal == nullptr) continue;
+    const std::size_t freed_bytes = std::exchange(one.reversal, nullptr)->memory_bytes();
+    one.memory_bytes -= freed_bytes;
+    recent_bytes_ -= freed_bytes;
+  }
   const auto oldest_must_go = [&] {
     if (!can_undo) return true;
     // The version before the committed one stays too, for readers that began just before a commit.
