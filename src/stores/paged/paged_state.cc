@@ -80,6 +80,7 @@ class PagedState final : public State {
             .At({.store = shards_[i]->name()});
       }
     }
+    TF_TRY(EachShard([&](std::size_t index) { return shards_[index]->MergeBuckets(); }));
     Start(floor, version, stored);
     return stored.root();
   }
@@ -616,6 +617,17 @@ class PagedState final : public State {
 
   // Says whether there was anything worth doing.
   Result<bool> Prune(std::size_t index) {
+    TF_ASSIGN(const bool rebased, Rebase(index));
+    bool swept = false;
+    const auto checkpoint = [&] {
+      swept = true;
+      return checkpointer_->AwaitAnother(index);
+    };
+    TF_TRY(shards_[index]->ForgetDeletedKeys(checkpoint, interrupted_));
+    return rebased || swept;
+  }
+
+  Result<bool> Rebase(std::size_t index) {
     Shard& shard = *shards_[index];
     TF_TRY(shard.DropBelowBase());
     TF_ASSIGN(bool worth, shard.WorthRebasing(floor_));

@@ -42,12 +42,15 @@ class Shard final : public LogStore {
   struct Memory {
     Memory(const Place& place, FileFamily page_family, FileFamily checkpoint_family,
            std::size_t tree_bytes, const Tuning& tuning);
+    // Adds the next buckets from the left to a new tree. Without pages they are dirty.
+    Status Plant(std::span<const BucketBody> bodies, bool write_pages);
 
     PageFiles pages;
     Tree tree;
     Checkpoints checkpoints;
     std::shared_ptr<const Base> base;  // Guarded by its shard's base_mutex_.
     bool warmed = false;
+    std::optional<std::uint64_t> next_to_forget;  // The top at which that sweep goes on.
   };
 
   // `options` must outlive the shard.
@@ -126,6 +129,15 @@ class Shard final : public LogStore {
   // Removes older bases, and the log before this one.
   Status DropBelowBase();
 
+  // Shrinking after a mass delete, in checkpoint/shrinking.cc. Each does nothing unless that pays.
+
+  // For the pruning thread. Takes the keys that were deleted before the base out of the pages.
+  // `checkpoint` says whether it has made one. If not, the next call goes on with the work.
+  Status ForgetDeletedKeys(const std::function<Result<bool>()>& checkpoint,
+                           const std::atomic<bool>& interrupted);
+  // Follows Resume, and replaces the tree with one whose sparse buckets are merged.
+  Status MergeBuckets();
+
  private:
   PageFiles& page_files() const { return memory_->pages; }
   void SetBase(std::shared_ptr<const Base> base);
@@ -153,6 +165,10 @@ class Shard final : public LogStore {
   // Where the lot of these ascending tops that starts at `begin` ends. It divides no bucket.
   std::size_t EndOfLot(std::span<const std::uint64_t> tops, std::size_t begin);
   Status ReplaySplit(const Record& split);
+  Result<bool> HasMuchToForget(std::uint64_t forget_before);
+  Result<bool> HasRoomForNewPages(std::size_t shard_count) const;
+  bool IsWorthMerging(std::uint64_t logged_from);
+  Result<Checkpoints::Draft> WriteMerged(std::uint64_t logged_from, Memory& merged);
   // In repair/page_repair.cc. The tree is at its checkpoint.
   Result<std::vector<BucketHandle>> FindDamagedPages();
   Status MendPages();
@@ -173,6 +189,7 @@ class Shard final : public LogStore {
   std::uint64_t replayed_versions_ = 0;
   std::uint64_t most_dirty_bytes_ = UINT64_MAX;
   bool dropped_below_base_ = false;
+  std::uint64_t sampled_for_ = 0;  // The position of the base, when HasMuchToForget last looked.
 
   mutable std::mutex base_mutex_;
   BlockingMutex mend_mutex_{*options_.runtime};

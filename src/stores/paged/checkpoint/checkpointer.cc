@@ -130,6 +130,22 @@ void Checkpointer::RequestAnother(std::size_t shard) {
   work_offered_->NotifyOne();
 }
 
+Result<bool> Checkpointer::AwaitAnother(std::size_t shard) {
+  Standing& standing = standings_[shard];
+  std::unique_lock lock(mutex_);
+  const auto done = [&, earlier = standing.begun_checkpoints] {
+    return stopping_ || !error_.ok() || standing.ended_checkpoints > earlier;
+  };
+  standing.requested = true;
+  work_offered_->NotifyOne();
+  for (Version seen = committed_;
+       !progressed_->WaitUntil(lock, runtime_.Now() + kRequestPatience, done); seen = committed_) {
+    if (!awaited_.empty() && committed_ == seen) return false;
+  }
+  TF_TRY(error_);
+  return !stopping_;
+}
+
 Status Checkpointer::WriteDirty(std::size_t shard) {
   Standing& standing = standings_[shard];
   std::unique_lock lock(mutex_);
@@ -155,6 +171,7 @@ void Checkpointer::Work() {
     const std::size_t index = last_chosen_ = due ? *due : *ChooseCrowded();
     standings_[index].busy = true;
     standings_[index].requested = false;
+    if (due) ++standings_[index].begun_checkpoints;
     ++busy_threads_;
     if (HasWork()) work_offered_->NotifyOne();
     lock.unlock();
@@ -163,6 +180,7 @@ void Checkpointer::Work() {
     lock.lock();
     if (error_.ok()) error_ = shard.Blame(outcome).During("checkpointing");
     standings_[index].busy = false;
+    if (due) ++standings_[index].ended_checkpoints;
     Assess(index);
     --busy_threads_;
     progressed_->NotifyAll();

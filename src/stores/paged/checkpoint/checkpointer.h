@@ -40,6 +40,8 @@ class Checkpointer {
   Status Request(std::size_t shard, Version version);
   // The same even if no version has been applied since the last. It does not wait.
   void RequestAnother(std::size_t shard);
+  // The same, but it waits. It gives up, and returns false, if that needs a commit that is slow.
+  Result<bool> AwaitAnother(std::size_t shard);
   // Writes the shard's dirty buckets early, on this thread, unless its checkpoint is waiting for a
   // commit. That one has just written them.
   Status WriteDirty(std::size_t shard);
@@ -51,6 +53,8 @@ class Checkpointer {
     bool crowded = false;  // Its pages should be written early.
     bool busy = false;
     bool awaits_commit = false;
+    std::uint64_t begun_checkpoints = 0;
+    std::uint64_t ended_checkpoints = 0;
   };
 
   void Work();

@@ -116,6 +116,10 @@ void Checkpoints::StartAt(const Tip& tip) {
   durable_ = tip;
 }
 
+void Checkpoints::Succeed(const Checkpoints& other) {
+  if (!other.files_.empty()) first_number_ = other.files_.back().number + 1;
+}
+
 Status Checkpoints::Clean(std::uint64_t budget_bytes, const std::atomic<bool>& stopping) {
   const FileSet files = pages_.ChooseForCleaning(budget_bytes);
   if (files.none()) return {};
@@ -212,7 +216,7 @@ Result<Checkpoints::Draft> Checkpoints::WriteSlice(std::size_t least_nodes,
 Status Checkpoints::Publish(const Draft& draft) {
   const Capture& capture = draft.capture;
   std::deque<Stored> files = files_;
-  const std::uint64_t number = files.empty() ? 0 : files.back().number + 1;
+  const std::uint64_t number = files.empty() ? first_number_ : files.back().number + 1;
   files.push_back({number, sweep_, capture.nodes.size()});
   while (files.size() > 1 && IsWholeLap(files[1].sweep, draft.next_sweep)) files.pop_front();
   const std::uint64_t oldest = files.front().number;

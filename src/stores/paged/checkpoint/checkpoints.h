@@ -38,6 +38,8 @@ class Checkpoints {
   Status RemoveLeftovers();
   // Says that the tree was built from a base, and needs no checkpoint to get back to `tip`.
   void StartAt(const Tip& tip);
+  // Makes the first checkpoint of this tree replace all those of another, in the same files.
+  void Succeed(const Checkpoints& other);
 
   // Where a slice starts: how many laps are complete, and the node.
   struct Sweep {
@@ -89,6 +91,7 @@ class Checkpoints {
   const std::size_t least_slice_nodes_;
   const std::size_t least_early_bytes_;
   Sweep sweep_;
+  std::uint64_t first_number_ = 0;
 
   mutable std::mutex mutex_;
   std::deque<Stored> files_;  // Changes under mutex_. Those that recovery needs, oldest first.

@@ -222,6 +222,10 @@ std::vector<std::size_t> PageFiles::Unused() const {
 }
 
 Status PageFiles::RemoveUnused() {
+  // The next write would leave it too, but an idle shard makes none.
+  if (current_ != nullptr && !bytes_unsynced_ && current_->size_bytes >= FileTargetBytes()) {
+    current_ = nullptr;
+  }
   // The names need no sync: a file that comes back holds no live page, and goes again.
   for (const std::size_t number : Unused()) {
     TF_TRY(family_.disk().Remove(family_.PathOf(number)));

@@ -68,6 +68,7 @@ class PageFiles {
   // Opens the files that exist. None of them is written to again.
   Status Open();
   Status RemoveAll();
+  const FileFamily& family() const { return family_; }
   bool Holds(std::string_view path) const { return family_.Holds(path); }
 
   // The address must have been counted or written, and not freed.

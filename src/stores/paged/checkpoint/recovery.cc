@@ -118,6 +118,26 @@ Status Shard::ScanOrigin(const std::shared_ptr<const Base>& source, const Tip& o
   return visit(entries, positions);
 }
 
+Status Shard::Memory::Plant(std::span<const BucketBody> bodies, bool write_pages) {
+  TF_ASSIGN(std::vector<HashedBucket> buckets, MakeBuckets(bodies));
+
+  std::vector<PageFiles::Page> written;
+  std::vector<std::string> packed(bodies.size());
+  for (std::size_t i = 0; i < bodies.size(); ++i) {
+    if (write_pages) packed[i] = PackBody(bodies[i].bytes);
+    written.push_back({tree.Prepare(bodies[i].place), packed[i], /*packed=*/true});
+  }
+  std::vector<PageAddress> addresses(written.size());
+  if (write_pages) {
+    TF_ASSIGN(addresses, pages.Write(written));
+  }
+  for (std::size_t i = 0; i < written.size(); ++i) {
+    write_pages ? tree.Plant(written[i].node, buckets[i].root, addresses[i])
+                : tree.Plant(written[i].node, buckets[i]);
+  }
+  return {};
+}
+
 Status Shard::Build(std::string& outline, Version version) {
   const std::shared_ptr<const Base> source = base();
   const Tip origin = OriginOver(*source);
@@ -142,24 +162,8 @@ Status Shard::Build(std::string& outline, Version version) {
   outline.clear();
 
   const auto plant = [&](std::span<const BucketBody> bodies) -> Status {
-    TF_ASSIGN(std::vector<HashedBucket> buckets, MakeBuckets(bodies));
-
-    std::vector<PageFiles::Page> pages;
-    std::vector<std::string> packed(bodies.size());
-    for (std::size_t i = 0; i < bodies.size(); ++i) {
-      if (write_pages) packed[i] = PackBody(bodies[i].bytes);
-      pages.push_back({tree().Prepare(bodies[i].place), packed[i], /*packed=*/true});
-      PutByte(outline, bodies[i].place.depth);
-    }
-    std::vector<PageAddress> addresses(pages.size());
-    if (write_pages) {
-      TF_ASSIGN(addresses, page_files().Write(pages));
-    }
-    for (std::size_t i = 0; i < pages.size(); ++i) {
-      write_pages ? tree().Plant(pages[i].node, buckets[i].root, addresses[i])
-                  : tree().Plant(pages[i].node, buckets[i]);
-    }
-    return {};
+    for (const BucketBody& body : bodies) PutByte(outline, body.place.depth);
+    return memory_->Plant(bodies, write_pages);
   };
   BucketCutter cutter(place_, std::move(places), options_.tuning.bucket_keys, std::move(shape));
   std::uint64_t key_count = 0;

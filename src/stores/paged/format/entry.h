@@ -64,6 +64,9 @@ struct EntryView {
   Entry::Form form = Entry::Form::kDeleted;
 
   bool present() const { return form != Entry::Form::kDeleted; }
+  bool IsForgotten(std::uint64_t forget_before) const {
+    return !present() && HeadOf(chain) < forget_before;
+  }
   Entry ToEntry() const;
 };
 

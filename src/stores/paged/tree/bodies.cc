@@ -112,6 +112,30 @@ Result<std::vector<PlacedBucket>> SplitBucket(const Bucket& bucket, const Place&
   return parts;
 }
 
+BucketRef WithoutForgotten(const Bucket& bucket, std::uint64_t forget_before) {
+  std::vector<CellPatch> patches;
+  std::vector<EntryView> entries;
+  std::string bytes;
+  std::size_t entry_count = 0;
+  for (Cell cell(bucket);; cell.Next()) {
+    const std::size_t begin = bytes.size();
+    entries.clear();
+    TF_CHECK(cell.held() && ViewEntries(cell.entries(), entries));
+    for (const EntryView& entry : entries) {
+      if (entry.IsForgotten(forget_before)) continue;
+      bytes.append(entry.encoded);
+      ++entry_count;
+    }
+    CellPatch& patch = patches.emplace_back();
+    patch.Aim(bucket, cell);
+    patch.subtree = {cell.hash(), cell.shape()};
+    patch.new_bytes = bytes.size() - begin;
+    if (cell.last()) break;
+  }
+  if (entry_count == bucket.entry_count) return nullptr;
+  return BucketPatch{patches, bytes, {}, entry_count}.ApplyToCopy(bucket);
+}
+
 BucketRef WithOldEntries(const Bucket& bucket, std::string_view old_entries,
                          std::string_view delta) {
   std::vector<Entry> sorted = KeyedEntries(old_entries);

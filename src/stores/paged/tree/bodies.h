@@ -28,6 +28,10 @@ struct PlacedBucket {
 Result<std::vector<PlacedBucket>> SplitBucket(const Bucket& bucket, const Place& place,
                                               std::string_view outline);
 
+// A whole bucket without its delta, and without the keys that were deleted before this position.
+// It is null if there are none of those.
+BucketRef WithoutForgotten(const Bucket& bucket, std::uint64_t forget_before);
+
 // The bucket with these entries put back, and this delta. It is null unless it holds their cells.
 // They lie end to end in any order, and the first of each key counts. A deleted one with no history
 // stands for none.

@@ -145,6 +145,16 @@ std::string& Nodes::MutableChain(Node& tier) {
   return chains_[detail.location];
 }
 
+void Nodes::CopyHistory(NodeId id, const Nodes& other, NodeId other_id) {
+  Node& node = nodes_[id];
+  if (!node.inner) return;
+  const Node& source = other[other_id];
+  TF_CHECK(source.inner);
+  SetSplitPosition(node, other.SplitPosition(source));
+  if (!other.ChainOf(source).empty()) MutableChain(node) = other.ChainOf(source);
+  for (const bool right : {false, true}) CopyHistory(node.child(right), other, source.child(right));
+}
+
 bool Nodes::KeepsHash(const Node& inner, std::size_t depth) const {
   const auto has_inner_child = [&](const Node& node) {
     return node.inner && (nodes_[node.child(false)].inner || nodes_[node.child(true)].inner);

@@ -1,7 +1,7 @@
 #pragma once
 
-// The tree above a shard's buckets, which is all in memory. Buckets split and never merge, so a
-// node keeps its id once its version is committed. For each bucket there are
+// The tree above a shard's buckets, which is all in memory. Buckets merge only into a new tree, so
+// a node keeps its id once its version is committed. For each bucket there are
 //
 //   16 bytes   two nodes, which are all that a search reads
 //   40 bytes   its root and its page
@@ -107,6 +107,8 @@ class Nodes {
     return chains_[details_[tier.detail].location];
   }
   std::string& MutableChain(Node& tier);
+  // Gives each inner node at or under `id` the split position and the chain of its like in `other`.
+  void CopyHistory(NodeId id, const Nodes& other, NodeId other_id);
 
   // Computes every inner hash that is to be kept at or under `top`, which lies `depth` levels down.
   // Returns how many nodes are there, or kCorrupt if they are not a tree.

@@ -158,7 +158,7 @@ class Rewriter {
   void Keep(const EntryView& entry) {
     if (entry.present()) {
       plan_.AddLeaf(*entry.key_hash, *entry.value_hash);
-    } else if (!target_->keeps_page && HeadOf(entry.chain) < job_.forget_before) {
+    } else if (!target_->keeps_page && entry.IsForgotten(job_.forget_before)) {
       --entry_count_;
       return;
     }

@@ -167,6 +167,18 @@ class Tree {
   // those that have only changed, it returns handles of the tip, with the same buckets.
   std::vector<BucketHandle> ReplacePages(std::span<const BucketHandle> handles);
 
+  // Shrinking after a mass delete.
+
+  // Makes each of these whole buckets dirty without the keys that were deleted before this
+  // position. It passes over those that have none, and those that the handle no longer shows.
+  void Forget(std::span<const BucketHandle> handles, std::uint64_t forget_before);
+  // Gives the memory that the cache no longer uses back to the kernel.
+  void ReleaseFreeMemory();
+  // Whether the log from this position on splits this inner node, or has a tier record of it.
+  bool IsLoggedFrom(const Place& place, std::uint64_t position) const;
+  // For a new tree, whose inner nodes are all inner in the other. Takes their splits and chains.
+  void CopyHistory(const Tree& other);
+
   // For the writer.
 
   // The hashes are as for Reserve. Returns nothing if one of their buckets must be loaded first.
@@ -306,6 +318,8 @@ class Tree {
   void MarkChanged(NodeId id);
   void Vacate(NodeId id);
   void MarkDirty(NodeId id, bool was_dirty);
+  // The bucket is whole, and has the root that the node has.
+  void ReplaceWithDirty(NodeId id, const Bucket& bucket);
   void PutDirty(NodeId id, const HashedBucket& bucket);
   void Patch(const Target& target, const BucketPatch& patch);
   void Graft(const Split& split);

@@ -168,13 +168,11 @@ void Tree::RewindBucket(std::span<const Touch> touches, const Bucket* loaded) {
   const BucketRef bucket =
       later != nullptr ? WithOldEntries(*later, old_entries, first.old_delta) : nullptr;
 
-  const bool is_dirty = nodes_.IsDirty(node) && node.has_cells;
-  Vacate(first.node);
   if (first.was_dirty()) {
     TF_CHECK(bucket != nullptr && bucket->whole != 0);
-    cache_.Put(first.node, *bucket);
-    return MarkDirty(first.node, is_dirty);
+    return ReplaceWithDirty(first.node, *bucket);
   }
+  Vacate(first.node);
   nodes_.SetPage(node, first.old->page);
   // With fewer entries it has forgotten some deleted keys that the page still has.
   if (bucket != nullptr && bucket->entry_count == first.old->entry_count) {

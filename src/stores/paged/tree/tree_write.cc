@@ -145,6 +145,13 @@ void Tree::MarkDirty(NodeId id, bool was_dirty) {
   MarkChanged(id);
 }
 
+void Tree::ReplaceWithDirty(NodeId id, const Bucket& bucket) {
+  const bool was_dirty = nodes_.IsDirty(nodes_[id]) && nodes_[id].has_cells;
+  Vacate(id);
+  cache_.Put(id, bucket);
+  MarkDirty(id, was_dirty);
+}
+
 void Tree::PutDirty(NodeId id, const HashedBucket& bucket) {
   Vacate(id);
   nodes_.SetSubtree(nodes_[id], bucket.root);
