@@ -31,8 +31,8 @@ class StoresSynced {
 enum class Access : std::uint8_t { kReadOnly, kWritable };
 
 // The seven stores, as the one list of 22 writers that drives commit, cut, repair and reports.
-// Destroying it drains the stores' background work and drops every cache, which is all that a
-// rollback has to undo in memory. Thread rules are those of Store.
+// Destroying it drains the stores' background work and drops every cache that the state has not
+// bequeathed. Thread rules are those of Store.
 class StoreSet {
  public:
   // Writes nothing. The site must outlive the result.

@@ -6,8 +6,9 @@
 #include "disk/files.h"
 #include "disk/memory_disk.h"
 #include "state/paged_rig.h"
-#include "stores/paged/checkpoint/checkpoints.h"
+#include "stores/paged/cache/page_reader.h"
 #include "stores/paged/paged_state.h"
+#include "stores/paged/shard.h"
 #include "support/sim_runtime.h"
 #include "support/sweep.h"
 
@@ -188,6 +189,49 @@ TEST(Shrinking, CommitsGoOnBesideTheSweep) {
       pair.ExpectSameHistory();
     });
   }
+}
+
+// These stop the sweep between its steps, at a bucket that has a page and deleted keys.
+class SweptBucket : public testing::Test {
+ protected:
+  static void Run(const std::function<void(Pair&, paged::Tree&)>& body) {
+    Pair::Run(0, [&](Pair& pair) {
+      auto& shard = static_cast<paged::Shard&>(*pair.subject.state().stores()[1]);
+      ASSERT_OK(pair.subject.state().PrepareHorizon(pair.subject.tip()));
+      shard.tree().EmptyCache();
+      body(pair, shard.tree());
+    });
+  }
+
+  static paged::BucketHandle Load(Pair& pair, paged::Tree& tree,
+                                  const std::string& key = Keys()[0]) {
+    paged::BucketHandle handle = tree.WholeBucketOf(ModelSha256(key).top());
+    EXPECT_OK(LoadBuckets(*pair.disk, std::span(&handle, 1), {.cache = false}));
+    return handle;
+  }
+};
+
+TEST_F(SweptBucket, KeepsAChangeThatCameAfterItWasRead) {
+  Run([](Pair& pair, paged::Tree& tree) {
+    for (const std::string& key : std::span(Keys()).first(20)) {
+      const paged::BucketHandle stale = Load(pair, tree, key);
+      ASSERT_NO_FATAL_FAILURE(pair.Commit({{key, "new"}}));
+      tree.EmptyCache();
+      tree.Forget({&stale, 1}, UINT64_MAX);
+      EXPECT_EQ(pair.subject.state().ReadTip(HashesOf({key}))->front(), "new");
+    }
+  });
+}
+
+TEST_F(SweptBucket, AgreesWithItsPageAfterARollback) {
+  Run([](Pair& pair, paged::Tree& tree) {
+    const paged::BucketHandle before = Load(pair, tree);
+    ASSERT_OK(pair.subject.Apply(BlockOf({{Keys()[0], "dropped"}})));
+    tree.Forget({&before, 1}, UINT64_MAX);
+    ASSERT_LT(Load(pair, tree).bucket->entry_count, before.bucket->entry_count);
+    ASSERT_TRUE(*pair.subject.RollBack());
+    EXPECT_EQ(Load(pair, tree).bucket->body(), before.bucket->body());
+  });
 }
 
 class ShrinkingSweep : public testing::TestWithParam<std::tuple<Fault::Kind, std::string>> {};

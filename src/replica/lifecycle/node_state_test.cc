@@ -164,6 +164,15 @@ TEST(NodeState, Lag) {
   });
 }
 
+TEST(NodeState, OnlyReplacedBlocksKeepTheCache) {
+  const auto keeps_cache = [](const Event& event) {
+    const NodeState recovering = Step(state::Serving{}, event, Behind(0)).next;
+    return std::get<action::Recover>(Step(recovering, kTick, Behind(0)).actions.at(0)).keeps_cache;
+  };
+  EXPECT_TRUE(keeps_cache(event::BlocksReplaced{}));
+  EXPECT_FALSE(keeps_cache(event::CommitFailed{Failure(Code::kIo)}));
+}
+
 TEST(NodeState, FailuresAndDamage) {
   const state::Recovering recovering;
   const state::Recovering blocked{.damaged = Damaged::kPastCommitting};

@@ -28,7 +28,7 @@ constexpr std::size_t kBucketsPerMergedBucket = 3;
 // Sealing takes its marks from the first tier.
 constexpr std::size_t kDeepestUnmerged = kShardBits + kTierLevels;
 
-// The next few buckets from `first`, which it moves past them. It is empty after the shard's last.
+// The next few buckets from `first`, which it moves past them, or clears after the shard's last.
 std::vector<BucketHandle> NextBuckets(Shard& shard, std::optional<std::uint64_t>& first) {
   std::vector<BucketHandle> handles;
   const std::uint64_t last = shard.place().last();
