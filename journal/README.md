@@ -17,6 +17,8 @@ each design decision, with the options that lost and their figures. Both record 
 - [Following the large case to the disk's limit](decisions/disk-limit.md)
 - [Opening a ledger with a billion accounts](decisions/opening-a-billion.md)
 - [Running a billion accounts](decisions/running-a-billion.md)
+- [Keeping the cache when prepared versions are dropped](decisions/keeping-the-cache.md)
+- [Getting space back after a mass delete](decisions/mass-delete.md)
 - [The commit's path outside the tree](decisions/commit-path.md)
 - [Hashing](decisions/hashing.md)
 - [Executing a block](decisions/execution.md)

@@ -83,6 +83,19 @@ So there is no figure for the main number with a sealer that keeps up. The likel
 The run that had a p99 of 1,333 ms was repeated once on a quiet machine, for 80 s. Its p99 was 14.5 ms and its slowest block took 23 ms, on 1.6 cores, while 6,468 of 8,000 versions were sealed.
 No block of the three final runs at the peak took over 28 ms either. The stall did not come back, so it was probably that machine's, which had four times as much work as cores. That is not proved.
 
+## Uniform traffic against the draft
+
+The draft of 0.3.2 was published at 51,500 uniform transfers a second, and this release at 38,300. These are single runs of 12 s on young large states, on a busy machine's tmpfs, so only the counts can be compared.
+
+| | Reads | Bytes written | Processor µs |
+|---|---|---|---|
+| The draft, with 137 MiB more than a validator has | 1.92 | 1,092 | 100 |
+| The draft's next run, with a validator's share | 2.02 | 1,390 | 161 |
+| This release, both runs | 1.90, 1.91 | 917, 962 | 68, 69 |
+
+So a transfer costs no more than it did. I guessed that the scan for hot keys added reads after only 4 s of warm-up, but that gave 1.99 against 1.97 after 60 s.
+The two published runs were on different disks, of 140,000 to 188,000 and 135,000 to 169,000 reads a second, and only the later had a sealer. Those are the likely causes. It takes both builds on one quiet disk to prove it.
+
 ## What is left
 
 - Hashing is now 17% of the large case, the kernel 18%, zstd 8% and the allocator 5%. No other function of ours is above 2%.

@@ -39,7 +39,7 @@ One start of 100 million IBANs took 3.2 s, where hex names take 1.0, and I did n
 
 ## Dropping prepared versions
 
-This is still a recovery, so it should cost what a start does. With 100 million accounts a start took 1.0 s. In the next 3 s the node held 15,000 a second at a p99 of 91 ms, or ran at 92,000 flat out. Neither design below was built.
+This is still a recovery, so it should cost what a start does. With 100 million accounts a start took 1.0 s. In the next 3 s the node held 15,000 a second at a p99 of 91 ms, or ran at 92,000 flat out. The second design below was [built later](keeping-the-cache.md).
 
 - **Hand the old cache to the new tree.** Recovery stays the one path, but the pause grows by the copying, and the cache takes the memory that replay needs.
 - **Undo in place.** Only this can reach 100 ms. Undo records lack the tiers' chains and the old deltas, nodes cannot unsplit, and early pages may already hold the dropped versions. An I/O error would still need a full recovery (C4).
@@ -47,4 +47,4 @@ This is still a recovery, so it should cost what a start does. With 100 million 
 ## A mass delete
 
 The base comes back, but pages do not. In a throwaway test, deleting all of 20,000 numbered accounts and pruning shrank the base from 527 to 5 KB. Page files **grew** from 131 to 1,143 KB, since a deleted key keeps its 32-byte hash.
-That goes only when its bucket gets a new page after the base has passed it, so untouched buckets keep theirs. Deleted keys count towards splits, which are logged, so a sweep or a merge of buckets must be logged too. That needs a new format, and was not built.
+That goes only when its bucket gets a new page after the base has passed it, so untouched buckets keep theirs. Deleted keys count towards splits, which are logged, so a sweep or a merge of buckets must be logged too. That seemed to need a new format, but [did not](mass-delete.md).
