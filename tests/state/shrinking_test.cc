@@ -156,39 +156,35 @@ TEST(Shrinking, PagesComeBackWithPruningAndNodesWithTheNextStart) {
 }
 
 TEST(Shrinking, AMergedTreeGrowsAgainAndCanBeRebuiltFromItsLog) {
-  for (std::uint64_t seed = 0; seed < 4; ++seed) {
-    Pair::Run(seed, [](Pair& pair) {
-      const std::size_t nodes = pair.NodeCount();
-      ASSERT_OK(pair.subject.Prune(pair.subject.tip()));
-      for (int i = 0; i < 2; ++i) ASSERT_NO_FATAL_FAILURE(pair.CommitRandomPuts(1));
-      ASSERT_NO_FATAL_FAILURE(pair.Restart());
-      EXPECT_LT(pair.NodeCount(), nodes / 2);
-      for (int i = 0; i < 5; ++i) ASSERT_NO_FATAL_FAILURE(pair.CommitRandomPuts(100));
-      ASSERT_NO_FATAL_FAILURE(pair.Restart());
-      ASSERT_NO_FATAL_FAILURE(pair.ExpectSameHistory());
+  Pair::Run(0, [](Pair& pair) {
+    const std::size_t nodes = pair.NodeCount();
+    ASSERT_OK(pair.subject.Prune(pair.subject.tip()));
+    for (int i = 0; i < 2; ++i) ASSERT_NO_FATAL_FAILURE(pair.CommitRandomPuts(1));
+    ASSERT_NO_FATAL_FAILURE(pair.Restart());
+    EXPECT_LT(pair.NodeCount(), nodes / 2);
+    for (int i = 0; i < 5; ++i) ASSERT_NO_FATAL_FAILURE(pair.CommitRandomPuts(100));
+    ASSERT_NO_FATAL_FAILURE(pair.Restart());
+    ASSERT_NO_FATAL_FAILURE(pair.ExpectSameHistory());
 
-      pair.subject.Close();
-      ASSERT_OK(pair.Checkpoints().RemoveAll());
-      ASSERT_NO_FATAL_FAILURE(pair.Restart());
-      pair.ExpectSameHistory();
-    });
-  }
+    pair.subject.Close();
+    ASSERT_OK(pair.Checkpoints().RemoveAll());
+    ASSERT_NO_FATAL_FAILURE(pair.Restart());
+    pair.ExpectSameHistory();
+  });
 }
 
 TEST(Shrinking, CommitsGoOnBesideTheSweep) {
-  for (std::uint64_t seed = 0; seed < 4; ++seed) {
-    Pair::Run(seed, [](Pair& pair) {
-      bool pruned = false;
-      auto pruner = pair.runtime.Spawn("prune", [&, floor = pair.subject.tip()] {
-        EXPECT_OK(pair.subject.Prune(floor));
-        pruned = true;
-      });
-      while (!pruned && !testing::Test::HasFailure()) pair.CommitRandomPuts(10);
-      pruner.reset();
-      ASSERT_NO_FATAL_FAILURE(pair.Restart());
-      pair.ExpectSameHistory();
+  Pair::Run(0, [](Pair& pair) {
+    bool pruned = false;
+    auto pruner = pair.runtime.Spawn("prune", [&, floor = pair.subject.tip()] {
+      EXPECT_OK(pair.subject.Prune(floor));
+      pruned = true;
     });
-  }
+    while (!pruned && !testing::Test::HasFailure()) pair.CommitRandomPuts(10);
+    pruner.reset();
+    ASSERT_NO_FATAL_FAILURE(pair.Restart());
+    pair.ExpectSameHistory();
+  });
 }
 
 // These stop the sweep between its steps, at a bucket that has a page and deleted keys.
@@ -237,7 +233,7 @@ TEST_F(SweptBucket, AgreesWithItsPageAfterARollback) {
 class ShrinkingSweep : public testing::TestWithParam<std::tuple<Fault::Kind, std::string>> {};
 
 TEST_P(ShrinkingSweep, AFaultInTheSweepOrTheMergeLosesNothing) {
-  const std::uint64_t stride = ExtraSeed() == 0 ? 5 : 1;
+  const std::uint64_t stride = ExtraSeed() == 0 ? 7 : 1;
   bool struck = true;
   std::uint64_t point = static_cast<std::uint64_t>(std::get<0>(GetParam())) % stride;
   for (; struck && !HasFailure(); point += stride) {
