@@ -187,6 +187,46 @@ TEST(Shrinking, CommitsGoOnBesideTheSweep) {
   });
 }
 
+Fault FullDiskAt(std::string path) {
+  return {.operations = Operations::kCreate | Operations::kWrite,
+          .path = std::move(path),
+          .times = Fault::kForever,
+          .error = Code::kDiskFull};
+}
+
+TEST(Shrinking, ASweepThatCannotCheckpointHoldsNoPruningBack) {
+  Pair::Run(0, [](Pair& pair) {
+    ASSERT_OK(pair.subject.state().PrepareHorizon(pair.subject.tip()));
+    pair.disk->Inject(FullDiskAt("tree_00"));
+    EXPECT_OK(pair.subject.Prune(pair.subject.tip()));
+    EXPECT_GT(pair.disk->tally().struck, 0);
+    ASSERT_NO_FATAL_FAILURE(pair.Restart());
+    pair.ExpectSameHistory();
+  });
+}
+
+// A quota, or a lack of inodes, does not show in the free space.
+TEST(Shrinking, AMergeThatFillsTheDiskStopsNoStart) {
+  Pair::Run(0, [](Pair& pair) {
+    ASSERT_OK(pair.subject.Prune(pair.subject.tip()));
+    const std::size_t nodes = pair.NodeCount();
+    const std::size_t bytes = pair.PageBytes();
+    for (const char* path : {"state_00/pages_", "state_00/base_index_", "tree_00"}) {
+      SCOPED_TRACE(path);
+      pair.disk->ClearFaults();
+      pair.disk->Inject(FullDiskAt(path));
+      ASSERT_OK(pair.subject.Recover());
+      EXPECT_EQ(pair.NodeCount(), nodes);
+      EXPECT_LE(pair.PageBytes(), bytes);
+      ASSERT_NO_FATAL_FAILURE(pair.ExpectSameHistory());
+    }
+    pair.disk->CutPower();
+    ASSERT_NO_FATAL_FAILURE(pair.Restart());
+    EXPECT_LT(pair.NodeCount(), nodes / 3);
+    pair.ExpectSameHistory();
+  });
+}
+
 // These stop the sweep between its steps, at a bucket that has a page and deleted keys.
 class SweptBucket : public testing::Test {
  protected:

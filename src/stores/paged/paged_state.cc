@@ -619,9 +619,12 @@ class PagedState final : public State {
   Result<bool> Prune(std::size_t index) {
     TF_ASSIGN(const bool rebased, Rebase(index));
     bool swept = false;
-    const auto checkpoint = [&] {
+    const auto checkpoint = [&]() -> Result<bool> {
       swept = true;
-      return checkpointer_->AwaitAnother(index);
+      Result<bool> made = checkpointer_->AwaitAnother(index);
+      // Pruning the other shards is the way out of a full disk.
+      if (made.status().code() == Code::kDiskFull) return false;
+      return made;
     };
     TF_TRY(shards_[index]->ForgetDeletedKeys(checkpoint, interrupted_));
     return rebased || swept;

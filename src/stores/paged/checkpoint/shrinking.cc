@@ -205,13 +205,16 @@ Status Shard::MergeBuckets() {
   merged->checkpoints.Succeed(checkpoints());
   tree().EmptyCache();
   const Result<Checkpoints::Draft> draft = WriteMerged(logged_from, *merged);
+  const Status status = draft.ok() ? merged->checkpoints.Publish(*draft) : draft.status();
+  const bool is_published = merged->checkpoints.disk_bytes() > 0;
   // Neither may stop a start. Whoever needs a damaged page, or else the scrub, will report it.
-  if (draft.status().code() == Code::kCorrupt || draft.status().code() == Code::kDiskFull) {
+  if (!is_published && (status.code() == Code::kCorrupt || status.code() == Code::kDiskFull)) {
+    // The new checkpoint may have got its name, so it goes before its pages.
+    TF_TRY(checkpoints().RemoveLeftovers());
     return family.RemoveIf(
         [&](std::uint64_t number) { return !std::ranges::binary_search(old_files, number); });
   }
-  TF_TRY(draft.status());
-  TF_TRY(merged->checkpoints.Publish(*draft));
+  TF_TRY(status);
   memory_.swap(merged);
   SetBase(merged->base);
   return {};
