@@ -646,6 +646,25 @@ TEST(BadPages, AreMadeAgainByWhoeverMeetsThemWithNoRecovery) {
   }
 }
 
+TEST(BadPages, EmptyTheCacheAtTheNextRollback) {
+  CrashRig::Run(Options(1 + ExtraSeed()), [](CrashRig& rig) {
+    ASSERT_OK(Age(rig));
+    ASSERT_OK(rig.Open());
+    ASSERT_OK(rig.engine().Compact());
+    Spoils(kFolder, "pages_")(rig);
+    ASSERT_TRUE(ReadsBackWhole(rig));
+    ASSERT_OK(rig.Prepare(WideBlock("dropped")));
+    bool loaded = false;
+    rig.observe = [&](Operations operation, const std::string& path) {
+      loaded = loaded || (operation == Operations::kRead && path.find("/tree_") != path.npos);
+    };
+    ASSERT_OK(rig.Recover());
+    rig.observe = nullptr;
+    EXPECT_TRUE(loaded);
+    ExpectMended(rig);
+  });
+}
+
 struct MendingSweep : SweepTest {
   static void Run(Fault::Kind kind, const Harm& harm, bool takes_snapshots = true) {
     if ((kind != Fault::Kind::kPowerCut || GetParam() > 0) && ExtraSeed() == 0) {
