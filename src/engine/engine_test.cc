@@ -298,7 +298,10 @@ TEST(Engine, AReadOfTheTipBesideARollbackGetsAValueOrAnError) {
       EXPECT_TRUE(read.ok() ? read->front().has_value() : HasCode(read, Code::kNotReady));
     }
   });
-  for (int rollbacks = 0; rollbacks < 10; ++rollbacks) EXPECT_OK(ledger.engine->Abort());
+  for (int rollbacks = 0; rollbacks < 10; ++rollbacks) {
+    EXPECT_OK(ledger.engine->Abort());
+    EXPECT_OK(ledger.engine->Reload());
+  }
   done = true;
 }
 

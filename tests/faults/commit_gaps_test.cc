@@ -89,6 +89,33 @@ TEST(CommitGaps, Gap02_ASlowWriteCannotLandAfterTheRollback) {
   EXPECT_GT(step, 0);
 }
 
+TEST(CommitGaps, Gap02_NorAfterOneThatKeepsTheCache) {
+  for (const char* held : {".log", "pages_", "tree_"}) {
+    SCOPED_TRACE(held);
+    CrashRig::Run({.seed = 1 + ExtraSeed()}, [&](CrashRig& rig) {
+      ASSERT_OK(Booted(2)(rig));
+      const std::uint64_t struck = rig.disk().tally().struck;
+      rig.disk().Inject({.kind = Fault::Kind::kSlow,
+                         .operations = Operations::kWrite,
+                         .path = held,
+                         .delay = 1min});
+      for (int i = 0; rig.disk().tally().struck == struck; ++i) {
+        ASSERT_LT(i, 50);
+        if (i > 0) {
+          ASSERT_OK(rig.Commit(rig.model().tip()));
+        }
+        ASSERT_OK(rig.Prepare(WideBlock(std::to_string(i))));
+        rig.runtime().Sleep(1s);
+      }
+      ASSERT_OK(rig.Recover());
+      ASSERT_OK(rig.Commit(WideBlock("its replacement")));
+      rig.runtime().Sleep(2min);
+      rig.CheckContents();
+      rig.RecoverAndCheck();
+    });
+  }
+}
+
 struct CommitSweep : SweepTest {};
 INSTANTIATE_TEST_SUITE_P(Gaps, CommitSweep, AllSlices());
 
@@ -171,6 +198,12 @@ TEST(CommitGaps, Gap06_NoCacheOutlivesARollback) {
   CrashRig::Run({.seed = 1 + ExtraSeed()}, [](CrashRig& rig) {
     ASSERT_OK(Booted(3)(rig));
     for (const char* failing : {"state_05", "metadata", "merkle"}) {
+      // With no error the cache stays, and must lose just these versions.
+      ASSERT_OK(RunAhead(rig, 2));
+      ExpectTipMatches(rig);
+      ASSERT_OK(rig.Recover());
+      ExpectTipMatches(rig);
+
       ASSERT_OK(RunAhead(rig, 2));
       ExpectTipMatches(rig);
       ExpectEngineMatches(rig.engine(), rig.model());

@@ -70,7 +70,10 @@ TEST_P(SealingOnThreads, ReadsRaceMergesDeletionsAndRollbacks) {
       const Version version{tip + 1};
       TF_ASSIGN(const Header header, engine->Prepare(model.block(version).Executed()));
       TF_TRY(engine->Commit(header, ""));
-      if (++tip % 27 == 0) TF_TRY(engine->Abort());
+      if (++tip % 9 == 0) {
+        TF_TRY(engine->Prepare(model.block(Version{tip / 2}).Executed()).status());
+        TF_TRY(tip % 27 == 0 ? engine->Reload() : engine->Abort());
+      }
       while (tip % 5 == 0 && engine->statistics().sealed.point != version) runtime->Sleep(1ms);
     }
     while (engine->statistics().sealed.reads == 0) runtime->Sleep(1ms);
@@ -126,7 +129,7 @@ TEST(SealingWorkerThreads, ABacklogRacesReadsCommitsAndRollbacks) {
     }
     const CommitPoint before = std::exchange(point, engine->statistics().sealed.point);
     if (point != before && ++ranges == 2) {
-      ASSERT_OK(engine->Abort());
+      ASSERT_OK(engine->Reload());
     }
   }
   for (Version at{}; at <= tip; at = Next(at)) ASSERT_OK(CheckValues(*engine, model, at, keys));

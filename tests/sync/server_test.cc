@@ -159,8 +159,8 @@ TEST(Leases, ExportsUnderWayDoNotKeepOneThatIsBroken) {
     const Version version = ledger.model().tip();
     ASSERT_OK(Lease(ledger, 1, Number(version)));
     ledger.Grow(50);
-    ASSERT_OK(ledger.node().engine().Abort());  // Empties the caches.
-    runtime.Sleep(seconds(10));                 // Pruning does what the lease allows.
+    ASSERT_OK(ledger.node().engine().Reload());  // Empties the caches.
+    runtime.Sleep(seconds(10));                  // Pruning does what the lease allows.
     FaultDisk& disk = ledger.node().disk();
     disk.Inject({.kind = Fault::Kind::kHold, .operations = Operations::kRead, .path = "/state_"});
     const auto reader = runtime.Spawn("reader", [&] {
@@ -195,7 +195,7 @@ TEST(Leases, ASyncWhoseLeaseIsBrokenStartsOver) {
 }
 
 void SlowReads(ServingLedger& ledger, Duration delay) {
-  ASSERT_OK(ledger.node().engine().Abort());  // Empties the caches.
+  ASSERT_OK(ledger.node().engine().Reload());  // Empties the caches.
   ledger.node().disk().Inject({.kind = Fault::Kind::kSlow,
                                .operations = Operations::kRead,
                                .times = Fault::kForever,
@@ -240,7 +240,7 @@ TEST(Server, ALateChunkIsKeptAndWhatWaitedBehindItIsNotRead) {
     std::ranges::sort(codes);
     ASSERT_EQ(codes, (std::vector{Code::kOk, Code::kOverloaded}));
 
-    ASSERT_OK(ledger.node().engine().Abort());
+    ASSERT_OK(ledger.node().engine().Reload());
     ASSERT_OK(ledger.node().engine().HeaderAt(version));
     const std::uint64_t reads = ledger.node().disk().tally().reads;
     EXPECT_EQ(*AskForChunk(ledger, version, late->first), late->second);
@@ -292,7 +292,7 @@ TEST(Server, OldHistoryTakesAFewSmallReadsAVersionEvenWithEveryPath) {
     shape.engine.tuning = {};
     ServingLedger ledger(runtime, shape);
     for (const bool prove_each : {false, true}) {
-      ASSERT_OK(ledger.node().engine().Abort());  // Empties the caches.
+      ASSERT_OK(ledger.node().engine().Reload());  // Empties the caches.
       const Disk::Counters before = ledger.node().disk().counters();
       SyncSession session(runtime, ledger.Peers(1), {.requests = 1});
       Version next{1};
