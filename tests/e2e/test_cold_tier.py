@@ -3,6 +3,7 @@
 import pytest
 from harness import tallyfold, transfer, wait_for
 from machine import hanging
+from test_filling_in import puts
 from test_history import edit
 from test_readers import Connection
 from test_sealing import PAYEE, PAYER
@@ -78,7 +79,8 @@ def test_old_versions_are_unavailable_only_while_their_volume_is_away(node, tmp_
     tallyfold("verify", "--data", node.records.parent)
 
     node.restart('retain_size = "1MiB"')
-    wait_for(lambda: node.pay() or node.storage().floor > 2, "the size to raise the floor")
+    node.cluster.submit([[puts(["noise"], 64 << 10)] for _ in range(20)], "--as-blocks")
+    wait_for(lambda: node.storage().floor > 2, "the size to raise the floor")
     node.pay()
 
 

@@ -290,10 +290,13 @@ TEST(Pins, APermitLowersThemEvenIfTheyCannotBeWrittenAtFirst) {
           {.operations = Operations::kWrite, .path = ".pin", .times = Fault::kForever});
     }
     s.Bring({kA, kB, kC, kStub});
-    s.replica(kA)->Submit(NextWrite(s, kA), kPatience, [](const auto&) {});
+    bool acknowledged = false;
+    s.replica(kA)->Submit(NextWrite(s, kA), kPatience,
+                          [&](const auto& answer) { acknowledged = answer.ok(); });
     s.AwaitServing(kCopied, Next(kOld));
     s.Await([&] { return s.StatusOf(kA).pin_failing; });
     s.StopAll(Ending::kClean);
+    EXPECT_FALSE(acknowledged);
     EXPECT_THAT(s.Log(), HasSubstr("cannot write its pin"));
     for (const NodeId validator : kCopied) s.disk(validator).ClearFaults();
     EXPECT_EQ(PinOf(s, kA).version, kNewest);
@@ -301,6 +304,8 @@ TEST(Pins, APermitLowersThemEvenIfTheyCannotBeWrittenAtFirst) {
     s.Bring(kCopied);
     s.StopAll(Ending::kClean);
     EXPECT_EQ(PinOf(s, kA).version, Next(kOld));
+    s.Bring({kA, kB, kC, kStub});
+    EXPECT_GT(Write(s, kA), Next(kOld));
   });
 }
 

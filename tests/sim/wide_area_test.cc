@@ -29,7 +29,9 @@ WideAreaFigures Measure(WideAreaCase given) {
 }
 
 TEST(WideArea, WeakHostsDoNotCollapse) {
-  const WideAreaFigures figures = Measure(WeakHosts());
+  WideAreaCase given = WeakHosts();
+  given.measured = 4s;
+  const WideAreaFigures figures = Measure(given);
   EXPECT_GT(figures.transfers_per_second, 2'800);
   EXPECT_LT(figures.p99, 2s);
   EXPECT_LT(figures.stub_repairs, 1);
@@ -38,6 +40,7 @@ TEST(WideArea, WeakHostsDoNotCollapse) {
 TEST(WideArea, WeakHostsRecoverFromASlowSecond) {
   WideAreaCase given = WeakHosts();
   given.stall = 1500ms;
+  given.measured = 4s;  // A longer time would dilute a slow recovery.
   const WideAreaFigures figures = Measure(given);
   EXPECT_GT(figures.transfers_per_second, 2'800);
   EXPECT_LT(figures.p99, 2s);
