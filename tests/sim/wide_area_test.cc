@@ -29,7 +29,9 @@ WideAreaFigures Measure(WideAreaCase given) {
 }
 
 TEST(WideArea, WeakHostsDoNotCollapse) {
-  const WideAreaFigures figures = Measure(WeakHosts());
+  WideAreaCase given = WeakHosts();
+  given.measured = 4s;
+  const WideAreaFigures figures = Measure(given);
   EXPECT_GT(figures.transfers_per_second, 2'800);
   EXPECT_LT(figures.p99, 2s);
   EXPECT_LT(figures.stub_repairs, 1);
@@ -38,6 +40,7 @@ TEST(WideArea, WeakHostsDoNotCollapse) {
 TEST(WideArea, WeakHostsRecoverFromASlowSecond) {
   WideAreaCase given = WeakHosts();
   given.stall = 1500ms;
+  given.measured = 4s;  // A longer time would dilute a slow recovery.
   const WideAreaFigures figures = Measure(given);
   EXPECT_GT(figures.transfers_per_second, 2'800);
   EXPECT_LT(figures.p99, 2s);
@@ -66,6 +69,18 @@ TEST(WideArea, AThirdLosePowerAndReturn) {
   EXPECT_LT(figures.p99, 1s);
   EXPECT_LT(figures.follower_lag_versions, 64);
   EXPECT_LT(figures.until_all_serve, 20s);
+}
+
+TEST(WideArea, ABareQuorumsStallsDoNotSpaceItsBlocksOut) {
+  const WideAreaFigures figures = Measure({.validators = 16,
+                                           .fan_out = 4,
+                                           .is_harsh = true,
+                                           .validator = {.pause = 60ms, .between_pauses = 400ms},
+                                           .transfers_per_second = 4'000,
+                                           .dying_validators = 5,
+                                           .warm_up = 200ms,
+                                           .measured = 5s});
+  EXPECT_GT(figures.blocks_per_second, 27);
 }
 
 TEST(WideArea, StartsThatAreSpreadOutShareOneChangeOfTerm) {

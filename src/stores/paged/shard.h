@@ -38,6 +38,21 @@ namespace tallyfold::paged {
 
 class Shard final : public LogStore {
  public:
+  // All that Resume makes. It needs only the disk, so it may outlive its shard.
+  struct Memory {
+    Memory(const Place& place, FileFamily page_family, FileFamily checkpoint_family,
+           std::size_t tree_bytes, const Tuning& tuning);
+    // Adds the next buckets from the left to a new tree. Without pages they are dirty.
+    Status Plant(std::span<const BucketBody> bodies, bool write_pages);
+
+    PageFiles pages;
+    Tree tree;
+    Checkpoints checkpoints;
+    std::shared_ptr<const Base> base;  // Guarded by its shard's base_mutex_.
+    bool warmed = false;
+    std::optional<std::uint64_t> next_to_forget;  // The top at which that sweep goes on.
+  };
+
   // `options` must outlive the shard.
   Shard(const StateOptions& options, std::size_t index);
 
@@ -51,10 +66,10 @@ class Shard final : public LogStore {
   const Place& place() const { return place_; }
   Disk& disk() const { return *options_.disk; }
   const BaseFiles& base_files() const { return base_files_; }
-  Tree& tree() { return tree_; }
-  Checkpoints& checkpoints() { return checkpoints_; }
+  Tree& tree() const { return memory_->tree; }
+  Checkpoints& checkpoints() const { return memory_->checkpoints; }
   std::shared_ptr<const Base> base() const;
-  std::uint64_t page_bytes() const { return pages_.total_bytes(); }
+  std::uint64_t page_bytes() const { return page_files().total_bytes(); }
   std::uint64_t replayed_versions() const { return replayed_versions_; }
 
   struct Pressure {
@@ -89,6 +104,12 @@ class Shard final : public LogStore {
   // Durably removes the pages and the checkpoint, so that the next Resume starts from the origin.
   Status DiscardCheckpoint();
 
+  // As State's. The tree must be able to rewind.
+  Result<std::unique_ptr<Memory>> Bequeath(Version version);
+  void Inherit(std::unique_ptr<Memory> memory);
+  // For the warmer, which fills each cache only once.
+  bool& warmed() { return memory_->warmed; }
+
   // Without what it replaced, a version takes less memory, and earlier ones are read from the log.
   enum class OldBuckets : std::uint8_t { kKept, kDropped };
   // For the one writer. The updates are this shard's. Returns the shard's new root.
@@ -108,7 +129,17 @@ class Shard final : public LogStore {
   // Removes older bases, and the log before this one.
   Status DropBelowBase();
 
+  // Shrinking after a mass delete, in checkpoint/shrinking.cc. Each does nothing unless that pays.
+
+  // For the pruning thread. Takes the keys that were deleted before the base out of the pages.
+  // `checkpoint` says whether it has made one. If not, the next call goes on with the work.
+  Status ForgetDeletedKeys(const std::function<Result<bool>()>& checkpoint,
+                           const std::atomic<bool>& interrupted);
+  // Follows Resume, and replaces the tree with one whose sparse buckets are merged.
+  Status MergeBuckets();
+
  private:
+  PageFiles& page_files() const { return memory_->pages; }
   void SetBase(std::shared_ptr<const Base> base);
   // Visits the origin's entries under a place, with their positions as for BucketCutter::Add.
   using OriginVisitor = std::function<Status(const EntryList&, std::span<const std::uint64_t>)>;
@@ -134,6 +165,10 @@ class Shard final : public LogStore {
   // Where the lot of these ascending tops that starts at `begin` ends. It divides no bucket.
   std::size_t EndOfLot(std::span<const std::uint64_t> tops, std::size_t begin);
   Status ReplaySplit(const Record& split);
+  Result<bool> HasMuchToForget(std::uint64_t forget_before);
+  Result<bool> HasRoomForNewPages(std::size_t shard_count) const;
+  bool IsWorthMerging(std::uint64_t logged_from);
+  Result<Checkpoints::Draft> WriteMerged(std::uint64_t logged_from, Memory& merged);
   // In repair/page_repair.cc. The tree is at its checkpoint.
   Result<std::vector<BucketHandle>> FindDamagedPages();
   Status MendPages();
@@ -148,16 +183,15 @@ class Shard final : public LogStore {
   const std::size_t memory_bytes_;
   const BaseFiles base_files_;
   const FileFamily checkpoint_files_;
-  PageFiles pages_;
-  Tree tree_;
-  Checkpoints checkpoints_;
+  std::unique_ptr<Memory> memory_;
+  bool inherited_ = false;
   LastBucketRoots last_bucket_roots_;
   std::uint64_t replayed_versions_ = 0;
   std::uint64_t most_dirty_bytes_ = UINT64_MAX;
   bool dropped_below_base_ = false;
+  std::uint64_t sampled_for_ = 0;  // The position of the base, when HasMuchToForget last looked.
 
   mutable std::mutex base_mutex_;
-  std::shared_ptr<const Base> base_;  // Guarded by base_mutex_.
   BlockingMutex mend_mutex_{*options_.runtime};
   std::size_t live_mends_ = 0;  // Guarded by mend_mutex_.
   BlockingMutex load_mutex_;

@@ -35,14 +35,21 @@ Checkpointer::Checkpointer(const StateOptions& options, Shards shards, Version c
   }
 }
 
-Checkpointer::~Checkpointer() {
+void Checkpointer::Interrupt() {
   {
     const std::lock_guard lock(mutex_);
     stopping_ = true;
   }
   work_offered_->NotifyAll();
   version_committed_->NotifyAll();
+  progressed_->NotifyAll();
+}
+
+Status Checkpointer::Stop() {
+  Interrupt();
   threads_.clear();
+  const std::lock_guard lock(mutex_);
+  return error_;
 }
 
 void Checkpointer::OnApplied() {
@@ -107,7 +114,7 @@ Status Checkpointer::WaitForRoom() {
 Status Checkpointer::Request(std::size_t shard, Version version) {
   const Time deadline = runtime_.Now() + kRequestPatience;
   const auto done = [&] {
-    return !error_.ok() || shards_[shard]->checkpoints().durable().version >= version;
+    return stopping_ || !error_.ok() || shards_[shard]->checkpoints().durable().version >= version;
   };
   std::unique_lock lock(mutex_);
   if (done()) return error_;
@@ -121,6 +128,22 @@ void Checkpointer::RequestAnother(std::size_t shard) {
   const std::lock_guard lock(mutex_);
   standings_[shard].requested = true;
   work_offered_->NotifyOne();
+}
+
+Result<bool> Checkpointer::AwaitAnother(std::size_t shard) {
+  Standing& standing = standings_[shard];
+  std::unique_lock lock(mutex_);
+  const auto done = [&, earlier = standing.begun_checkpoints] {
+    return stopping_ || !error_.ok() || standing.ended_checkpoints > earlier;
+  };
+  standing.requested = true;
+  work_offered_->NotifyOne();
+  for (Version seen = committed_;
+       !progressed_->WaitUntil(lock, runtime_.Now() + kRequestPatience, done); seen = committed_) {
+    if (!awaited_.empty() && committed_ == seen) return false;
+  }
+  TF_TRY(error_);
+  return !stopping_;
 }
 
 Status Checkpointer::WriteDirty(std::size_t shard) {
@@ -148,6 +171,7 @@ void Checkpointer::Work() {
     const std::size_t index = last_chosen_ = due ? *due : *ChooseCrowded();
     standings_[index].busy = true;
     standings_[index].requested = false;
+    if (due) ++standings_[index].begun_checkpoints;
     ++busy_threads_;
     if (HasWork()) work_offered_->NotifyOne();
     lock.unlock();
@@ -156,6 +180,7 @@ void Checkpointer::Work() {
     lock.lock();
     if (error_.ok()) error_ = shard.Blame(outcome).During("checkpointing");
     standings_[index].busy = false;
+    if (due) ++standings_[index].ended_checkpoints;
     Assess(index);
     --busy_threads_;
     progressed_->NotifyAll();
@@ -164,7 +189,7 @@ void Checkpointer::Work() {
 
 Status Checkpointer::Checkpoint(std::size_t index) {
   Shard& shard = *shards_[index];
-  TF_ASSIGN(const Checkpoints::Draft draft, shard.checkpoints().Write());
+  TF_ASSIGN(const Checkpoints::Draft draft, shard.checkpoints().Write(stopping_));
   const Version version = draft.capture.tip.version;
   std::unique_lock lock(mutex_);
   awaited_.push_back(version);
@@ -173,9 +198,10 @@ Status Checkpointer::Checkpoint(std::size_t index) {
   version_committed_->Wait(lock, [&] { return stopping_ || committed_ >= version; });
   standings_[index].awaits_commit = false;
   awaited_.erase(std::ranges::find(awaited_, version));
-  if (stopping_) return {};
   lock.unlock();
-  return shard.checkpoints().Publish(draft);
+  if (!stopping_) return shard.checkpoints().Publish(draft);
+  shard.tree().Abandon(draft.capture);
+  return {};
 }
 
 }  // namespace tallyfold::paged

@@ -6,6 +6,7 @@
 // same threads write pages early for shards that are short of memory.
 
 #include <array>
+#include <atomic>
 #include <cstddef>
 #include <memory>
 #include <mutex>
@@ -21,8 +22,13 @@ namespace tallyfold::paged {
 class Checkpointer {
  public:
   Checkpointer(const StateOptions& options, Shards shards, Version committed);
-  // Waits for I/O under way. Drops any checkpoint that has not begun to publish, committed or not.
-  ~Checkpointer();
+  ~Checkpointer() { static_cast<void>(Stop()); }
+
+  // Waits for I/O under way. Abandons any checkpoint that has not begun to publish, committed or
+  // not. Returns the first error of any checkpoint.
+  Status Stop();
+  // Begins that, and ends the wait of every request.
+  void Interrupt();
 
   void OnApplied();
   void OnCommitted(Version version);
@@ -34,6 +40,8 @@ class Checkpointer {
   Status Request(std::size_t shard, Version version);
   // The same even if no version has been applied since the last. It does not wait.
   void RequestAnother(std::size_t shard);
+  // The same, but it waits. It gives up, and returns false, if that needs a commit that is slow.
+  Result<bool> AwaitAnother(std::size_t shard);
   // Writes the shard's dirty buckets early, on this thread, unless its checkpoint is waiting for a
   // commit. That one has just written them.
   Status WriteDirty(std::size_t shard);
@@ -45,6 +53,8 @@ class Checkpointer {
     bool crowded = false;  // Its pages should be written early.
     bool busy = false;
     bool awaits_commit = false;
+    std::uint64_t begun_checkpoints = 0;
+    std::uint64_t ended_checkpoints = 0;
   };
 
   void Work();
@@ -69,7 +79,7 @@ class Checkpointer {
   std::size_t last_chosen_ = 0;
   std::vector<Version> awaited_;  // The versions of checkpoints that wait for a commit.
   Status error_;
-  bool stopping_ = false;
+  std::atomic<bool> stopping_ = false;
   std::vector<std::unique_ptr<Thread>> threads_;
 };
 

@@ -116,13 +116,17 @@ void Checkpoints::StartAt(const Tip& tip) {
   durable_ = tip;
 }
 
-Status Checkpoints::Clean(std::uint64_t budget_bytes) {
+void Checkpoints::Succeed(const Checkpoints& other) {
+  if (!other.files_.empty()) first_number_ = other.files_.back().number + 1;
+}
+
+Status Checkpoints::Clean(std::uint64_t budget_bytes, const std::atomic<bool>& stopping) {
   const FileSet files = pages_.ChooseForCleaning(budget_bytes);
   if (files.none()) return {};
   NodeId next = 0;
   std::vector<PageHandle> live = tree_.PagesIn(files, next, budget_bytes);
   std::ranges::sort(live, {}, &PageHandle::address);
-  for (std::span<const PageHandle> rest = live; !rest.empty();) {
+  for (std::span<const PageHandle> rest = live; !rest.empty() && !stopping;) {
     std::vector<Extent> extents;
     // A round keeps to one stretch of one file, which bounds what it reads in between.
     for (const PageHandle& page : rest) {
@@ -178,14 +182,16 @@ Status Checkpoints::WriteAllEarly() {
   }
 }
 
-Result<Checkpoints::Draft> Checkpoints::Write() {
+Result<Checkpoints::Draft> Checkpoints::Write(const std::atomic<bool>& stopping) {
   // The first checkpoint has no earlier files to lean on.
-  return WriteSlice(files_.empty() ? tree_.summary().node_count : least_slice_nodes_);
+  return WriteSlice(files_.empty() ? tree_.summary().node_count : least_slice_nodes_, stopping);
 }
 
-Result<Checkpoints::Draft> Checkpoints::WriteSlice(std::size_t least_nodes) {
+Result<Checkpoints::Draft> Checkpoints::WriteSlice(std::size_t least_nodes,
+                                                   const std::atomic<bool>& stopping) {
   const Tree::Summary before = tree_.summary();
-  TF_TRY(Clean(std::max(kLeastCleanBytes, before.changed_bytes * kCleanedPerChangedByte)));
+  TF_TRY(
+      Clean(std::max(kLeastCleanBytes, before.changed_bytes * kCleanedPerChangedByte), stopping));
 
   // Nodes that are made after this are captured because they changed.
   const std::size_t end =
@@ -195,6 +201,7 @@ Result<Checkpoints::Draft> Checkpoints::WriteSlice(std::size_t least_nodes) {
               .next_sweep = end == before.node_count ? Sweep{sweep_.lap + 1, 0}
                                                      : Sweep{sweep_.lap, static_cast<NodeId>(end)}};
   while (true) {
+    if (stopping) return draft;
     std::vector<DirtyBucket> round = tree_.TakeCaptured(kPagesPerRound);
     if (round.empty()) break;
     TF_ASSIGN(const std::vector<PageAddress> addresses, WritePages(round));
@@ -209,7 +216,7 @@ Result<Checkpoints::Draft> Checkpoints::WriteSlice(std::size_t least_nodes) {
 Status Checkpoints::Publish(const Draft& draft) {
   const Capture& capture = draft.capture;
   std::deque<Stored> files = files_;
-  const std::uint64_t number = files.empty() ? 0 : files.back().number + 1;
+  const std::uint64_t number = files.empty() ? first_number_ : files.back().number + 1;
   files.push_back({number, sweep_, capture.nodes.size()});
   while (files.size() > 1 && IsWholeLap(files[1].sweep, draft.next_sweep)) files.pop_front();
   const std::uint64_t oldest = files.front().number;
@@ -232,7 +239,7 @@ Status Checkpoints::Publish(const Draft& draft) {
 
 Status Checkpoints::WriteWhole() {
   do {
-    TF_ASSIGN(const Draft draft, WriteSlice(kWholeSliceNodes));
+    TF_ASSIGN(const Draft draft, WriteSlice(kWholeSliceNodes, /*stopping=*/false));
     TF_TRY(Publish(draft));
   } while (!IsWholeLap(files_.front().sweep, sweep_));
   return {};

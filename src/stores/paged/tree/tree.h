@@ -56,6 +56,10 @@ struct Capture {
   std::size_t node_count = 0;
   std::string nodes;               // The records of all but the dirty buckets.
   std::vector<PageAddress> freed;  // Pages that this checkpoint no longer names.
+  // What the tree takes back if the checkpoint is abandoned.
+  std::vector<NodeId> changed;
+  std::size_t changed_buckets = 0;
+  std::size_t changed_bytes = 0;
 };
 
 struct TreeOptions {
@@ -163,6 +167,18 @@ class Tree {
   // those that have only changed, it returns handles of the tip, with the same buckets.
   std::vector<BucketHandle> ReplacePages(std::span<const BucketHandle> handles);
 
+  // Shrinking after a mass delete.
+
+  // Makes each of these whole buckets dirty without the keys that were deleted before this
+  // position. It passes over those that have none, and those that the handle no longer shows.
+  void Forget(std::span<const BucketHandle> handles, std::uint64_t forget_before);
+  // Gives the memory that the cache no longer uses back to the kernel.
+  void ReleaseFreeMemory();
+  // Whether the log from this position on splits this inner node, or has a tier record of it.
+  bool IsLoggedFrom(const Place& place, std::uint64_t position) const;
+  // For a new tree, whose inner nodes are all inner in the other. Takes their splits and chains.
+  void CopyHistory(const Tree& other);
+
   // For the writer.
 
   // The hashes are as for Reserve. Returns nothing if one of their buckets must be loaded first.
@@ -190,10 +206,22 @@ class Tree {
   Status ExtendTier(const Place& place, Version version, std::uint64_t position,
                     std::uint64_t forget_before);
 
+  // For a rollback, which nothing runs beside. No published checkpoint is of a later version, and
+  // any other has been abandoned.
+
+  // Whether every later version still has what it replaced.
+  bool CanRewind(Version version) const;
+  // The buckets that were dirty then and have left the cache, by node id.
+  std::vector<BucketHandle> NeededToRewind(Version version);
+  // Makes the tree what it was at that version. Those buckets have been loaded.
+  void Rewind(Version version, std::span<const BucketHandle> loaded);
+
   // For the checkpointer, which reports each bucket that it takes as written before it takes more.
 
   // Includes the nodes from `begin` to `end` even if they have not changed.
   Capture CaptureCheckpoint(NodeId begin, NodeId end);
+  // The next capture will hold all that this one did.
+  void Abandon(const Capture& capture);
   // The next of the buckets that were dirty at the capture, as they were then.
   std::vector<DirtyBucket> TakeCaptured(std::size_t limit);
   // The next of those that are dirty now, oldest first.
@@ -205,6 +233,26 @@ class Tree {
   void Moved(std::span<const PageHandle> from, std::span<const PageAddress> to);
 
  private:
+  // What only a rollback needs of the tree before a version. The pages that it names stay on the
+  // disk, since only a checkpoint of that version or a later one can free them.
+  struct Reversal {
+    struct OldBucket {
+      Place place;
+      PageAddress page;
+      NodeId node;
+      std::uint32_t entry_count;
+      std::size_t delta_end;
+    };
+    Tip tip;
+    std::uint64_t key_count = 0;
+    std::size_t node_count = 0;
+    std::vector<OldBucket> buckets;
+    std::string deltas;
+    std::vector<Revision::Tier> tiers;
+    std::string tier_chains;
+
+    std::size_t memory_bytes() const;
+  };
   // What a version replaced.
   struct Undo {
     Version version;
@@ -212,8 +260,13 @@ class Tree {
     OldEntries entries;
     std::vector<std::pair<std::uint64_t, BucketRef>> split_buckets;  // By their places' bits.
     std::size_t memory_bytes = 0;
+    std::unique_ptr<Reversal> reversal;  // Until the version is committed.
+
+    // The bucket as it was before this version, if this split it.
+    BucketRef BucketSplitAt(const Place& place) const;
   };
   class RecentCursor;
+  struct Touch;
 
   class [[nodiscard]] BothLocks {
    public:
@@ -252,6 +305,11 @@ class Tree {
   // A whole bucket whose delta would pass this gets a new page instead.
   std::size_t DeltaLimit() const;
 
+  std::unique_ptr<Reversal> ReversalOf(std::span<const Target> targets,
+                                       const Revision& revision) const;
+  // What later versions did to the buckets of this one, by node id and then oldest first.
+  std::vector<Touch> TouchesAfter(Version version) const;
+
   // This needs the readers' lock, which alone guards the cache's pins and counts of reads.
   void CountRead(const Node& node);
 
@@ -260,11 +318,17 @@ class Tree {
   void MarkChanged(NodeId id);
   void Vacate(NodeId id);
   void MarkDirty(NodeId id, bool was_dirty);
+  // The bucket is whole, and has the root that the node has.
+  void ReplaceWithDirty(NodeId id, const Bucket& bucket);
   void PutDirty(NodeId id, const HashedBucket& bucket);
   void Patch(const Target& target, const BucketPatch& patch);
   void Graft(const Split& split);
   void Take(std::deque<NodeId>& ids, Standing::Writing from, std::size_t limit,
             std::vector<DirtyBucket>& taken);
+  void RewindNodes(const Undo& undo);
+  // The touches are all of one bucket. `loaded` is null unless it was needed.
+  void RewindBucket(std::span<const Touch> touches, const Bucket* loaded);
+  void DropNodesFrom(NodeId end);
   // Returns those that it ends.
   std::vector<Undo> KeepRecent(Undo undo, bool can_undo, Version committed);
 
