@@ -47,7 +47,10 @@ void HashTransactions(const ExecutedBlock& block, std::size_t first, std::span<H
     return TransactionRecords{(*block.transactions)[first], (*block.outcomes)[first],
                               (*block.events)[first], (*block.write_sets)[first]};
   };
-  const auto next_is_large = [&] { return (*block.transactions)[first].size() >= kBatchBytes; };
+  const auto next_is_large = [&] {
+    const auto [transaction, outcome, events, write_set] = next();
+    return transaction.size() + outcome.size() + events.size() + write_set.size() >= kBatchBytes;
+  };
   while (!out.empty()) {
     if (next_is_large()) {
       out.front() = HashInPlace(next());

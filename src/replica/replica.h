@@ -46,6 +46,8 @@ struct ReplicaOptions {
   std::uint64_t replay_limit_versions = 1'000'000;
   // Submissions that are not yet acknowledged. One of over half this may wait beside them.
   std::size_t pending_submission_bytes = std::size_t{32} << 20;
+  // The most memory that one transaction of a peer's older history may take to decode.
+  std::uint64_t largest_filling_loan_bytes = 1 << 30;
   // The vote log is trimmed whenever it has grown by about this much. By default that is a
   // sixteenth of the node's memory, up to 256 MiB.
   std::optional<std::uint64_t> vote_log_bytes;

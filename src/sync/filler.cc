@@ -28,12 +28,13 @@ struct Gap {
 // Fills one gap, up to and with the version that follows it. One thread may use it.
 class GapFiller {
  public:
-  GapFiller(SyncSession& session, Intake& intake, const Header& anchor, std::uint64_t key_count)
+  GapFiller(SyncSession& session, Intake& intake, const Header& anchor, std::uint64_t key_count,
+            std::uint64_t largest_loan_bytes)
       : session_(session),
         intake_(intake),
         anchor_(anchor),
         key_count_(key_count),
-        fetcher_(session, intake, anchor, key_count) {}
+        fetcher_(session, intake, anchor, key_count, largest_loan_bytes) {}
 
   // The engine holds that version.
   Status ContinueAfter(Version version) {
@@ -170,7 +171,8 @@ Status FillGap(SyncSession& session, Engine& engine, Intake& intake, const Gap& 
   TF_ASSIGN(const Header anchor, engine.HeaderAt(gap.before));
   const auto filler = [&] {
     pool.Reconsider();
-    return GapFiller(session, intake, anchor, engine.statistics().key_count);
+    return GapFiller(session, intake, anchor, engine.statistics().key_count,
+                     options.largest_loan_bytes);
   };
   Status status(Code::kPruned, "no source holds the versions");
   // A source may hold older ranges than its offer shows.

@@ -22,6 +22,8 @@ struct FillOptions {
   // The size of the history that an operator has dropped. It starts no range unless a quarter more
   // than that would fit.
   std::uint64_t dropped_bytes = 0;
+  // The most that it borrows to decode one transaction, which is not proved until then.
+  std::uint64_t largest_loan_bytes = 1 << 30;
 };
 
 // Success means that there is nothing more to do with these sources: no gap is left that the

@@ -26,9 +26,14 @@ constexpr std::uint64_t kMostRuns = 32;
 constexpr std::uint64_t kMemoryPerRun = 512 << 10;
 constexpr double kWantedFullness = 0.8;
 constexpr std::uint64_t kMemoryPerReplyByte = 16;
-constexpr std::size_t kLeastLargestPieceBytes = 64 << 20;
 // What the smallest files take: all those of a range, or a snapshot of every shard.
 constexpr std::uint64_t kLeastFilesBytes = 400 << 10;
+
+// A string that is assigned a short one keeps its memory.
+template <typename Value>
+void Free(Value& value) {
+  const Value dropped = std::exchange(value, {});
+}
 
 MarksDepth ProperDepth(std::uint64_t key_count) {
   if (key_count > kShardCount << 20) return MarksDepth::kDeep;
@@ -149,15 +154,14 @@ class RangeWriter {
 }  // namespace
 
 RangeFetcher::RangeFetcher(SyncSession& session, Intake& intake, const Header& anchor,
-                           std::uint64_t key_count)
+                           std::uint64_t key_count, std::uint64_t largest_loan_bytes)
     : session_(session),
       intake_(intake),
       workshop_(intake.workshop()),
       anchor_(anchor),
       proper_depth_(ProperDepth(key_count)),
-      reader_(workshop_.compressor,
-              std::max<std::size_t>(intake.options().memory_bytes, kLeastLargestPieceBytes),
-              std::bind_front(&Intake::Borrow, &intake)) {}
+      reader_(workshop_.compressor, largest_loan_bytes, std::bind_front(&Intake::Borrow, &intake)),
+      large_turn_(session.runtime()) {}
 
 Status RangeFetcher::Ask(const SourcePool::Attempt& attempt) const {
   TF_TRY(intake_.Yield());
@@ -197,11 +201,30 @@ Status RangeFetcher::CheckShapes(const VersionEnds& ends, Source& source, Durati
   return {};
 }
 
-Result<RangeFetcher::ProvedExcerpt> RangeFetcher::FetchExcerpt(
-    const sealed::ExcerptRequest& request, const Boundary* start, bool is_floor) const {
-  ProvedExcerpt proved;
+// Only one thread keeps a large reply. Any other lets its own go, and asks again in its turn.
+Result<RangeFetcher::HeldExcerpt> RangeFetcher::ReadExcerpt(const sealed::ExcerptRequest& request,
+                                                            Source& source,
+                                                            Duration timeout) const {
+  HeldExcerpt read;
+  TF_ASSIGN(read.excerpt, source.ReadExcerpt(request, timeout));
+  if (read.excerpt.pieces.bytes().size() <= intake_.share_bytes() / 4) return read;
+  if (large_turn_.LockBy(session_.runtime().Now())) {
+    read.large_turn = std::unique_lock(large_turn_, std::adopt_lock);
+    return read;
+  }
+  Free(read);
+  read.large_turn = std::unique_lock(large_turn_);
+  TF_TRY(intake_.Yield());
+  TF_ASSIGN(read.excerpt, source.ReadExcerpt(request, timeout));
+  return read;
+}
+
+Result<RangeFetcher::HeldExcerpt> RangeFetcher::FetchExcerpt(const sealed::ExcerptRequest& request,
+                                                             const Boundary* start,
+                                                             bool is_floor) const {
+  HeldExcerpt result;
   TF_TRY(Ask([&](Source& source, Duration timeout) -> Result<std::size_t> {
-    TF_ASSIGN(proved.excerpt, source.ReadExcerpt(request, timeout));
+    TF_ASSIGN(HeldExcerpt proved, ReadExcerpt(request, source, timeout));
     intake_.HasWaited();
     VersionEnds ends;
     const auto note = [&](const Boundary& end) {
@@ -219,17 +242,18 @@ Result<RangeFetcher::ProvedExcerpt> RangeFetcher::FetchExcerpt(
     }
     TF_TRY(reader_.Check(proved.excerpt, request, proved.start, anchor_, note).status());
     TF_TRY(CheckShapes(ends, source, timeout));
-    return proved.excerpt.pieces.bytes().size();
+    result = std::move(proved);
+    return result.excerpt.pieces.bytes().size();
   }));
-  TF_TRY(intake_.CheckRoom(proved.excerpt.pieces.bytes().size()));
-  return proved;
+  TF_TRY(intake_.CheckRoom(result.excerpt.pieces.bytes().size()));
+  return result;
 }
 
 Result<FetchedRange> RangeFetcher::FetchRange(Version first, Version last) const {
   TF_ASSIGN(const std::uint64_t room_bytes, intake_.ShareOfRoom(kLeastFilesBytes));
   last = std::min(last, Version{Number(first) + RangeWriter::MostVersions(intake_) - 1});
   sealed::ExcerptRequest request = RequestFor(first, 0, last);
-  TF_ASSIGN(ProvedExcerpt next, FetchExcerpt(request, nullptr, /*is_floor=*/false));
+  TF_ASSIGN(HeldExcerpt next, FetchExcerpt(request, nullptr, /*is_floor=*/false));
   const Header parent = next.start.header;
   TF_ASSIGN(sealed::RangeSealer sealer, sealed::RangeSealer::Begin(workshop_, next.start));
   RangeWriter writer(std::move(sealer), intake_, room_bytes);
@@ -238,13 +262,15 @@ Result<FetchedRange> RangeFetcher::FetchRange(Version first, Version last) const
         reader_.ForEachSlice(next.excerpt, request, std::bind_front(&RangeWriter::Add, &writer)));
     if (writer.is_full() || writer.end().header.version == last) break;
     request = RequestFor(writer.end().version(), writer.end().index(), last);
+    Free(next);
     TF_ASSIGN(next, FetchExcerpt(request, &writer.end(), /*is_floor=*/false));
   }
   FetchedRange range{.last = writer.end().header, .fitting_span = writer.FittingSpan()};
   // A range that was cut short needs the proof of its own end.
   if (range.last.version < last) {
     request.last = range.last.version;
-    TF_ASSIGN(next, FetchExcerpt(request, &next.start, /*is_floor=*/false));
+    const Boundary start = std::exchange(next, {}).start;
+    TF_ASSIGN(next, FetchExcerpt(request, &start, /*is_floor=*/false));
   }
   range.path = std::exchange(next, {}).excerpt.proof;
   TF_ASSIGN(range.files, writer.Finish());
@@ -263,7 +289,7 @@ Result<ListedFile> RangeFetcher::FetchFloor(Version version) const {
     const Boundary* const start = writer ? &writer->end() : nullptr;
     const sealed::ExcerptRequest request =
         RequestFor(version, writer ? start->index() : 0, version);
-    TF_ASSIGN(const ProvedExcerpt next, FetchExcerpt(request, start, /*is_floor=*/true));
+    TF_ASSIGN(const HeldExcerpt next, FetchExcerpt(request, start, /*is_floor=*/true));
     if (!writer) {
       TF_ASSIGN(writer, sealed::RecordsWriter::Create(workshop_.disk, workshop_.AddressOf(file),
                                                       next.start, workshop_.compressor));

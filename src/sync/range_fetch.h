@@ -5,6 +5,7 @@
 
 #include <vector>
 
+#include "base/blocking_mutex.h"
 #include "engine/sealing/intake.h"
 #include "sync/session.h"
 
@@ -22,7 +23,8 @@ class RangeFetcher {
  public:
   // The caller trusts the anchor. Marks that are shallower than a state of `key_count` keys should
   // have are asked of other sources too.
-  RangeFetcher(SyncSession& session, Intake& intake, const Header& anchor, std::uint64_t key_count);
+  RangeFetcher(SyncSession& session, Intake& intake, const Header& anchor, std::uint64_t key_count,
+               std::uint64_t largest_loan_bytes);
 
   // The records, tables and marks from `first` to `last`, or until the memory is full.
   Result<FetchedRange> FetchRange(Version first, Version last) const;
@@ -37,16 +39,20 @@ class RangeFetcher {
     std::vector<Header> headers;
     std::vector<sealed::ShardRoots> roots;
   };
-  struct ProvedExcerpt {
+  struct HeldExcerpt {
+    std::unique_lock<BlockingMutex> large_turn;
     sealed::Excerpt excerpt;
     sealed::Boundary start;
   };
 
   Status Ask(const SourcePool::Attempt& attempt) const;
   sealed::ExcerptRequest RequestFor(Version first, std::uint64_t index, Version last) const;
-  // `start` is null for the first of a range, and only a floor's may then lack its shard roots.
-  Result<ProvedExcerpt> FetchExcerpt(const sealed::ExcerptRequest& request,
-                                     const sealed::Boundary* start, bool is_floor) const;
+  // `start` is null for the first of a range, and only a floor's may then lack its shard roots. The
+  // caller must hold no earlier result.
+  Result<HeldExcerpt> FetchExcerpt(const sealed::ExcerptRequest& request,
+                                   const sealed::Boundary* start, bool is_floor) const;
+  Result<HeldExcerpt> ReadExcerpt(const sealed::ExcerptRequest& request, Source& source,
+                                  Duration timeout) const;
   static Status CheckShapes(const VersionEnds& ends, Source& source, Duration timeout);
   // `roots` are of the range's versions, and of the one before them.
   Result<std::vector<sealed::ListedFile>> FetchMarks(
@@ -60,6 +66,7 @@ class RangeFetcher {
   const Header anchor_;
   const sealed::MarksDepth proper_depth_;
   const sealed::ExcerptReader reader_;
+  mutable BlockingMutex large_turn_;  // To hold an excerpt that does not fit in a thread's share.
 };
 
 }  // namespace tallyfold

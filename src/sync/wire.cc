@@ -28,6 +28,12 @@ std::vector<Hash> ReadHashes(Reader& reader) {
   return hashes;
 }
 
+// An empty item takes a byte on the wire, and eight once it is listed.
+ByteList ReadShortList(Reader& reader, std::size_t most_items) {
+  if (Reader(reader).ReadVarint() > most_items) reader.Fail();
+  return reader.ReadByteList();
+}
+
 Header ReadHeader(Reader& reader) {
   const Result<Header> header = DecodeHeader(reader.ReadRaw(kHeaderBytes));
   if (header.ok()) return *header;
@@ -291,7 +297,7 @@ std::string Encode(const ByteList& shard_roots) {
 
 Result<ByteList> DecodeShardRoots(std::string_view bytes) {
   Reader reader(bytes);
-  ByteList roots = reader.ReadByteList();
+  ByteList roots = ReadShortList(reader, kMaxBatchVersions);
   TF_TRY(reader.Finish("shard roots"));
   return roots;
 }
@@ -307,7 +313,8 @@ Result<sealed::Excerpt> DecodeExcerpt(std::string_view bytes) {
   Reader reader(bytes);
   sealed::Excerpt excerpt;
   excerpt.proof = ReadHashes(reader);
-  excerpt.pieces = reader.ReadByteList();
+  if (excerpt.proof.size() > sealed::Excerpt::kMostProofHashes) reader.Fail();
+  excerpt.pieces = ReadShortList(reader, sealed::Excerpt::kMostPieces);
   TF_TRY(reader.Finish("excerpt"));
   return excerpt;
 }

@@ -93,6 +93,31 @@ void DecodeRecords(std::string_view input) {
   ReadRecordsFile(input, *piece);
 }
 
+// As a peer's reply, of one piece and of two, to requests near the place where the seeds start.
+void ReadExcerpt(std::string_view input) {
+  const ExcerptReader reader(SharedCompressor(), kLimitBytes, nullptr);
+  const Header anchor{.version = Version{9}, .accumulator_size = 1000};
+  Excerpt excerpt;
+  for (const std::string_view piece : {input, input}) {
+    excerpt.pieces.Add(piece);
+    for (const Version first : {Version{4}, Version{5}}) {
+      ExcerptRequest request{.first = first, .last = Version{5}};
+      const Result<Boundary> start = reader.StartOf(excerpt, request);
+      const auto ignore = [](const Boundary&) {};
+      TF_CHECK(
+          !reader.Check(excerpt, request, start.ok() ? *start : Boundary(), anchor, ignore).ok());
+      request.index = 1;
+      std::pair<Version, std::size_t> next(first, request.index);
+      static_cast<void>(reader.ForEachSlice(excerpt, request, [&](const Slice& slice) {
+        TF_CHECK(slice.version == next.first && slice.first_index == next.second);
+        next.second += slice.size();
+        if (slice.end) next = {Next(slice.version), 0};
+        return Status();
+      }));
+    }
+  }
+}
+
 void DecodeMarks(std::string_view input) {
   const Result<MarksPiece> piece = MarksPiece::Decode(Version{1}, input);
   if (!piece.ok()) return;
@@ -121,6 +146,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   DecodeTable(input);
   DecodeRecords(input);
   EncodeRecords(input);
+  ReadExcerpt(input);
   DecodeMarks(input);
   static_cast<void>(IndexList::Decode(input, 4));
   if (const auto catalog = Catalog::Decode(input); catalog.ok()) {

@@ -38,6 +38,13 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     const Header& header = records->version.header;
     std::ignore = CheckRecords(*records, header.version, header);
   }
+  if (const auto excerpt = wire::DecodeExcerpt(bytes); excerpt.ok()) {
+    TF_CHECK(wire::Encode(*excerpt) == bytes);
+  }
+  if (const auto roots = wire::DecodeShardRoots(bytes); roots.ok()) {
+    TF_CHECK(wire::Encode(*roots) == bytes);
+    std::ignore = sealed::CheckShardRoots(*roots, std::vector<Header>(2));
+  }
   if (const auto manifest = backup::DecodeManifest(bytes); manifest.ok()) {
     TF_CHECK(backup::EncodeManifest(*manifest) == bytes);
   }

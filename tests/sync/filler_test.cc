@@ -461,6 +461,79 @@ TEST(Filler, ForgedRecordsCostARetry) {
   });
 }
 
+TEST(Filler, AFalsePieceBorrowsOnlyWhatItMayAndAMalformedOneNothing) {
+  constexpr std::uint64_t kLargestLoanBytes = 8 << 20;
+  const Interceptor swells = ForgesRecords([](sealed::RecordsPiece& piece) {
+    piece.slices.resize(1);
+    auto& [transactions, outcomes, events, write_sets] = piece.slices[0].records;
+    for (ByteList* list : {&transactions, &outcomes, &events}) list->Add("");
+    const std::string key(100'000, 'k');
+    for (int i = 0; i < 100; ++i) AppendWrite(write_sets.buffer(), key, "");
+    write_sets.EndItem();
+  });
+  const Interceptor babbles = [](const wire::Request& request, const Forward& forward) {
+    sealed::Excerpt excerpt;
+    excerpt.pieces.Add("piece");
+    const bool is_excerpt = std::holds_alternative<sealed::ExcerptRequest>(request);
+    return is_excerpt ? wire::Encode(excerpt) : forward(request);
+  };
+  Simulate(1, [&](Runtime& runtime) {
+    ServingLedger ledger(runtime, {.accounts = 20});
+    std::uint64_t borrowed_bytes = 0;
+    TestNode node(runtime, 1);
+    node.options().lend = [&](const MemoryNeed& need) {
+      borrowed_bytes = std::max(borrowed_bytes, need.bytes);
+      return std::unique_ptr<Pin>();
+    };
+    ASSERT_NO_FATAL_FAILURE(SyncAt(node, ledger, ledger.model().tip()));
+    const FillOptions options{.largest_loan_bytes = kLargestLoanBytes};
+    EXPECT_TRUE(HasCode(FillIn(node, ledger.Peers(1, babbles), options), Code::kUnavailable));
+    EXPECT_EQ(borrowed_bytes, 0);
+    EXPECT_THAT(FillIn(node, ledger.Peers(1, swells), options).message(),
+                testing::HasSubstr("of this node's memory"));
+    EXPECT_EQ(borrowed_bytes, kLargestLoanBytes);
+  });
+}
+
+TEST(Filler, RepliesOfTooManyPartsAreNotDecoded) {
+  ByteList empties;
+  for (int i = 0; i < 100'000; ++i) empties.Add("");
+  EXPECT_FALSE(wire::DecodeShardRoots(wire::Encode(empties)).ok());
+  EXPECT_FALSE(wire::DecodeExcerpt(wire::Encode(sealed::Excerpt{.pieces = empties})).ok());
+  EXPECT_FALSE(
+      wire::DecodeExcerpt(wire::Encode(sealed::Excerpt{.proof = std::vector<Hash>(100)})).ok());
+}
+
+TEST(Filler, OnlyOneThreadKeepsALargeReply) {
+  Simulate(1, [&](Runtime& runtime) {
+    ServingLedger ledger(runtime, {.accounts = 20, .versions = 0});
+    for (int range = 0; range < 2; ++range) {
+      std::string value;
+      while (value.size() < 2'200'000) PutFixed64(value, runtime.Random());
+      ByteList transactions;
+      transactions.Add(
+          EncodeTransaction({WriteRecords{.puts = {{.key = "large", .value = value}}}}));
+      transactions.Add(
+          EncodeTransaction({WriteRecords{.puts = {{.key = "large", .value = "no more"}}}}));
+      ledger.Commit(std::move(transactions));
+      ledger.Grow(15);
+    }
+    int waiting = 0;
+    TestNode node(runtime, 1);
+    node.options().memory_bytes = 256 << 20;
+    node.options().threads = 4;
+    node.options().lend = [&](const MemoryNeed&) {
+      EXPECT_EQ(++waiting, 1);
+      runtime.Sleep(seconds(1));
+      --waiting;
+      return std::unique_ptr<Pin>();
+    };
+    ASSERT_NO_FATAL_FAILURE(SyncAt(node, ledger, ledger.model().tip()));
+    ASSERT_OK(FillIn(node, ledger.Peers(2)));
+    EXPECT_TRUE(HoldsFrom(node, ledger.model(), Version{0}));
+  });
+}
+
 Interceptor ForgesMarks(const std::function<void(sealed::MarksPiece&)>& forge) {
   return [forge](const wire::Request& request, const Forward& forward) -> Result<std::string> {
     TF_ASSIGN(std::string reply, forward(request));

@@ -218,6 +218,9 @@ class MemberProcess {
     options.replay_limit_versions = config.replay_limit_versions;
     options.pending_submission_bytes =
         std::min<std::size_t>(options.pending_submission_bytes, config.memory_bytes / 32);
+    // This is enough for any transaction that a block for this much memory can hold.
+    options.largest_filling_loan_bytes =
+        std::min(options.largest_filling_loan_bytes, config.memory_bytes / 5 * 3);
     TF_ASSIGN(replica_, Replica::Start(std::move(options), disk(), runtime_, transport()));
     members_.Serve({.learn = std::bind_front(&Replica::LearnMembers, replica_.get()),
                     .has_settled = [this](Version change) {

@@ -442,7 +442,10 @@ Status Storage::TryBackfill(const std::vector<NodeId>& peers) {
   if (const Status bridged = FetchBridges(*session, *engine()); mended.ok()) mended = bridged;
   const std::vector<VersionSpan> held = engine()->held();
   const Time began = context_.runtime.Now();
-  const Status filled = FillHistory(*session, *engine(), {.dropped_bytes = dropped_bytes_});
+  const Status filled =
+      FillHistory(*session, *engine(),
+                  {.dropped_bytes = dropped_bytes_,
+                   .largest_loan_bytes = context_.options.largest_filling_loan_bytes});
   if (engine()->held() != held) {
     dropped_bytes_ = 0;
   } else if (filled.code() == Code::kDiskFull) {

@@ -4,11 +4,12 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/text.h"
 
 namespace tallyfold::sealed {
 namespace {
 
-constexpr std::size_t kLargestUnlentBytes = 8 * kRecordsPieceBytes;
+constexpr std::uint64_t kLargestUnlentBytes = 2 << 20;
 // A piece is held as columns and decoded, and whoever takes its slices may encode them again.
 constexpr std::uint64_t kCopies = 4;
 
@@ -38,17 +39,21 @@ Status CheckEnd(const Boundary& end, std::span<const Hash> proof, const Header& 
 // A piece does not say how large it decodes, so a large one is tried with ever more memory.
 Status ExcerptReader::WithPiece(std::string_view bytes,
                                 const std::function<Status(RecordsPiece&)>& use) const {
-  const std::size_t most_bytes = std::min(largest_piece_bytes_, kMaxRecordsPieceBytes);
-  std::size_t limit_bytes =
-      2 * kRecordsPieceBytes + std::min<std::uint64_t>(PlainBytesOf(bytes), most_bytes);
-  for (;; limit_bytes = std::min(2 * limit_bytes, most_bytes)) {
+  std::uint64_t memory_bytes =
+      std::max(kLargestUnlentBytes, kCopies * std::min(PlainBytesOf(bytes), largest_loan_bytes_));
+  for (;; memory_bytes *= 2) {
+    memory_bytes = std::min(memory_bytes, largest_loan_bytes_);
     std::shared_ptr<void> loan;
-    if (limit_bytes > kLargestUnlentBytes) {
-      TF_ASSIGN(loan, lend_(kCopies * limit_bytes));
+    if (memory_bytes > kLargestUnlentBytes) {
+      TF_ASSIGN(loan, lend_(memory_bytes));
     }
-    Result<RecordsPiece> piece = RecordsPiece::Decode(bytes, compressor_, limit_bytes);
+    Result<RecordsPiece> piece = RecordsPiece::DecodeWithin(bytes, compressor_, memory_bytes);
     if (piece.ok()) return use(*piece);
-    if (limit_bytes >= most_bytes) return piece.status();
+    if (piece.status().code() != Code::kOverloaded) return piece.status();
+    if (memory_bytes == largest_loan_bytes_) {
+      return Error(Code::kCorrupt, "got a transaction that needs over {} of this node's memory",
+                   FormatSize(memory_bytes));
+    }
   }
 }
 

@@ -24,6 +24,7 @@ struct ExcerptRequest {
 struct Excerpt {
   // However well they compress, this bounds the time that it takes to check them.
   static constexpr std::size_t kMostPieces = 256;
+  static constexpr std::size_t kMostProofHashes = 65;
 
   ByteList pieces;
   // If it ends between versions, this is the inclusion proof of the last header in the anchor's
@@ -36,10 +37,9 @@ class ExcerptReader {
  public:
   // Finds the memory for a piece with a large transaction, until the result is destroyed.
   using Lender = std::function<Result<std::shared_ptr<void>>(std::uint64_t bytes)>;
-  ExcerptReader(Compressor& compressor, std::size_t largest_piece_bytes, Lender lend)
-      : compressor_(compressor),
-        largest_piece_bytes_(largest_piece_bytes),
-        lend_(std::move(lend)) {}
+  // A piece that would take more than the largest loan is kCorrupt.
+  ExcerptReader(Compressor& compressor, std::uint64_t largest_loan_bytes, Lender lend)
+      : compressor_(compressor), largest_loan_bytes_(largest_loan_bytes), lend_(std::move(lend)) {}
 
   // Where the request's first version starts, as the excerpt claims. Check proves it.
   Result<Boundary> StartOf(const Excerpt& excerpt, const ExcerptRequest& request) const;
@@ -56,7 +56,7 @@ class ExcerptReader {
   Status WithPiece(std::string_view bytes, const std::function<Status(RecordsPiece&)>& use) const;
 
   Compressor& compressor_;
-  const std::size_t largest_piece_bytes_;
+  const std::uint64_t largest_loan_bytes_;
   const Lender lend_;
 };
 

@@ -20,6 +20,9 @@ constexpr std::size_t kVersionBytes = kHeaderBytes + kShardCount * sizeof(Hash);
 // The most that the columns hold beside the records: a boundary, and the last version's end.
 constexpr std::size_t kFixedColumnBytes = 8 << 10;
 
+// What a decoder holds for a write beside its key and value: two lengths, and the key's number.
+constexpr std::size_t kBytesPerWrite = 16;
+
 // A shorter name costs less than a reference to it.
 constexpr std::size_t kLeastNameBytes = 4;
 // How far ahead a name is sought, beyond the length of the value that was written before it.
@@ -84,10 +87,13 @@ Result<Boundary> ReadBoundary(Reader& reader) {
   return start;
 }
 
+Status LacksMemory() { return Error(Code::kOverloaded, "a piece of records needs more memory"); }
+
 class Decoder {
  public:
-  Decoder(ColumnReader columns, std::size_t limit_bytes)
-      : columns_(std::move(columns)), limit_bytes_(limit_bytes) {}
+  // `memory_bytes` is for what it builds from the columns.
+  Decoder(ColumnReader columns, std::size_t limit_bytes, std::uint64_t memory_bytes = UINT64_MAX)
+      : columns_(std::move(columns)), limit_bytes_(limit_bytes), memory_bytes_(memory_bytes) {}
 
   Result<RecordsPiece> ReadAll() {
     RecordsPiece piece;
@@ -111,6 +117,7 @@ class Decoder {
       Spend(kVersionBytes);
       version = Next(version);
     } while (!slices.done());
+    if (!Fits()) return LacksMemory();
     TF_TRY(columns_.Finish("a piece of records"));
     return piece;
   }
@@ -142,12 +149,23 @@ class Decoder {
     std::optional<std::uint32_t> unpacked;  // Its place in unpacked_.
   };
 
+  static constexpr std::size_t kBytesPerKey = sizeof(Key) + sizeof(std::size_t);
+
   bool ok() { return columns_[kSlices].ok(); }
   void Fail() { columns_[kSlices].Fail(); }
   // A reference is short and may stand for much, so what is produced is counted as it grows.
   void Spend(std::size_t bytes) {
     plain_bytes_ += bytes;
     if (plain_bytes_ > limit_bytes_) Fail();
+  }
+
+  // A buffer is held twice while it grows.
+  bool Fits() const { return taken_bytes_ + largest_buffer_bytes_ <= memory_bytes_; }
+  bool MayGrow(std::size_t buffer_bytes, std::size_t more_bytes) {
+    taken_bytes_ += more_bytes;
+    largest_buffer_bytes_ = std::max(largest_buffer_bytes_, buffer_bytes + more_bytes);
+    if (!Fits()) Fail();
+    return Fits();
   }
 
   // With null for their output, these three only move past what they would read.
@@ -170,6 +188,7 @@ class Decoder {
     if (number > keys_.size() || !columns_[kWrites].ok()) return Fail();
     if (number == 0) {
       if (keys_.size() == MostKeys(limit_bytes_)) return Fail();
+      if (!MayGrow(keys_.size() * kBytesPerKey, kBytesPerKey)) return;
       keys_.push_back({columns_.ReadKey()});
       number = keys_.size();
     }
@@ -180,20 +199,24 @@ class Decoder {
       return Spend(kLeastWriteBytes);
     }
     if (!key.unpacked) {
+      const std::size_t key_bytes = key.packed.head.size() + 2 * key.packed.digits.size();
+      if (!MayGrow(unpacked_.bytes().size(), key_bytes)) return;
       key.unpacked = unpacked_.size();
       key.packed.AppendTo(unpacked_.buffer());
       unpacked_.EndItem();
     }
-    written_.push_back(*key.unpacked);
     std::string& write_set = out->write_sets.buffer();
     const std::size_t before = write_set.size();
-    AppendWrite(write_set, unpacked_[*key.unpacked], value);
+    const std::string_view whole_key = unpacked_[*key.unpacked];
+    if (!MayGrow(before, kBytesPerWrite + whole_key.size() + value.value_or("").size())) return;
+    written_.push_back(*key.unpacked);
+    AppendWrite(write_set, whole_key, value);
     Spend(write_set.size() - before);
   }
 
   void ReadText(ByteList* out) {
     const auto append = [&](std::string_view bytes) {
-      out->buffer() += bytes;
+      if (MayGrow(out->bytes().size(), bytes.size())) out->buffer() += bytes;
       Spend(bytes.size());
     };
     for (std::size_t passed = 0; ok();) {
@@ -210,6 +233,9 @@ class Decoder {
 
   ColumnReader columns_;
   const std::size_t limit_bytes_;
+  const std::uint64_t memory_bytes_;
+  std::uint64_t taken_bytes_ = 0;
+  std::size_t largest_buffer_bytes_ = 0;
   std::size_t plain_bytes_ = 0;
   std::vector<Key> keys_;
   ByteList unpacked_;
@@ -302,6 +328,17 @@ Result<RecordsPiece> RecordsPiece::Decode(std::string_view piece, Compressor& co
                                           std::size_t limit_bytes) {
   TF_ASSIGN(Decoder decoder, DecoderOf(piece, compressor, limit_bytes));
   return decoder.ReadAll();
+}
+
+Result<RecordsPiece> RecordsPiece::DecodeWithin(std::string_view piece, Compressor& compressor,
+                                                std::uint64_t memory_bytes) {
+  const std::uint64_t column_bytes = PlainBytesOf(piece);
+  if (piece.size() > memory_bytes || column_bytes > memory_bytes - piece.size()) {
+    return LacksMemory();
+  }
+  TF_ASSIGN(ColumnReader columns, ColumnReader::Open(piece, kColumns, column_bytes, compressor));
+  memory_bytes -= piece.size() + column_bytes;
+  return Decoder(std::move(columns), kMaxRecordsPieceBytes, memory_bytes).ReadAll();
 }
 
 Result<BlockRecords> RecordsPiece::DecodeOne(std::string_view piece, Version version,

@@ -78,6 +78,10 @@ struct RecordsPiece {
   // that, whatever the bytes say. Any thread may call it.
   static Result<RecordsPiece> Decode(std::string_view piece, Compressor& compressor,
                                      std::size_t limit_bytes = kMaxRecordsPieceBytes);
+  // The same for a piece that anyone may have made. kOverloaded if it and its decoding would take
+  // more than `memory_bytes`, which is found before they do.
+  static Result<RecordsPiece> DecodeWithin(std::string_view piece, Compressor& compressor,
+                                           std::uint64_t memory_bytes);
   // Lists of just that transaction, in a fraction of the time, or kNotFound. It checks only as much
   // of the piece as it needs.
   static Result<BlockRecords> DecodeOne(std::string_view piece, Version version,

@@ -48,6 +48,29 @@ class RecordsTest : public testing::Test, public Rig {
   }
 };
 
+TEST_F(RecordsTest, EachWayToUnfoldCountsAgainstTheMemory) {
+  const auto of_writes = [&](std::size_t count, const std::function<std::string(std::size_t)>& key,
+                             std::string_view value) {
+    std::string writes;
+    for (std::size_t i = 0; i < count; ++i) AppendWrite(writes, key(i), value);
+    RecordsPieceEncoder encoder({});
+    encoder.Add({.write_set = writes});
+    return encoder.Finish(compressor);
+  };
+  const auto of_size = [](std::size_t bytes) {
+    return [bytes](std::size_t) { return std::string(bytes, 'a'); };
+  };
+  const auto counted = [](std::size_t i) { return std::to_string(i); };
+  for (const std::string& piece :
+       {of_writes(1, counted, std::string(400'000, 'v')), of_writes(1, of_size(400'000), ""),
+        of_writes(1000, of_size(1000), ""), of_writes(100'000, of_size(1), ""),
+        of_writes(10'000, counted, "")}) {
+    EXPECT_TRUE(HasCode(RecordsPiece::DecodeWithin(piece, compressor, 1 << 20), Code::kOverloaded));
+    EXPECT_EQ(RecordsPiece::DecodeWithin(piece, compressor, 4 << 20)->slices,
+              RecordsPiece::Decode(piece, compressor, 1 << 20)->slices);
+  }
+}
+
 TEST_F(RecordsTest, EveryReadMatchesTheModel) {
   Grow(70);
   for (const std::size_t piece_bytes : {std::size_t{1}, std::size_t{2500}, kRecordsPieceBytes}) {
