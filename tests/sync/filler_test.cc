@@ -65,6 +65,15 @@ void ExpectSameAnswers(TestNode& node, ServingLedger& ledger) {
   }
 }
 
+void ExpectToFillAnother(TestNode& first, ServingLedger& ledger, Version synced) {
+  SyncServer server(first.engine(), first.runtime(), {});
+  const auto call = [&](std::string_view request, Duration) { return server.OnCall({}, request); };
+  TestNode second(first.runtime(), 2);
+  ASSERT_NO_FATAL_FAILURE(SyncAt(second, ledger, synced));
+  ASSERT_OK(FillIn(second, OneSource(NewRemoteSource("first", call))));
+  EXPECT_TRUE(HoldsFrom(second, ledger.model(), Version{0}));
+}
+
 class FillerSweep : public FaultSweep {};
 INSTANTIATE_SWEEPS(FillerSweep);
 
@@ -136,15 +145,7 @@ TEST(Filler, AFilledNodeAnswersAndServesLikeAnyOther) {
     ASSERT_NO_FATAL_FAILURE(SyncAt(first, ledger, Version{15}));
     ASSERT_OK(FillIn(first, ledger.Peers(2)));
     ExpectSameAnswers(first, ledger);
-
-    SyncServer server(first.engine(), runtime, {});
-    const auto call = [&](std::string_view request, Duration) {
-      return server.OnCall({}, request);
-    };
-    TestNode second(runtime, 2);
-    ASSERT_NO_FATAL_FAILURE(SyncAt(second, ledger, Version{30}));
-    ASSERT_OK(FillIn(second, OneSource(NewRemoteSource("first", call))));
-    EXPECT_TRUE(HoldsFrom(second, ledger.model(), Version{0}));
+    ExpectToFillAnother(first, ledger, Version{30});
   });
 }
 
@@ -216,9 +217,11 @@ TEST(Filler, KeepsWhatItFetchedFromAKeeperThatIsAwayAndTakesWhatOthersHold) {
 
 TEST(Filler, ALackOfRoomOnlyPausesIt) {
   WithAnUnfinishedFill(1, [](TestNode& node, ServingLedger& keeper) {
+    const auto pruned = Pruned(node.runtime(), {.accounts = 20, .versions = 60}, 10);
     const std::uint64_t used_bytes = *node.disk().Usage()->bytes;
     ASSERT_OK(node.disk().SetQuota({.bytes = used_bytes + used_bytes / 10}));
     const std::uint64_t changes = node.disk().tally().changes;
+    EXPECT_TRUE(HasCode(FillIn(node, pruned->Peers(2)), Code::kDiskFull));
     EXPECT_TRUE(HasCode(FillIn(node, keeper.Peers(1)), Code::kDiskFull));
     EXPECT_EQ(node.disk().tally().changes, changes);
     EXPECT_EQ(FilledUpTo(node), Version{16});
@@ -267,7 +270,7 @@ TEST(Filler, CancellingDoesNotWaitForABusySealer) {
 }
 
 TEST(Filler, DamageToAnUnfinishedRangeCostsNothing) {
-  for (std::uint64_t seed = 0; seed < 10; ++seed) {
+  for (std::uint64_t seed = 0; seed < 40; ++seed) {
     WithAnUnfinishedFill(seed, [](TestNode& node, ServingLedger& keeper) {
       const Result<std::string> flipped = node.disk().FlipStoredBit(".sealed");
       ASSERT_OK(flipped);
@@ -276,6 +279,12 @@ TEST(Filler, DamageToAnUnfinishedRangeCostsNothing) {
       for (Version version{0}; version <= keeper.model().tip(); version = Next(version)) {
         EXPECT_TRUE(MatchesAt(node.engine(), keeper.model(), version));
       }
+      // Only the scrub reads parity.
+      const std::uint64_t ticket = node.engine().ReadBack(0)->ticket;
+      EXPECT_TRUE(Eventually(node.runtime(), [&] {
+        return node.engine().ReadBack(ticket)->stage != ReadBackProgress::Stage::kUnderWay;
+      }));
+      EXPECT_TRUE(HoldsFrom(node, keeper.model(), Version{0}));
     });
   }
 }
@@ -337,6 +346,26 @@ TEST(Filler, RangesOutgrowTheirMemoryAndAreCutShortWhereTheLedgerGetsBusy) {
       EXPECT_TRUE(HoldsFrom(node, ledger.model(), Version{0}));
     }
   });
+}
+
+TEST(Filler, SeveralRealThreadsFillBesideRollbacks) {
+  const auto runtime = NewRealRuntime();
+  ServingLedger ledger(*runtime, {.accounts = 20, .versions = 70});
+  TestNode node(*runtime, 1);
+  node.options().memory_bytes = 512 << 20;
+  node.options().threads = 8;
+  ASSERT_NO_FATAL_FAILURE(SyncAt(node, ledger, ledger.model().tip()));
+  std::atomic<int> requests = 0;
+  std::mutex rolling_back;
+  const Interceptor rolls_back = [&](const wire::Request& request, const Forward& forward) {
+    if (std::holds_alternative<sealed::ExcerptRequest>(request) && ++requests % 2 == 1) {
+      const std::lock_guard lock(rolling_back);
+      EXPECT_OK(node.engine().Abort());
+    }
+    return forward(request);
+  };
+  ASSERT_OK(FillIn(node, ledger.Peers(2, rolls_back)));
+  EXPECT_TRUE(HoldsFrom(node, ledger.model(), Version{0}));
 }
 
 class CountedLoan final : public Pin {
@@ -420,11 +449,11 @@ Interceptor ForgesRecords(const std::function<void(sealed::RecordsPiece&)>& forg
   };
 }
 
-void CallInnerNodesLeaves(sealed::ShardRoots& roots) {
+void Reshape(sealed::ShardRoots& roots, Subtree::Shape shape) {
   // Beside a sibling that is not empty, this changes no hash.
   for (std::size_t shard = 0; shard < kShardCount; ++shard) {
     if (!roots[shard].empty() && !roots[shard ^ 1].empty()) {
-      roots[shard].shape = Subtree::Shape::kLeaf;
+      roots[shard].shape = shape;
     }
   }
 }
@@ -447,8 +476,8 @@ TEST(Filler, ForgedRecordsCostARetry) {
       [](Piece& piece) { piece.slices.back().end->block = {}; },
       [](Piece& piece) { piece.slices.back().end->validators = Hash{}; },
       [](Piece& piece) { piece.slices.back().end->shard_roots = piece.start.shard_roots; },
-      [](Piece& piece) { CallInnerNodesLeaves(piece.slices[2].end->shard_roots); },
-      [](Piece& piece) { CallInnerNodesLeaves(piece.start.shard_roots); },
+      [](Piece& piece) { Reshape(piece.slices[2].end->shard_roots, Subtree::Shape::kLeaf); },
+      [](Piece& piece) { Reshape(piece.start.shard_roots, Subtree::Shape::kLeaf); },
       [](Piece& piece) { piece.start.header.validators = {}; },
       [](Piece& piece) { piece.start.header.version = Version{1}; },
   };
