@@ -240,7 +240,7 @@ Result<RangeFetcher::HeldExcerpt> RangeFetcher::FetchExcerpt(const sealed::Excer
       }
       note(proved.start);
     }
-    TF_TRY(reader_.Check(proved.excerpt, request, proved.start, anchor_, note).status());
+    TF_ASSIGN(proved.end, reader_.Check(proved.excerpt, request, proved.start, anchor_, note));
     TF_TRY(CheckShapes(ends, source, timeout));
     result = std::move(proved);
     return result.excerpt.pieces.bytes().size();
@@ -266,10 +266,11 @@ Result<FetchedRange> RangeFetcher::FetchRange(Version first, Version last) const
     TF_ASSIGN(next, FetchExcerpt(request, &writer.end(), /*is_floor=*/false));
   }
   FetchedRange range{.last = writer.end().header, .fitting_span = writer.FittingSpan()};
-  // A range that was cut short needs the proof of its own end.
-  if (range.last.version < last) {
-    request.last = range.last.version;
-    const Boundary start = std::exchange(next, {}).start;
+  // A range that was cut short needs the proof of its own end, which may take several replies.
+  if (next.end.frontier.size() > range.last.accumulator_size) next.end = next.start;
+  while (next.end.header != range.last) {
+    const Boundary start = std::exchange(next, {}).end;
+    request = RequestFor(start.version(), start.index(), range.last.version);
     TF_ASSIGN(next, FetchExcerpt(request, &start, /*is_floor=*/false));
   }
   range.path = std::exchange(next, {}).excerpt.proof;

@@ -43,6 +43,7 @@ class RangeFetcher {
     std::unique_lock<BlockingMutex> large_turn;
     sealed::Excerpt excerpt;
     sealed::Boundary start;
+    sealed::Boundary end;
   };
 
   Status Ask(const SourcePool::Attempt& attempt) const;

@@ -348,6 +348,33 @@ TEST(Filler, RangesOutgrowTheirMemoryAndAreCutShortWhereTheLedgerGetsBusy) {
   });
 }
 
+TEST(Filler, ARangeThatIsCutShortGetsItsProofFromShorterReplies) {
+  Simulate(1, [&](Runtime& runtime) {
+    ServingLedger ledger(runtime, {.accounts = 20, .versions = 2});
+    ByteList transactions;
+    const std::string value(70'000, 'v');
+    for (int i = 0; i < 14; ++i) {
+      transactions.Add(EncodeTransaction({WriteRecords{.puts = {{.key = "key", .value = value}}}}));
+    }
+    ledger.Commit(std::move(transactions));
+    ledger.Grow(2);
+    TestNode node(runtime, 1);
+    ASSERT_NO_FATAL_FAILURE(SyncAt(node, ledger, ledger.model().tip()));
+    int short_replies = 0;
+    const Interceptor varies = [&](wire::Request request, const Forward& forward) {
+      if (auto* excerpt = std::get_if<sealed::ExcerptRequest>(&request)) {
+        const bool is_cut = excerpt->last == Version{3};
+        excerpt->limit_bytes = is_cut ? 1 : 1 << 20;
+        short_replies += is_cut ? 1 : 0;
+      }
+      return forward(request);
+    };
+    ASSERT_OK(FillIn(node, ledger.Peers(1, varies)));
+    EXPECT_GT(short_replies, 1);
+    EXPECT_TRUE(HoldsFrom(node, ledger.model(), Version{0}));
+  });
+}
+
 TEST(Filler, SeveralRealThreadsFillBesideRollbacks) {
   const auto runtime = NewRealRuntime();
   ServingLedger ledger(*runtime, {.accounts = 20, .versions = 70});
