@@ -375,6 +375,27 @@ TEST(Filler, ARangeThatIsCutShortGetsItsProofFromShorterReplies) {
   });
 }
 
+TEST(Filler, ASourceThatLacksMemoryKeepsNoOtherRequestWaiting) {
+  Simulate(1, [&](Runtime& runtime) {
+    LedgerShape shape{.accounts = 20};
+    shape.server.throttle.readers = 1;
+    shape.engine.lend = [&](const MemoryNeed& need) -> Result<std::unique_ptr<Pin>> {
+      if (!need.to_send) return std::unique_ptr<Pin>();
+      while (!need.given_up()) runtime.Sleep(std::chrono::milliseconds(10));
+      return Error(Code::kCancelled, "gave up");
+    };
+    ServingLedger ledger(runtime, shape);
+    const auto source = ledger.Connect();
+    const auto filler = runtime.Spawn("filler", [&] {
+      EXPECT_TRUE(HasCode(source->ReadExcerpt({}, seconds(60)), Code::kOverloaded));
+    });
+    runtime.Sleep(std::chrono::milliseconds(100));
+    const Time asked = runtime.Now();
+    EXPECT_OK(source->ReadShardRoots({Version{1}, 1}, seconds(60)));
+    EXPECT_LT(runtime.Now() - asked, seconds(1));
+  });
+}
+
 TEST(Filler, SeveralRealThreadsFillBesideRollbacks) {
   const auto runtime = NewRealRuntime();
   ServingLedger ledger(*runtime, {.accounts = 20, .versions = 70});

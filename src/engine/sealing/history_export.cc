@@ -13,7 +13,6 @@ using sealed::ExcerptRequest;
 using sealed::Kind;
 using sealed::MarksPiece;
 
-constexpr Duration kLongestWaitForMemory = std::chrono::seconds(10);
 // On a slow disk a full reply would come too late.
 constexpr Duration kReplyTime = std::chrono::milliseconds(200);
 // Logs are read in runs of this size, and a larger version by the transaction.
@@ -173,7 +172,7 @@ std::optional<std::invoke_result_t<Read, const Opened&>> FromFile(SealedFiles& f
   return result;
 }
 
-// No pass is held while it waits.
+// No pass is held while it waits. A turn to serve is, which the memory's holder may be waiting for.
 Result<std::unique_ptr<Pin>> BorrowForOneTransaction(const Site& site, Gate& gate,
                                                      Version version) {
   if (!site.options.lend) return std::unique_ptr<Pin>();
@@ -186,7 +185,7 @@ Result<std::unique_ptr<Pin>> BorrowForOneTransaction(const Site& site, Gate& gat
       if (reading.ok()) bytes = reading->one_transaction;
     }
   }
-  const Time deadline = site.runtime.Now() + kLongestWaitForMemory;
+  const Time deadline = site.runtime.Now() + kReplyTime;
   Result<std::unique_ptr<Pin>> loan =
       site.options.lend({.bytes = 2 * bytes,
                          .given_up = [&] { return site.runtime.Now() > deadline; },
