@@ -179,14 +179,17 @@ sealed::ExcerptRequest RangeFetcher::RequestFor(Version first, std::uint64_t ind
 }
 
 // A leaf floats to wherever it is alone, so only its entry shows that it is one, and of which
-// shard.
-Status RangeFetcher::CheckShapes(const VersionEnds& ends, Source& source, Duration timeout) {
+// shard. An honest source's files may disagree on a shape that it was lied to about, so the roots
+// that come with their entries simply replace the others.
+Status RangeFetcher::CheckShapes(const VersionEnds& ends, Source& source, Duration timeout,
+                                 HeldExcerpt& held) {
   const auto is_doubtful = [](const Subtree& root) {
     return root.shape == Subtree::Shape::kLeaf || (!root.empty() && root.hash == Hash{});
   };
   for (std::size_t i = 0; i < ends.roots.size();) {
     if (std::ranges::none_of(ends.roots[i], is_doubtful) ||
-        (i > 0 && ends.roots[i] == ends.roots[i - 1])) {
+        (i > 0 && ends.roots[i] == ends.roots[i - 1] &&
+         !held.reshaped.contains(ends.headers[i - 1].version))) {
       ++i;
       continue;
     }
@@ -195,10 +198,21 @@ Status RangeFetcher::CheckShapes(const VersionEnds& ends, Source& source, Durati
     TF_ASSIGN(const ByteList encoded, source.ReadShardRoots({headers[0].version, count}, timeout));
     TF_ASSIGN(const std::vector<ShardRoots> proved, sealed::CheckShardRoots(encoded, headers));
     for (const ShardRoots& roots : proved) {
-      if (roots != ends.roots[i++]) return Error(Code::kCorrupt, "got roots of a false shape");
+      if (roots != ends.roots[i]) held.reshaped.emplace(ends.headers[i].version, roots);
+      if (ends.headers[i].version == held.start.header.version) held.start.shard_roots = roots;
+      ++i;
     }
   }
   return {};
+}
+
+Status RangeFetcher::ForEachSlice(const HeldExcerpt& held, const sealed::ExcerptRequest& request,
+                                  const std::function<Status(const sealed::Slice&)>& take) const {
+  return reader_.ForEachSlice(held.excerpt, request, [&](sealed::Slice& slice) {
+    const auto roots = held.reshaped.find(slice.version);
+    if (slice.end && roots != held.reshaped.end()) slice.end->shard_roots = roots->second;
+    return take(slice);
+  });
 }
 
 // Only one thread keeps a large reply. Any other lets its own go, and asks again in its turn.
@@ -241,7 +255,7 @@ Result<RangeFetcher::HeldExcerpt> RangeFetcher::FetchExcerpt(const sealed::Excer
       note(proved.start);
     }
     TF_ASSIGN(proved.end, reader_.Check(proved.excerpt, request, proved.start, anchor_, note));
-    TF_TRY(CheckShapes(ends, source, timeout));
+    TF_TRY(CheckShapes(ends, source, timeout, proved));
     result = std::move(proved);
     return result.excerpt.pieces.bytes().size();
   }));
@@ -258,8 +272,7 @@ Result<FetchedRange> RangeFetcher::FetchRange(Version first, Version last) const
   TF_ASSIGN(sealed::RangeSealer sealer, sealed::RangeSealer::Begin(workshop_, next.start));
   RangeWriter writer(std::move(sealer), intake_, room_bytes);
   while (true) {
-    TF_TRY(
-        reader_.ForEachSlice(next.excerpt, request, std::bind_front(&RangeWriter::Add, &writer)));
+    TF_TRY(ForEachSlice(next, request, std::bind_front(&RangeWriter::Add, &writer)));
     if (writer.is_full() || writer.end().header.version == last) break;
     request = RequestFor(writer.end().version(), writer.end().index(), last);
     Free(next);
@@ -295,8 +308,8 @@ Result<ListedFile> RangeFetcher::FetchFloor(Version version) const {
       TF_ASSIGN(writer, sealed::RecordsWriter::Create(workshop_.disk, workshop_.AddressOf(file),
                                                       next.start, workshop_.compressor));
     }
-    TF_TRY(reader_.ForEachSlice(next.excerpt, request,
-                                [&](const sealed::Slice& slice) { return writer->Add(slice); }));
+    TF_TRY(ForEachSlice(next, request,
+                        [&](const sealed::Slice& slice) { return writer->Add(slice); }));
   }
   TF_ASSIGN(file.description, writer->Finish());
   return sealed::ProveRecords(workshop_, file, [](const sealed::Slice&) { return Status(); });

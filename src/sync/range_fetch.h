@@ -3,6 +3,7 @@
 // Turns what the sources hold into this engine's own sealed files, which are proved and not yet
 // published. Rules F1 and F2 of filler.h are kept here.
 
+#include <map>
 #include <vector>
 
 #include "base/blocking_mutex.h"
@@ -44,6 +45,7 @@ class RangeFetcher {
     sealed::Excerpt excerpt;
     sealed::Boundary start;
     sealed::Boundary end;
+    std::map<Version, sealed::ShardRoots> reshaped;  // These replace the excerpt's own.
   };
 
   Status Ask(const SourcePool::Attempt& attempt) const;
@@ -54,7 +56,10 @@ class RangeFetcher {
                                    const sealed::Boundary* start, bool is_floor) const;
   Result<HeldExcerpt> ReadExcerpt(const sealed::ExcerptRequest& request, Source& source,
                                   Duration timeout) const;
-  static Status CheckShapes(const VersionEnds& ends, Source& source, Duration timeout);
+  static Status CheckShapes(const VersionEnds& ends, Source& source, Duration timeout,
+                            HeldExcerpt& held);
+  Status ForEachSlice(const HeldExcerpt& held, const sealed::ExcerptRequest& request,
+                      const std::function<Status(const sealed::Slice&)>& take) const;
   // `roots` are of the range's versions, and of the one before them.
   Result<std::vector<sealed::ListedFile>> FetchMarks(
       const sealed::Description& file, std::span<const sealed::ShardRoots> roots) const;

@@ -524,8 +524,6 @@ TEST(Filler, ForgedRecordsCostARetry) {
       [](Piece& piece) { piece.slices.back().end->block = {}; },
       [](Piece& piece) { piece.slices.back().end->validators = Hash{}; },
       [](Piece& piece) { piece.slices.back().end->shard_roots = piece.start.shard_roots; },
-      [](Piece& piece) { Reshape(piece.slices[2].end->shard_roots, Subtree::Shape::kLeaf); },
-      [](Piece& piece) { Reshape(piece.start.shard_roots, Subtree::Shape::kLeaf); },
       [](Piece& piece) { piece.start.header.validators = {}; },
       [](Piece& piece) { piece.start.header.version = Version{1}; },
   };
@@ -535,6 +533,75 @@ TEST(Filler, ForgedRecordsCostARetry) {
       SCOPED_TRACE(i);
       ExpectLieToFail(ledger, ForgesRecords(forgeries[i]));
     }
+  });
+}
+
+TEST(Filler, InnerNodesThatAreCalledLeavesAreStoredAsTheyAre) {
+  const Interceptor lie = ForgesRecords([](sealed::RecordsPiece& piece) {
+    Reshape(piece.start.shard_roots, Subtree::Shape::kLeaf);
+    Reshape(piece.slices[2].end->shard_roots, Subtree::Shape::kLeaf);
+  });
+  Simulate(1, [&](Runtime& runtime) {
+    ServingLedger ledger(runtime, {.accounts = 40, .versions = 20});
+    TestNode node(runtime, 1);
+    ASSERT_NO_FATAL_FAILURE(SyncAt(node, ledger, ledger.model().tip()));
+    ASSERT_OK(FillIn(node, ledger.Peers(1, lie)));
+    for (Version version{0}; version <= ledger.model().tip(); version = Next(version)) {
+      const Result<ByteList> stored = node.engine().ShardRoots(version, 1);
+      ASSERT_OK(stored);
+      EXPECT_EQ(*stored, *ledger.node().engine().ShardRoots(version, 1));
+    }
+    EXPECT_TRUE(HoldsFrom(node, ledger.model(), Version{0}));
+  });
+}
+
+std::string CallEncodedLeavesInnerNodes(std::string_view encoded) {
+  Reader reader(encoded);
+  sealed::ShardRoots roots;
+  sealed::OnlyEntries leaves;
+  for (std::size_t shard = 0; shard < kShardCount; ++shard) {
+    const Subtree::Shape shape{reader.ReadByte()};
+    if (shape == Subtree::Shape::kInner) roots[shard] = Subtree::Inner(reader.ReadHash());
+    if (shape != Subtree::Shape::kLeaf) continue;
+    leaves[shard] = {reader.ReadHash(), reader.ReadHash()};
+    roots[shard] = leaves[shard].root();
+  }
+  Reshape(roots, Subtree::Shape::kInner);
+  return sealed::EncodeShardRoots(roots, leaves);
+}
+
+// No hash or entry can refute this, so whoever reads the roots must bear it.
+TEST(Filler, LeavesThatAreCalledInnerNodesChangeNoAnswerAndSpoilNoSource) {
+  const Interceptor in_records = ForgesRecords([](sealed::RecordsPiece& piece) {
+    for (sealed::Slice& slice : piece.slices)
+      Reshape(slice.end->shard_roots, Subtree::Shape::kInner);
+  });
+  int lies = 0;
+  bool is_start = false;
+  const Interceptor lie = [&](const wire::Request& request,
+                              const Forward& forward) -> Result<std::string> {
+    if (std::holds_alternative<sealed::ExcerptRequest>(request)) is_start = true;
+    if (!std::holds_alternative<RootsRequest>(request)) return in_records(request, forward);
+    const ByteList truth = *wire::DecodeShardRoots(*forward(request));
+    ByteList forged;
+    for (std::size_t i = 0; i < truth.size(); ++i) {
+      // It tells the truth of each range's start.
+      forged.Add(std::exchange(is_start, false) ? std::string(truth[i])
+                                                : CallEncodedLeavesInnerNodes(truth[i]));
+    }
+    lies += forged == truth ? 0 : 1;
+    return wire::Encode(forged);
+  };
+  Simulate(1, [&](Runtime& runtime) {
+    ServingLedger ledger(runtime, {.accounts = 20, .versions = 20});
+    TestNode node(runtime, 1);
+    node.options().tuning = {};
+    ASSERT_NO_FATAL_FAILURE(SyncAt(node, ledger, Version{18}));
+    ASSERT_OK(FillIn(node, ledger.Peers(1, lie)));
+    EXPECT_GT(lies, 0);
+    ExpectToFillAnother(node, ledger, Version{19});
+    ASSERT_OK(node.engine().Compact());
+    EXPECT_TRUE(HoldsFrom(node, ledger.model(), Version{0}));
   });
 }
 

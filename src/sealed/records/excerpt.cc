@@ -73,7 +73,7 @@ Result<Boundary> ExcerptReader::StartOf(const Excerpt& excerpt,
 }
 
 Status ExcerptReader::ForEachSlice(const Excerpt& excerpt, const ExcerptRequest& request,
-                                   const std::function<Status(const Slice&)>& take) const {
+                                   const std::function<Status(Slice&)>& take) const {
   if (excerpt.pieces.empty() || excerpt.pieces.size() > Excerpt::kMostPieces) {
     return OtherRecords();
   }

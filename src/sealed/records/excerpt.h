@@ -45,7 +45,7 @@ class ExcerptReader {
   Result<Boundary> StartOf(const Excerpt& excerpt, const ExcerptRequest& request) const;
   // Gives the slices that were asked for, in order.
   Status ForEachSlice(const Excerpt& excerpt, const ExcerptRequest& request,
-                      const std::function<Status(const Slice&)>& take) const;
+                      const std::function<Status(Slice&)>& take) const;
   // kCorrupt unless `start` and the slices are of the anchor's history, all but the shapes of the
   // shard roots. Returns where they end. `on_version` sees each version's end before that is known.
   Result<Boundary> Check(const Excerpt& excerpt, const ExcerptRequest& request, Boundary start,
