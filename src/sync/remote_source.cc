@@ -37,7 +37,9 @@ class RemoteSource final : public Source {
     if (reply.size() > 2 * request.limit_bytes + kChunkSlackBytes) {
       return Error(Code::kCorrupt, "got a chunk of {} bytes, past the limit", reply.size());
     }
-    TF_ASSIGN(Chunk chunk, wire::DecodeChunk(reply));
+    // Keys differ, so all but a few take three bytes of the limit.
+    const std::size_t most_entries = request.limit_bytes / 3 + (1 << 15);
+    TF_ASSIGN(Chunk chunk, wire::DecodeChunkOfAtMost(most_entries, reply));
     if (chunk.prefix.length < request.prefix.length) {
       return Error(Code::kCorrupt, "got a wider chunk than was asked for");
     }

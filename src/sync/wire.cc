@@ -352,14 +352,18 @@ std::string Encode(const Chunk& chunk) {
 }
 
 Result<Chunk> DecodeChunk(std::string_view bytes) {
+  return DecodeChunkOfAtMost(bytes.size(), bytes);
+}
+
+Result<Chunk> DecodeChunkOfAtMost(std::size_t entry_count, std::string_view bytes) {
   Reader reader(bytes);
   Chunk chunk;
   chunk.prefix = ReadPrefix(reader);
   chunk.siblings = ReadHashes(reader);
   if (reader.ReadBool()) chunk.outside_leaf = {reader.ReadHash(), reader.ReadHash()};
   EntryList& entries = chunk.entries;
-  entries.keys = reader.ReadByteList();
-  entries.values = reader.ReadByteList();
+  entries.keys = ReadShortList(reader, entry_count);
+  entries.values = ReadShortList(reader, entry_count);
   if (entries.keys.size() != entries.values.size()) reader.Fail();
   TF_TRY(reader.Finish("chunk"));
   entries.key_hashes.resize(entries.keys.size());

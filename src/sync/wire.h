@@ -42,6 +42,7 @@ Result<Offer> DecodeOffer(std::string_view bytes);
 Result<SnapshotHead> DecodeSnapshotHead(std::string_view bytes);
 // Key hashes and block hashes are not sent. These two compute them.
 Result<Chunk> DecodeChunk(std::string_view bytes);
+Result<Chunk> DecodeChunkOfAtMost(std::size_t entry_count, std::string_view bytes);
 Result<HistoryBatch> DecodeHistoryBatch(std::string_view bytes);
 // For a batch whose versions have records in place of blocks.
 Result<HistoryBatch> DecodeRecordsBatch(std::string_view bytes);

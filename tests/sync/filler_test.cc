@@ -648,6 +648,14 @@ TEST(Filler, RepliesOfTooManyPartsAreNotDecoded) {
       wire::DecodeExcerpt(wire::Encode(sealed::Excerpt{.proof = std::vector<Hash>(100)})).ok());
 }
 
+TEST(Filler, NorIsAChunkOfMoreEntriesThanItsLimitHolds) {
+  Chunk chunk;
+  for (int i = 0; i < 40'000; ++i) chunk.entries.Add({}, "", "");
+  const auto call = [&](std::string_view, Duration) { return wire::Encode(chunk); };
+  EXPECT_TRUE(
+      HasCode(NewRemoteSource("liar", call)->ReadChunk({.limit_bytes = 1024}, {}), Code::kCorrupt));
+}
+
 TEST(Filler, OnlyOneThreadKeepsALargeReply) {
   Simulate(1, [&](Runtime& runtime) {
     ServingLedger ledger(runtime, {.accounts = 20, .versions = 0});
