@@ -26,9 +26,14 @@ constexpr std::uint64_t kMostRuns = 32;
 constexpr std::uint64_t kMemoryPerRun = 512 << 10;
 constexpr double kWantedFullness = 0.8;
 constexpr std::uint64_t kMemoryPerReplyByte = 16;
-constexpr std::size_t kLeastLargestPieceBytes = 64 << 20;
 // What the smallest files take: all those of a range, or a snapshot of every shard.
 constexpr std::uint64_t kLeastFilesBytes = 400 << 10;
+
+// A string that is assigned a short one keeps its memory.
+template <typename Value>
+void Free(Value& value) {
+  const Value dropped = std::exchange(value, {});
+}
 
 MarksDepth ProperDepth(std::uint64_t key_count) {
   if (key_count > kShardCount << 20) return MarksDepth::kDeep;
@@ -149,15 +154,14 @@ class RangeWriter {
 }  // namespace
 
 RangeFetcher::RangeFetcher(SyncSession& session, Intake& intake, const Header& anchor,
-                           std::uint64_t key_count)
+                           std::uint64_t key_count, std::uint64_t largest_loan_bytes)
     : session_(session),
       intake_(intake),
       workshop_(intake.workshop()),
       anchor_(anchor),
       proper_depth_(ProperDepth(key_count)),
-      reader_(workshop_.compressor,
-              std::max<std::size_t>(intake.options().memory_bytes, kLeastLargestPieceBytes),
-              std::bind_front(&Intake::Borrow, &intake)) {}
+      reader_(workshop_.compressor, largest_loan_bytes, std::bind_front(&Intake::Borrow, &intake)),
+      large_turn_(session.runtime()) {}
 
 Status RangeFetcher::Ask(const SourcePool::Attempt& attempt) const {
   TF_TRY(intake_.Yield());
@@ -175,14 +179,17 @@ sealed::ExcerptRequest RangeFetcher::RequestFor(Version first, std::uint64_t ind
 }
 
 // A leaf floats to wherever it is alone, so only its entry shows that it is one, and of which
-// shard.
-Status RangeFetcher::CheckShapes(const VersionEnds& ends, Source& source, Duration timeout) {
+// shard. An honest source's files may disagree on a shape that it was lied to about, so the roots
+// that come with their entries simply replace the others.
+Status RangeFetcher::CheckShapes(const VersionEnds& ends, Source& source, Duration timeout,
+                                 HeldExcerpt& held) {
   const auto is_doubtful = [](const Subtree& root) {
     return root.shape == Subtree::Shape::kLeaf || (!root.empty() && root.hash == Hash{});
   };
   for (std::size_t i = 0; i < ends.roots.size();) {
     if (std::ranges::none_of(ends.roots[i], is_doubtful) ||
-        (i > 0 && ends.roots[i] == ends.roots[i - 1])) {
+        (i > 0 && ends.roots[i] == ends.roots[i - 1] &&
+         !held.reshaped.contains(ends.headers[i - 1].version))) {
       ++i;
       continue;
     }
@@ -191,17 +198,47 @@ Status RangeFetcher::CheckShapes(const VersionEnds& ends, Source& source, Durati
     TF_ASSIGN(const ByteList encoded, source.ReadShardRoots({headers[0].version, count}, timeout));
     TF_ASSIGN(const std::vector<ShardRoots> proved, sealed::CheckShardRoots(encoded, headers));
     for (const ShardRoots& roots : proved) {
-      if (roots != ends.roots[i++]) return Error(Code::kCorrupt, "got roots of a false shape");
+      if (roots != ends.roots[i]) held.reshaped.emplace(ends.headers[i].version, roots);
+      if (ends.headers[i].version == held.start.header.version) held.start.shard_roots = roots;
+      ++i;
     }
   }
   return {};
 }
 
-Result<RangeFetcher::ProvedExcerpt> RangeFetcher::FetchExcerpt(
-    const sealed::ExcerptRequest& request, const Boundary* start, bool is_floor) const {
-  ProvedExcerpt proved;
+Status RangeFetcher::ForEachSlice(const HeldExcerpt& held, const sealed::ExcerptRequest& request,
+                                  const std::function<Status(const sealed::Slice&)>& take) const {
+  return reader_.ForEachSlice(held.excerpt, request, [&](sealed::Slice& slice) {
+    const auto roots = held.reshaped.find(slice.version);
+    if (slice.end && roots != held.reshaped.end()) slice.end->shard_roots = roots->second;
+    return take(slice);
+  });
+}
+
+// Only one thread keeps a large reply. Any other lets its own go, and asks again in its turn.
+Result<RangeFetcher::HeldExcerpt> RangeFetcher::ReadExcerpt(const sealed::ExcerptRequest& request,
+                                                            Source& source,
+                                                            Duration timeout) const {
+  HeldExcerpt read;
+  TF_ASSIGN(read.excerpt, source.ReadExcerpt(request, timeout));
+  if (read.excerpt.pieces.bytes().size() <= intake_.share_bytes() / 4) return read;
+  if (large_turn_.LockBy(session_.runtime().Now())) {
+    read.large_turn = std::unique_lock(large_turn_, std::adopt_lock);
+    return read;
+  }
+  Free(read);
+  read.large_turn = std::unique_lock(large_turn_);
+  TF_TRY(intake_.Yield());
+  TF_ASSIGN(read.excerpt, source.ReadExcerpt(request, timeout));
+  return read;
+}
+
+Result<RangeFetcher::HeldExcerpt> RangeFetcher::FetchExcerpt(const sealed::ExcerptRequest& request,
+                                                             const Boundary* start,
+                                                             bool is_floor) const {
+  HeldExcerpt result;
   TF_TRY(Ask([&](Source& source, Duration timeout) -> Result<std::size_t> {
-    TF_ASSIGN(proved.excerpt, source.ReadExcerpt(request, timeout));
+    TF_ASSIGN(HeldExcerpt proved, ReadExcerpt(request, source, timeout));
     intake_.HasWaited();
     VersionEnds ends;
     const auto note = [&](const Boundary& end) {
@@ -217,34 +254,37 @@ Result<RangeFetcher::ProvedExcerpt> RangeFetcher::FetchExcerpt(
       }
       note(proved.start);
     }
-    TF_TRY(reader_.Check(proved.excerpt, request, proved.start, anchor_, note).status());
-    TF_TRY(CheckShapes(ends, source, timeout));
-    return proved.excerpt.pieces.bytes().size();
+    TF_ASSIGN(proved.end, reader_.Check(proved.excerpt, request, proved.start, anchor_, note));
+    TF_TRY(CheckShapes(ends, source, timeout, proved));
+    result = std::move(proved);
+    return result.excerpt.pieces.bytes().size();
   }));
-  TF_TRY(intake_.CheckRoom(proved.excerpt.pieces.bytes().size()));
-  return proved;
+  TF_TRY(intake_.CheckRoom(result.excerpt.pieces.bytes().size()));
+  return result;
 }
 
 Result<FetchedRange> RangeFetcher::FetchRange(Version first, Version last) const {
   TF_ASSIGN(const std::uint64_t room_bytes, intake_.ShareOfRoom(kLeastFilesBytes));
   last = std::min(last, Version{Number(first) + RangeWriter::MostVersions(intake_) - 1});
   sealed::ExcerptRequest request = RequestFor(first, 0, last);
-  TF_ASSIGN(ProvedExcerpt next, FetchExcerpt(request, nullptr, /*is_floor=*/false));
+  TF_ASSIGN(HeldExcerpt next, FetchExcerpt(request, nullptr, /*is_floor=*/false));
   const Header parent = next.start.header;
   TF_ASSIGN(sealed::RangeSealer sealer, sealed::RangeSealer::Begin(workshop_, next.start));
   RangeWriter writer(std::move(sealer), intake_, room_bytes);
   while (true) {
-    TF_TRY(
-        reader_.ForEachSlice(next.excerpt, request, std::bind_front(&RangeWriter::Add, &writer)));
+    TF_TRY(ForEachSlice(next, request, std::bind_front(&RangeWriter::Add, &writer)));
     if (writer.is_full() || writer.end().header.version == last) break;
     request = RequestFor(writer.end().version(), writer.end().index(), last);
+    Free(next);
     TF_ASSIGN(next, FetchExcerpt(request, &writer.end(), /*is_floor=*/false));
   }
   FetchedRange range{.last = writer.end().header, .fitting_span = writer.FittingSpan()};
-  // A range that was cut short needs the proof of its own end.
-  if (range.last.version < last) {
-    request.last = range.last.version;
-    TF_ASSIGN(next, FetchExcerpt(request, &next.start, /*is_floor=*/false));
+  // A range that was cut short needs the proof of its own end, which may take several replies.
+  if (next.end.frontier.size() > range.last.accumulator_size) next.end = next.start;
+  while (next.end.header != range.last) {
+    const Boundary start = std::exchange(next, {}).end;
+    request = RequestFor(start.version(), start.index(), range.last.version);
+    TF_ASSIGN(next, FetchExcerpt(request, &start, /*is_floor=*/false));
   }
   range.path = std::exchange(next, {}).excerpt.proof;
   TF_ASSIGN(range.files, writer.Finish());
@@ -263,13 +303,13 @@ Result<ListedFile> RangeFetcher::FetchFloor(Version version) const {
     const Boundary* const start = writer ? &writer->end() : nullptr;
     const sealed::ExcerptRequest request =
         RequestFor(version, writer ? start->index() : 0, version);
-    TF_ASSIGN(const ProvedExcerpt next, FetchExcerpt(request, start, /*is_floor=*/true));
+    TF_ASSIGN(const HeldExcerpt next, FetchExcerpt(request, start, /*is_floor=*/true));
     if (!writer) {
       TF_ASSIGN(writer, sealed::RecordsWriter::Create(workshop_.disk, workshop_.AddressOf(file),
                                                       next.start, workshop_.compressor));
     }
-    TF_TRY(reader_.ForEachSlice(next.excerpt, request,
-                                [&](const sealed::Slice& slice) { return writer->Add(slice); }));
+    TF_TRY(ForEachSlice(next, request,
+                        [&](const sealed::Slice& slice) { return writer->Add(slice); }));
   }
   TF_ASSIGN(file.description, writer->Finish());
   return sealed::ProveRecords(workshop_, file, [](const sealed::Slice&) { return Status(); });

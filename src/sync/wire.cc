@@ -28,6 +28,12 @@ std::vector<Hash> ReadHashes(Reader& reader) {
   return hashes;
 }
 
+// An empty item takes a byte on the wire, and eight once it is listed.
+ByteList ReadShortList(Reader& reader, std::size_t most_items) {
+  if (Reader(reader).ReadVarint() > most_items) reader.Fail();
+  return reader.ReadByteList();
+}
+
 Header ReadHeader(Reader& reader) {
   const Result<Header> header = DecodeHeader(reader.ReadRaw(kHeaderBytes));
   if (header.ok()) return *header;
@@ -291,7 +297,7 @@ std::string Encode(const ByteList& shard_roots) {
 
 Result<ByteList> DecodeShardRoots(std::string_view bytes) {
   Reader reader(bytes);
-  ByteList roots = reader.ReadByteList();
+  ByteList roots = ReadShortList(reader, kMaxBatchVersions);
   TF_TRY(reader.Finish("shard roots"));
   return roots;
 }
@@ -307,7 +313,8 @@ Result<sealed::Excerpt> DecodeExcerpt(std::string_view bytes) {
   Reader reader(bytes);
   sealed::Excerpt excerpt;
   excerpt.proof = ReadHashes(reader);
-  excerpt.pieces = reader.ReadByteList();
+  if (excerpt.proof.size() > sealed::Excerpt::kMostProofHashes) reader.Fail();
+  excerpt.pieces = ReadShortList(reader, sealed::Excerpt::kMostPieces);
   TF_TRY(reader.Finish("excerpt"));
   return excerpt;
 }
@@ -345,14 +352,18 @@ std::string Encode(const Chunk& chunk) {
 }
 
 Result<Chunk> DecodeChunk(std::string_view bytes) {
+  return DecodeChunkOfAtMost(bytes.size(), bytes);
+}
+
+Result<Chunk> DecodeChunkOfAtMost(std::size_t entry_count, std::string_view bytes) {
   Reader reader(bytes);
   Chunk chunk;
   chunk.prefix = ReadPrefix(reader);
   chunk.siblings = ReadHashes(reader);
   if (reader.ReadBool()) chunk.outside_leaf = {reader.ReadHash(), reader.ReadHash()};
   EntryList& entries = chunk.entries;
-  entries.keys = reader.ReadByteList();
-  entries.values = reader.ReadByteList();
+  entries.keys = ReadShortList(reader, entry_count);
+  entries.values = ReadShortList(reader, entry_count);
   if (entries.keys.size() != entries.values.size()) reader.Fail();
   TF_TRY(reader.Finish("chunk"));
   entries.key_hashes.resize(entries.keys.size());

@@ -65,6 +65,15 @@ void ExpectSameAnswers(TestNode& node, ServingLedger& ledger) {
   }
 }
 
+void ExpectToFillAnother(TestNode& first, ServingLedger& ledger, Version synced) {
+  SyncServer server(first.engine(), first.runtime(), {});
+  const auto call = [&](std::string_view request, Duration) { return server.OnCall({}, request); };
+  TestNode second(first.runtime(), 2);
+  ASSERT_NO_FATAL_FAILURE(SyncAt(second, ledger, synced));
+  ASSERT_OK(FillIn(second, OneSource(NewRemoteSource("first", call))));
+  EXPECT_TRUE(HoldsFrom(second, ledger.model(), Version{0}));
+}
+
 class FillerSweep : public FaultSweep {};
 INSTANTIATE_SWEEPS(FillerSweep);
 
@@ -136,15 +145,7 @@ TEST(Filler, AFilledNodeAnswersAndServesLikeAnyOther) {
     ASSERT_NO_FATAL_FAILURE(SyncAt(first, ledger, Version{15}));
     ASSERT_OK(FillIn(first, ledger.Peers(2)));
     ExpectSameAnswers(first, ledger);
-
-    SyncServer server(first.engine(), runtime, {});
-    const auto call = [&](std::string_view request, Duration) {
-      return server.OnCall({}, request);
-    };
-    TestNode second(runtime, 2);
-    ASSERT_NO_FATAL_FAILURE(SyncAt(second, ledger, Version{30}));
-    ASSERT_OK(FillIn(second, OneSource(NewRemoteSource("first", call))));
-    EXPECT_TRUE(HoldsFrom(second, ledger.model(), Version{0}));
+    ExpectToFillAnother(first, ledger, Version{30});
   });
 }
 
@@ -216,9 +217,11 @@ TEST(Filler, KeepsWhatItFetchedFromAKeeperThatIsAwayAndTakesWhatOthersHold) {
 
 TEST(Filler, ALackOfRoomOnlyPausesIt) {
   WithAnUnfinishedFill(1, [](TestNode& node, ServingLedger& keeper) {
+    const auto pruned = Pruned(node.runtime(), {.accounts = 20, .versions = 60}, 10);
     const std::uint64_t used_bytes = *node.disk().Usage()->bytes;
     ASSERT_OK(node.disk().SetQuota({.bytes = used_bytes + used_bytes / 10}));
     const std::uint64_t changes = node.disk().tally().changes;
+    EXPECT_TRUE(HasCode(FillIn(node, pruned->Peers(2)), Code::kDiskFull));
     EXPECT_TRUE(HasCode(FillIn(node, keeper.Peers(1)), Code::kDiskFull));
     EXPECT_EQ(node.disk().tally().changes, changes);
     EXPECT_EQ(FilledUpTo(node), Version{16});
@@ -267,7 +270,7 @@ TEST(Filler, CancellingDoesNotWaitForABusySealer) {
 }
 
 TEST(Filler, DamageToAnUnfinishedRangeCostsNothing) {
-  for (std::uint64_t seed = 0; seed < 10; ++seed) {
+  for (std::uint64_t seed = 0; seed < 40; ++seed) {
     WithAnUnfinishedFill(seed, [](TestNode& node, ServingLedger& keeper) {
       const Result<std::string> flipped = node.disk().FlipStoredBit(".sealed");
       ASSERT_OK(flipped);
@@ -276,6 +279,12 @@ TEST(Filler, DamageToAnUnfinishedRangeCostsNothing) {
       for (Version version{0}; version <= keeper.model().tip(); version = Next(version)) {
         EXPECT_TRUE(MatchesAt(node.engine(), keeper.model(), version));
       }
+      // Only the scrub reads parity.
+      const std::uint64_t ticket = node.engine().ReadBack(0)->ticket;
+      EXPECT_TRUE(Eventually(node.runtime(), [&] {
+        return node.engine().ReadBack(ticket)->stage != ReadBackProgress::Stage::kUnderWay;
+      }));
+      EXPECT_TRUE(HoldsFrom(node, keeper.model(), Version{0}));
     });
   }
 }
@@ -337,6 +346,74 @@ TEST(Filler, RangesOutgrowTheirMemoryAndAreCutShortWhereTheLedgerGetsBusy) {
       EXPECT_TRUE(HoldsFrom(node, ledger.model(), Version{0}));
     }
   });
+}
+
+TEST(Filler, ARangeThatIsCutShortGetsItsProofFromShorterReplies) {
+  Simulate(1, [&](Runtime& runtime) {
+    ServingLedger ledger(runtime, {.accounts = 20, .versions = 2});
+    ByteList transactions;
+    const std::string value(70'000, 'v');
+    for (int i = 0; i < 14; ++i) {
+      transactions.Add(EncodeTransaction({WriteRecords{.puts = {{.key = "key", .value = value}}}}));
+    }
+    ledger.Commit(std::move(transactions));
+    ledger.Grow(2);
+    TestNode node(runtime, 1);
+    ASSERT_NO_FATAL_FAILURE(SyncAt(node, ledger, ledger.model().tip()));
+    int short_replies = 0;
+    const Interceptor varies = [&](wire::Request request, const Forward& forward) {
+      if (auto* excerpt = std::get_if<sealed::ExcerptRequest>(&request)) {
+        const bool is_cut = excerpt->last == Version{3};
+        excerpt->limit_bytes = is_cut ? 1 : 1 << 20;
+        short_replies += is_cut ? 1 : 0;
+      }
+      return forward(request);
+    };
+    ASSERT_OK(FillIn(node, ledger.Peers(1, varies)));
+    EXPECT_GT(short_replies, 1);
+    EXPECT_TRUE(HoldsFrom(node, ledger.model(), Version{0}));
+  });
+}
+
+TEST(Filler, ASourceThatLacksMemoryKeepsNoOtherRequestWaiting) {
+  Simulate(1, [&](Runtime& runtime) {
+    LedgerShape shape{.accounts = 20};
+    shape.server.throttle.readers = 1;
+    shape.engine.lend = [&](const MemoryNeed& need) -> Result<std::unique_ptr<Pin>> {
+      if (!need.to_send) return std::unique_ptr<Pin>();
+      while (!need.given_up()) runtime.Sleep(std::chrono::milliseconds(10));
+      return Error(Code::kCancelled, "gave up");
+    };
+    ServingLedger ledger(runtime, shape);
+    const auto source = ledger.Connect();
+    const auto filler = runtime.Spawn("filler", [&] {
+      EXPECT_TRUE(HasCode(source->ReadExcerpt({}, seconds(60)), Code::kOverloaded));
+    });
+    runtime.Sleep(std::chrono::milliseconds(100));
+    const Time asked = runtime.Now();
+    EXPECT_OK(source->ReadShardRoots({Version{1}, 1}, seconds(60)));
+    EXPECT_LT(runtime.Now() - asked, seconds(1));
+  });
+}
+
+TEST(Filler, SeveralRealThreadsFillBesideRollbacks) {
+  const auto runtime = NewRealRuntime();
+  ServingLedger ledger(*runtime, {.accounts = 20, .versions = 70});
+  TestNode node(*runtime, 1);
+  node.options().memory_bytes = 512 << 20;
+  node.options().threads = 8;
+  ASSERT_NO_FATAL_FAILURE(SyncAt(node, ledger, ledger.model().tip()));
+  std::atomic<int> requests = 0;
+  std::mutex rolling_back;
+  const Interceptor rolls_back = [&](const wire::Request& request, const Forward& forward) {
+    if (std::holds_alternative<sealed::ExcerptRequest>(request) && ++requests % 2 == 1) {
+      const std::lock_guard lock(rolling_back);
+      EXPECT_OK(node.engine().Abort());
+    }
+    return forward(request);
+  };
+  ASSERT_OK(FillIn(node, ledger.Peers(2, rolls_back)));
+  EXPECT_TRUE(HoldsFrom(node, ledger.model(), Version{0}));
 }
 
 class CountedLoan final : public Pin {
@@ -420,11 +497,11 @@ Interceptor ForgesRecords(const std::function<void(sealed::RecordsPiece&)>& forg
   };
 }
 
-void CallInnerNodesLeaves(sealed::ShardRoots& roots) {
+void Reshape(sealed::ShardRoots& roots, Subtree::Shape shape) {
   // Beside a sibling that is not empty, this changes no hash.
   for (std::size_t shard = 0; shard < kShardCount; ++shard) {
     if (!roots[shard].empty() && !roots[shard ^ 1].empty()) {
-      roots[shard].shape = Subtree::Shape::kLeaf;
+      roots[shard].shape = shape;
     }
   }
 }
@@ -447,8 +524,6 @@ TEST(Filler, ForgedRecordsCostARetry) {
       [](Piece& piece) { piece.slices.back().end->block = {}; },
       [](Piece& piece) { piece.slices.back().end->validators = Hash{}; },
       [](Piece& piece) { piece.slices.back().end->shard_roots = piece.start.shard_roots; },
-      [](Piece& piece) { CallInnerNodesLeaves(piece.slices[2].end->shard_roots); },
-      [](Piece& piece) { CallInnerNodesLeaves(piece.start.shard_roots); },
       [](Piece& piece) { piece.start.header.validators = {}; },
       [](Piece& piece) { piece.start.header.version = Version{1}; },
   };
@@ -458,6 +533,156 @@ TEST(Filler, ForgedRecordsCostARetry) {
       SCOPED_TRACE(i);
       ExpectLieToFail(ledger, ForgesRecords(forgeries[i]));
     }
+  });
+}
+
+TEST(Filler, InnerNodesThatAreCalledLeavesAreStoredAsTheyAre) {
+  const Interceptor lie = ForgesRecords([](sealed::RecordsPiece& piece) {
+    Reshape(piece.start.shard_roots, Subtree::Shape::kLeaf);
+    Reshape(piece.slices[2].end->shard_roots, Subtree::Shape::kLeaf);
+  });
+  Simulate(1, [&](Runtime& runtime) {
+    ServingLedger ledger(runtime, {.accounts = 40, .versions = 20});
+    TestNode node(runtime, 1);
+    ASSERT_NO_FATAL_FAILURE(SyncAt(node, ledger, ledger.model().tip()));
+    ASSERT_OK(FillIn(node, ledger.Peers(1, lie)));
+    for (Version version{0}; version <= ledger.model().tip(); version = Next(version)) {
+      const Result<ByteList> stored = node.engine().ShardRoots(version, 1);
+      ASSERT_OK(stored);
+      EXPECT_EQ(*stored, *ledger.node().engine().ShardRoots(version, 1));
+    }
+    EXPECT_TRUE(HoldsFrom(node, ledger.model(), Version{0}));
+  });
+}
+
+std::string CallEncodedLeavesInnerNodes(std::string_view encoded) {
+  Reader reader(encoded);
+  sealed::ShardRoots roots;
+  sealed::OnlyEntries leaves;
+  for (std::size_t shard = 0; shard < kShardCount; ++shard) {
+    const Subtree::Shape shape{reader.ReadByte()};
+    if (shape == Subtree::Shape::kInner) roots[shard] = Subtree::Inner(reader.ReadHash());
+    if (shape != Subtree::Shape::kLeaf) continue;
+    leaves[shard] = {reader.ReadHash(), reader.ReadHash()};
+    roots[shard] = leaves[shard].root();
+  }
+  Reshape(roots, Subtree::Shape::kInner);
+  return sealed::EncodeShardRoots(roots, leaves);
+}
+
+// No hash or entry can refute this, so whoever reads the roots must bear it.
+TEST(Filler, LeavesThatAreCalledInnerNodesChangeNoAnswerAndSpoilNoSource) {
+  const Interceptor in_records = ForgesRecords([](sealed::RecordsPiece& piece) {
+    for (sealed::Slice& slice : piece.slices)
+      Reshape(slice.end->shard_roots, Subtree::Shape::kInner);
+  });
+  int lies = 0;
+  bool is_start = false;
+  const Interceptor lie = [&](const wire::Request& request,
+                              const Forward& forward) -> Result<std::string> {
+    if (std::holds_alternative<sealed::ExcerptRequest>(request)) is_start = true;
+    if (!std::holds_alternative<RootsRequest>(request)) return in_records(request, forward);
+    const ByteList truth = *wire::DecodeShardRoots(*forward(request));
+    ByteList forged;
+    for (std::size_t i = 0; i < truth.size(); ++i) {
+      // It tells the truth of each range's start.
+      forged.Add(std::exchange(is_start, false) ? std::string(truth[i])
+                                                : CallEncodedLeavesInnerNodes(truth[i]));
+    }
+    lies += forged == truth ? 0 : 1;
+    return wire::Encode(forged);
+  };
+  Simulate(1, [&](Runtime& runtime) {
+    ServingLedger ledger(runtime, {.accounts = 20, .versions = 20});
+    TestNode node(runtime, 1);
+    node.options().tuning = {};
+    ASSERT_NO_FATAL_FAILURE(SyncAt(node, ledger, Version{18}));
+    ASSERT_OK(FillIn(node, ledger.Peers(1, lie)));
+    EXPECT_GT(lies, 0);
+    ExpectToFillAnother(node, ledger, Version{19});
+    ASSERT_OK(node.engine().Compact());
+    EXPECT_TRUE(HoldsFrom(node, ledger.model(), Version{0}));
+  });
+}
+
+TEST(Filler, AFalsePieceBorrowsOnlyWhatItMayAndAMalformedOneNothing) {
+  constexpr std::uint64_t kLargestLoanBytes = 8 << 20;
+  const Interceptor swells = ForgesRecords([](sealed::RecordsPiece& piece) {
+    piece.slices.resize(1);
+    auto& [transactions, outcomes, events, write_sets] = piece.slices[0].records;
+    for (ByteList* list : {&transactions, &outcomes, &events}) list->Add("");
+    const std::string key(100'000, 'k');
+    for (int i = 0; i < 100; ++i) AppendWrite(write_sets.buffer(), key, "");
+    write_sets.EndItem();
+  });
+  const Interceptor babbles = [](const wire::Request& request, const Forward& forward) {
+    sealed::Excerpt excerpt;
+    excerpt.pieces.Add("piece");
+    const bool is_excerpt = std::holds_alternative<sealed::ExcerptRequest>(request);
+    return is_excerpt ? wire::Encode(excerpt) : forward(request);
+  };
+  Simulate(1, [&](Runtime& runtime) {
+    ServingLedger ledger(runtime, {.accounts = 20});
+    std::uint64_t borrowed_bytes = 0;
+    TestNode node(runtime, 1);
+    node.options().lend = [&](const MemoryNeed& need) {
+      borrowed_bytes = std::max(borrowed_bytes, need.bytes);
+      return std::unique_ptr<Pin>();
+    };
+    ASSERT_NO_FATAL_FAILURE(SyncAt(node, ledger, ledger.model().tip()));
+    const FillOptions options{.largest_loan_bytes = kLargestLoanBytes};
+    EXPECT_TRUE(HasCode(FillIn(node, ledger.Peers(1, babbles), options), Code::kUnavailable));
+    EXPECT_EQ(borrowed_bytes, 0);
+    EXPECT_THAT(FillIn(node, ledger.Peers(1, swells), options).message(),
+                testing::HasSubstr("of this node's memory"));
+    EXPECT_EQ(borrowed_bytes, kLargestLoanBytes);
+  });
+}
+
+TEST(Filler, RepliesOfTooManyPartsAreNotDecoded) {
+  ByteList empties;
+  for (int i = 0; i < 100'000; ++i) empties.Add("");
+  EXPECT_FALSE(wire::DecodeShardRoots(wire::Encode(empties)).ok());
+  EXPECT_FALSE(wire::DecodeExcerpt(wire::Encode(sealed::Excerpt{.pieces = empties})).ok());
+  EXPECT_FALSE(
+      wire::DecodeExcerpt(wire::Encode(sealed::Excerpt{.proof = std::vector<Hash>(100)})).ok());
+}
+
+TEST(Filler, NorIsAChunkOfMoreEntriesThanItsLimitHolds) {
+  Chunk chunk;
+  for (int i = 0; i < 40'000; ++i) chunk.entries.Add({}, "", "");
+  const auto call = [&](std::string_view, Duration) { return wire::Encode(chunk); };
+  EXPECT_TRUE(
+      HasCode(NewRemoteSource("liar", call)->ReadChunk({.limit_bytes = 1024}, {}), Code::kCorrupt));
+}
+
+TEST(Filler, OnlyOneThreadKeepsALargeReply) {
+  Simulate(1, [&](Runtime& runtime) {
+    ServingLedger ledger(runtime, {.accounts = 20, .versions = 0});
+    for (int range = 0; range < 2; ++range) {
+      std::string value;
+      while (value.size() < 2'200'000) PutFixed64(value, runtime.Random());
+      ByteList transactions;
+      transactions.Add(
+          EncodeTransaction({WriteRecords{.puts = {{.key = "large", .value = value}}}}));
+      transactions.Add(
+          EncodeTransaction({WriteRecords{.puts = {{.key = "large", .value = "no more"}}}}));
+      ledger.Commit(std::move(transactions));
+      ledger.Grow(15);
+    }
+    int waiting = 0;
+    TestNode node(runtime, 1);
+    node.options().memory_bytes = 256 << 20;
+    node.options().threads = 4;
+    node.options().lend = [&](const MemoryNeed&) {
+      EXPECT_EQ(++waiting, 1);
+      runtime.Sleep(seconds(1));
+      --waiting;
+      return std::unique_ptr<Pin>();
+    };
+    ASSERT_NO_FATAL_FAILURE(SyncAt(node, ledger, ledger.model().tip()));
+    ASSERT_OK(FillIn(node, ledger.Peers(2)));
+    EXPECT_TRUE(HoldsFrom(node, ledger.model(), Version{0}));
   });
 }
 
