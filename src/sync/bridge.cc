@@ -14,7 +14,8 @@ Status FetchBridges(SyncSession& session, Engine& engine) {
     if (above == held.end() || above->first <= last) return {};
     TF_ASSIGN(const Header anchor, engine.HeaderAt(above->first));
     TF_ASSIGN(const AnchoredRecords proof, FetchRecords(session, last, anchor));
-    return engine.BridgeSetAside(proof.version.header, anchor, proof.path);
+    TF_TRY(engine.BridgeSetAside(proof.version.header, anchor, proof.path));
+    return engine.JoinSetAside();
   };
   if (engine.statistics().set_aside.empty()) return {};
   // The filler comes next, and must not fetch what is already here.

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "base/check.h"
 #include "disk/files.h"
 #include "engine/marker.h"
@@ -155,8 +157,9 @@ class Rig {
             may_lack);
       }
     }
-    // Version 0 has no transactions, so none is lacking from version 1 on.
-    ExpectWritesMatch(*ours, model, {.limit = 5}, floor == Version{1} ? Version{0} : floor);
+    // Version 0 has no transactions. A gap of no versions ends a page, but not the next.
+    if (floor <= Version{1} || !engine().ReadAt(Previous(floor)).ok())
+      ExpectWritesMatch(*ours, model, {.limit = 5}, floor == Version{1} ? Version{0} : floor);
     for (const std::string& key : model.Keys()) CompareChanges(*ours, *theirs, key, floor);
   }
 
@@ -470,6 +473,40 @@ TEST(Ranges, ALostCatalogIsMadeAgainWithEveryRange) {
   });
 }
 
+TEST(Ranges, ALostCatalogGivesRangesThatOverlapTheirOwnFiles) {
+  for (const Spans& aside : {Spans{Span(6, 9), Span(4, 6)}, Spans{Span(6, 9), Span(4, 9)}}) {
+    WithRig([&](Rig& rig) {
+      for (const auto& [first, last] : aside) ASSERT_OK(rig.Rejoin(Number(first), Number(last)));
+      ASSERT_OK(rig.Rejoin(12, 12));
+      ASSERT_OK(rig.engine().Compact());
+      rig.node.Close();
+      rig.Remove("catalog");
+      ASSERT_OK(rig.node.Open());
+      ASSERT_OK(rig.Bridge());
+      rig.ExpectHolds({Span(4, 9), Span(12, 12)});
+    });
+  }
+}
+
+TEST(Ranges, ALostCatalogFindsTheStartOfARangeThatWasPruned) {
+  WithRig([](Rig& rig) {
+    ASSERT_OK(rig.Hold(0, 8));
+    ASSERT_OK(rig.engine().Compact());
+    rig.node.options().retained_versions = 5;
+    ASSERT_OK(rig.node.Open());
+    ASSERT_TRUE(rig.Await([&] { return rig.engine().floor() == Version{4}; }));
+    rig.node.options().retained_versions.reset();
+    ASSERT_OK(rig.node.Open());
+    ASSERT_OK(rig.Rejoin(12, 12));
+    ASSERT_OK(rig.Bridge());
+    rig.node.Close();
+    rig.Remove("catalog");
+    ASSERT_OK(rig.node.Open());
+    ASSERT_OK(rig.engine().Compact());
+    rig.ExpectHolds({Span(4, 8), Span(12, 12)});
+  });
+}
+
 TEST(Ranges, TheScrubFindsALostFile) {
   WithGaps([](Rig& rig) {
     rig.Remove(NameOf(rig.Catalog().listed().back().identity));
@@ -522,6 +559,48 @@ TEST(Ranges, TheyMergeTakeSnapshotsAndMoveToTheColdFolder) {
     rig.ExpectHolds({Span(0, 24)});
   };
   WithRig(body, {.accounts = 10, .versions = 24});
+}
+
+// With TALLYFOLD_SWEEP_SEED it takes other walks.
+TEST(Ranges, NoOrderOfStepsLosesOrMisreadsAVersion) {
+  WithRig([](Rig& rig) {
+    Runtime& runtime = rig.node.runtime();
+    const auto between = [&](std::uint64_t low, std::uint64_t high) {
+      return low + runtime.Random() % (high - low + 1);
+    };
+    std::set<Version> kept;
+    for (int step = 0; step < 20 && !testing::Test::HasFailure(); ++step) {
+      const std::uint64_t choice = step == 0 ? 0 : between(0, 9);
+      SCOPED_TRACE(fmt::format("step {} chose {}", step, choice));
+      if (choice <= 3) {
+        const std::uint64_t first = between(0, 14);
+        ASSERT_OK(rig.Rejoin(first, std::clamp<std::uint64_t>(first + between(0, 4), 1, 14)));
+      } else if (choice <= 5) {
+        ASSERT_OK(rig.FetchLost());
+        ASSERT_OK(rig.Bridge());
+      } else if (choice == 6) {
+        ASSERT_OK(step > 10 ? rig.Fill() : rig.engine().Compact());
+      } else if (choice == 7) {
+        runtime.Sleep(seconds(5));
+        rig.node.Close();
+        if (!rig.PathsWith("catalog").empty()) rig.Remove("catalog");
+        ASSERT_OK(rig.node.Open());
+      } else if (choice == 8) {
+        ASSERT_OK(rig.node.Open());
+      }
+      runtime.Sleep(seconds(5));
+      std::set<Version> now;
+      for (const Spans& spans : {rig.engine().held(), rig.statistics().set_aside}) {
+        for (auto [version, last] : spans) {
+          for (; version <= last; version = Next(version)) now.insert(version);
+        }
+      }
+      EXPECT_THAT(now, testing::IsSupersetOf(kept));
+      kept = now;
+      EXPECT_TRUE(rig.statistics().is_whole());
+      rig.ExpectHolds(rig.engine().held());
+    }
+  });
 }
 
 // Sealing has sweeps of its own, so without TALLYFOLD_SWEEP_SEED these strike only some points.

@@ -30,10 +30,7 @@ class CatalogRebuilder {
     for (const std::string& folder : workshop_.table_folders) TF_TRY(Search(folder));
     TF_ASSIGN(cold_, FindColdFolder(*workshop_.cold_disk, options_, marker_.cold));
     if (cold_.moves > 0) TF_TRY(Search(cold_.path, /*is_cold=*/true));
-    for (const OlderRange& range : marker_.older) TakeOlder(range);
-    const std::size_t served = older_.size();
-    for (const OlderRange& range : marker_.set_aside) TakeOlder(range);
-    for (ListedFile& file : std::span(older_).subspan(served)) file.is_set_aside = true;
+    TakeRanges();
     std::map<std::pair<Kind, std::size_t>, std::vector<ListedFile>> live;
     for (const ListedFile& file : found_) {
       live[{file.description.kind, file.description.shard}].push_back(file);
@@ -67,9 +64,35 @@ class CatalogRebuilder {
     Header own;
   };
 
+  // Ranges that are set aside may overlap any other, so a file may suit several.
+  void TakeRanges() {
+    std::vector<OlderRange> ranges = marker_.set_aside;
+    std::ranges::stable_sort(ranges, {}, &OlderRange::first);
+    ranges.insert(ranges.begin(), marker_.older.begin(), marker_.older.end());
+    // A snapshot within one range may be the start of a later one, which needs it more.
+    std::vector<ListedFile> spare;
+    for (const OlderRange& range : ranges) {
+      for (const ListedFile& file : TakeOlder(range)) {
+        const bool is_spare =
+            file.description.kind == Kind::kSnapshot && file.description.last > range.first;
+        (is_spare ? spare : older_).push_back(file);
+        if (is_spare) found_.push_back(file);
+      }
+    }
+    for (const ListedFile& file : spare) {
+      const auto is_same = [&](const ListedFile& left) { return left.identity == file.identity; };
+      if (std::erase_if(found_, is_same) > 0) older_.push_back(file);
+    }
+    for (ListedFile& file : older_) file.is_set_aside = marker_.RangeOf(file.range) == nullptr;
+    // Such a range must not be served before it has fetched its start.
+    std::erase_if(older_, [](const ListedFile& file) {
+      return file.is_set_aside && file.description.kind == Kind::kSnapshot && file.file_bytes == 0;
+    });
+  }
+
   // The records of the next range's first version lack their parent's roots, so only it can use
   // them.
-  void TakeOlder(const OlderRange& range) {
+  std::vector<ListedFile> TakeOlder(const OlderRange& range) {
     const auto is_usable = [&](const ListedFile& file) {
       if (file.description.kind != Kind::kRecords || file.description.first != range.last ||
           range.first == range.last)
@@ -82,9 +105,35 @@ class CatalogRebuilder {
     const auto rest = std::ranges::stable_partition(found_, is_usable);
     const std::vector<ListedFile> of_next(rest.begin(), rest.end());
     found_.erase(rest.begin(), rest.end());
-    std::ranges::move(TakeFilesOf(range, marker_.identity.ledger, found_, workshop_.runtime),
-                      std::back_inserter(older_));
+    auto taken = TakeFilesOf(range, marker_.identity.ledger, found_, workshop_.runtime);
     found_.insert(found_.end(), of_next.begin(), of_next.end());
+    // Whatever it cannot find is fetched.
+    std::ignore = FindStart(range.first, taken);
+    return taken;
+  }
+
+  // If no file ends at a range's first version, only its records can vouch for its snapshots.
+  Status FindStart(Version first, std::vector<ListedFile>& files) {
+    const auto holder = std::ranges::find_if(files, [&](const ListedFile& file) {
+      return file.description.kind == Kind::kRecords && file.description.Holds(first);
+    });
+    if (holder == files.end()) return {};
+    TF_ASSIGN(const auto records, workshop_.Open<sealed::Records>(*holder));
+    TF_ASSIGN(const auto summary, sealed::RecordsCursor(*records).Summarise(first));
+    const Hash header = HeaderHash(summary.end.header);
+    for (ListedFile& missing : files) {
+      if (missing.description.kind != Kind::kSnapshot || missing.file_bytes > 0) continue;
+      const auto start = std::ranges::find_if(found_, [&](const ListedFile& file) {
+        const sealed::Description& held = file.description;
+        return held.kind == Kind::kSnapshot && held.shard == missing.description.shard &&
+               held.last_header == header;
+      });
+      if (start == found_.end()) continue;
+      start->range = missing.range;
+      missing = *start;
+      found_.erase(start);
+    }
+    return {};
   }
 
   Status ListGapsIn(const sealed::Catalog& found, Kind kind, std::uint8_t shard) {

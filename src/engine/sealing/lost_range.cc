@@ -66,14 +66,18 @@ class RangeRebuilder {
   }
 
   // From the last version down to `start`. Of files that end together, it takes the one that leads
-  // furthest back with no gap.
+  // furthest back with no gap, and least far beyond the start, where another range may need it.
   void TakeSeries(Kind kind, std::uint8_t shard, Version start) {
     std::map<Version, std::pair<Version, const ListedFile*>> runs;  // By their last version.
+    const auto rank = [&](Version reach) {
+      return std::pair(std::max(reach, Next(start)), ~Number(reach));
+    };
     for (const ListedFile& file : own_[{kind, shard}] | std::views::reverse) {
-      const auto before = runs.find(Previous(file.description.first));
+      const Version parent = Previous(file.description.first);
+      const auto before = parent > start ? runs.find(parent) : runs.end();
       const Version reach = before == runs.end() ? file.description.first : before->second.first;
       auto& best = runs.try_emplace(file.description.last, reach, &file).first->second;
-      if (reach < best.first) best = {reach, &file};
+      if (rank(reach) < rank(best.first)) best = {reach, &file};
     }
     Version wanted = range_.last;
     for (const auto& [last, run] : runs | std::views::reverse) {
