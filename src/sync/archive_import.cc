@@ -25,6 +25,27 @@ bool HoldsUpTo(const Engine& engine, Version first, const Header& last) {
   return own.ok() && *own == last;
 }
 
+// The engine may have held those versions for years, and lost them unnoticed (H6).
+Status ReadBack(Engine& engine, SyncSession& session) {
+  using Stage = ReadBackProgress::Stage;
+  ReadBackProgress progress;
+  for (Duration pause = std::chrono::milliseconds(1); engine.statistics().is_whole();
+       pause = std::min<Duration>(2 * pause, std::chrono::milliseconds(100))) {
+    if (session.pool().cancelled()) return Error(Code::kCancelled, "it was cancelled");
+    TF_ASSIGN(progress, engine.ReadBack(progress.ticket));
+    if (progress.stage == Stage::kWhole) return {};
+    if (progress.stage == Stage::kFailed) break;
+    session.runtime().Sleep(pause);
+  }
+  return Error(Code::kCorrupt, "its own files cannot all be read back");
+}
+
+bool IsUnchanged(const FoundArchive& a, const FoundArchive& b) {
+  if (!a.marker || !b.marker) return !a.marker && !b.marker;
+  return a.marker->floor == b.marker->floor &&
+         a.marker->committed.header == b.marker->committed.header;
+}
+
 class Importer {
  public:
   Importer(Engine& engine, const EngineOptions& options, Disk& disk, Runtime& runtime,
@@ -167,10 +188,16 @@ Status ImportArchives(Engine& engine, const EngineOptions& options, Disk& disk, 
     return Error(imported.code(), "it keeps {}, and cannot import it now: {}", archive.directory,
                  imported.message());
   }
-  if (!engine.statistics().is_whole()) {
-    return Error(Code::kUnavailable, "it keeps {} until its own damage is mended",
-                 archives.front().directory);
+  if (const Status read = ReadBack(engine, *new_session({})); !read.ok()) {
+    return Error(read.code(), "it keeps {} for now: {}", archives.front().directory,
+                 read.message());
   }
+  // That may have taken hours, in which a volume has been mounted.
+  TF_ASSIGN(const std::vector<FoundArchive> now, FindArchives(disk, options.directory));
+  if (!std::ranges::equal(archives, now, IsUnchanged)) {
+    return Error(Code::kUnavailable, "{} changed during its import", archives.front().directory);
+  }
+  if (!now.back().marker) TF_TRY(importer.Import(now.back()));
   TF_TRY(archives.front().attached ? engine.DropArchive() : RemoveArchive(options, disk, identity));
   runtime.Log(Severity::kInfo,
               fmt::format("sync: {} is no longer needed", archives.front().directory));

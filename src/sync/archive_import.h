@@ -6,7 +6,7 @@
 //
 //   crash during   the next call
 //   filling        resumes after the last batch that was published
-//   deleting       finds that the engine holds every version, and deletes the rest (H1)
+//   deleting       finds that the engine holds every version, reads them back, and deletes the rest
 
 #include <functional>
 #include <memory>

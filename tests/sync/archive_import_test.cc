@@ -60,6 +60,19 @@ CommitPoint LastArchived(TestNode& node) {
                                               : std::nullopt;
 }
 
+// Spoils the middle page of the transactions that this directory has logged.
+void SpoilTransactions(TestNode& node, const std::string& directory) {
+  const auto files = ListFiles(node.disk(), directory + "/transactions");
+  ASSERT_OK(files);
+  for (const std::string& path : *files) {
+    if (!path.ends_with(".log")) continue;
+    std::string bytes = *ReadRawFile(node.disk(), path);
+    bytes.replace(bytes.find_last_not_of('\0') / 2 / kPageBytes * kPageBytes, kPageBytes,
+                  kPageBytes, 'x');
+    ASSERT_OK(WriteRawFile(node.disk(), path, bytes));
+  }
+}
+
 class ImportSweep : public FaultSweep {};
 INSTANTIATE_SWEEPS(ImportSweep);
 
@@ -228,6 +241,21 @@ TEST(ArchiveImport, AnUnfinishedOneIsImportedOnceTheGapAboveItIsFilled) {
     ASSERT_OK(Import(node));
     EXPECT_TRUE(ArchiveGoes(node));
     EXPECT_TRUE(HoldsFrom(node, ledger.model(), Version{0}));
+  });
+}
+
+TEST(ArchiveImport, OneStaysIfTheFilesThatCoverItHaveRottedUnnoticed) {
+  Simulate(1, [&](Runtime& runtime) {
+    ServingLedger ledger(runtime, {.accounts = 20, .versions = 12});
+    TestNode node(runtime, 1);
+    node.options().scrub_bytes_per_second = 0;
+    ASSERT_OK(Build(node, node.options(), ledger, Version{0}, Version{12}));
+    ASSERT_OK(Build(node, ArchiveOptions(node.options()), ledger, Version{0}, Version{10}));
+    SpoilTransactions(node, node.options().directory);
+    ASSERT_OK(node.Open());
+    ASSERT_TRUE(node.engine().statistics().is_whole());
+    EXPECT_THAT(Import(node).message(), HasSubstr("read back"));
+    EXPECT_EQ(LastArchived(node), Version{10});
   });
 }
 
