@@ -22,8 +22,8 @@ The price is that its versions are `unavailable` until they are imported. The ma
 ## What decides a deletion
 
 Not the filler's success, which also means "no source has any more". The importer asks afresh whether
-the engine holds every retained version of every level, with the archive's last header, and knows of
-no damage. That one question also ends a deletion that a crash interrupted, removes an archive whose
+the engine holds every retained version of every level, with the archive's last header, and has read
+its files back. That one question also ends a deletion that a crash interrupted, removes an archive whose
 versions peers gave first, and keeps one of another history.
 
 ## Wrong guesses
@@ -36,5 +36,6 @@ versions peers gave first, and keeps one of another history.
 ## What it cannot do
 
 An unfinished archive shares no version with the node, and only the versions between can prove it an
-ancestor. It is kept and reported until a peer gives those. Filling goes upwards, so records that
-nobody can mend keep the later versions in the archive too. `backup create --data` still reads them there.
+ancestor. It is kept and reported until a peer gives those. Meanwhile its versions are refused
+as `pruned`, as release 0.3.2 refused them and as any gap's are. Records that nobody can mend leave a gap,
+and the archive stays until a peer has filled that.

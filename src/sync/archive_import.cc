@@ -25,6 +25,37 @@ bool HoldsUpTo(const Engine& engine, Version first, const Header& last) {
   return own.ok() && *own == last;
 }
 
+// Reads the records of one or more versions from `first` on, and gives the last of them.
+Result<Version> ReadSome(const Engine& source, Version first, Version last) {
+  constexpr std::size_t kRunBytes = 1 << 20;
+  TF_ASSIGN(const auto snapshot, source.ReadAt(first));
+  auto run = snapshot->RecordsOnward(last, kRunBytes, kRunBytes);
+  if (!run.ok()) run = snapshot->RecordsOnward(first, kRunBytes, kRunBytes);
+  // A floor may have come without its records.
+  if (run.status().code() == Code::kPruned) return first;
+  TF_TRY(run.status());
+  if (!run->empty()) return run->back().header.version;
+  for (std::size_t i = 0; i < snapshot->transaction_count(); ++i)
+    TF_TRY(snapshot->RecordsOf(i).status());
+  return first;
+}
+
+// The runs of two or more versions whose records are whole. A range cannot hold fewer.
+Result<std::vector<VersionSpan>> FindWhole(const Engine& source, VersionSpan within,
+                                           SyncSession& session) {
+  std::vector<VersionSpan> spans;
+  for (Version next = within.first; next <= within.last; next = Next(next)) {
+    if (session.pool().cancelled()) return Error(Code::kCancelled, "it was cancelled");
+    const Result<Version> last = ReadSome(source, next, within.last);
+    if (last.status().code() == Code::kCorrupt) continue;
+    TF_TRY(last.status());
+    if (spans.empty() || Next(spans.back().last) != next) spans.push_back({next, next});
+    next = spans.back().last = *last;
+  }
+  std::erase_if(spans, [](const VersionSpan& span) { return span.first == span.last; });
+  return spans;
+}
+
 // The engine may have held those versions for years, and lost them unnoticed (H6).
 Status ReadBack(Engine& engine, SyncSession& session) {
   using Stage = ReadBackProgress::Stage;
@@ -37,7 +68,9 @@ Status ReadBack(Engine& engine, SyncSession& session) {
     if (progress.stage == Stage::kFailed) break;
     session.runtime().Sleep(pause);
   }
-  return Error(Code::kCorrupt, "its own files cannot all be read back");
+  // Known damage costs no further pass, so it need not put off the next attempt.
+  return Error(engine.statistics().is_whole() ? Code::kCorrupt : Code::kUnavailable,
+               "its own files cannot all be read back");
 }
 
 bool IsUnchanged(const FoundArchive& a, const FoundArchive& b) {
@@ -126,18 +159,22 @@ class Importer {
       TF_ASSIGN(const auto source, Engine::OpenReadOnly(options, disk_, runtime_));
       return Fill(*source, shared);
     }();
-    if (copied.code() == Code::kCorrupt) copied = MendAndFill(std::move(options), shared);
+    if (copied.code() == Code::kCorrupt) copied = MendAndFill(options, shared);
+    if (copied.code() == Code::kCorrupt) TF_TRY(FillAroundDamage(options));
     TF_TRY(copied);
     if (HoldsUpTo(engine_, Previous(shared.version), shared))
       joined_from_ = std::max(archive.marker->floor, retained_from_);
     return {};
   }
 
+  std::shared_ptr<SyncSession> SessionOn(const Engine& source) const {
+    return new_session_(OneSource(std::make_unique<EngineSource>("the archive", source)));
+  }
+
   Status Fill(const Engine& source, const Header& shared) {
     TF_ASSIGN(const Header archived, source.HeaderAt(shared.version));
     if (archived != shared) return OtherHistory(shared.version);
-    const std::shared_ptr<SyncSession> session =
-        new_session_(OneSource(std::make_unique<EngineSource>("the archive", source)));
+    const std::shared_ptr<SyncSession> session = SessionOn(source);
     Status filled =
         FillHistory(*session, engine_, {.despite_retention = true, .from = retained_from_});
     // The session may outlast the source, which its renewals would call.
@@ -161,6 +198,22 @@ class Importer {
     return Fill(*source, shared);
   }
 
+  // Records that cannot be mended cost only their own versions, which stay a gap.
+  Status FillAroundDamage(const EngineOptions& options) {
+    TF_ASSIGN(const auto source, Engine::OpenReadOnly(options, disk_, runtime_));
+    Version first = std::max(*source->floor(), retained_from_);
+    for (const VersionSpan& held : engine_.held()) {
+      const VersionSpan gap{first, std::min(held.first, source->committed()->header.version)};
+      first = std::max(first, held.last);
+      TF_ASSIGN(const auto spans, FindWhole(*source, gap, *new_session_({})));
+      for (const VersionSpan& span : spans) {
+        Status filled = FillSpan(*SessionOn(*source), engine_, span);
+        if (filled.code() == Code::kDiskFull || filled.code() == Code::kCancelled) return filled;
+      }
+    }
+    return {};
+  }
+
   Engine& engine_;
   const EngineOptions& options_;
   Disk& disk_;
@@ -182,12 +235,17 @@ Status ImportArchives(Engine& engine, const EngineOptions& options, Disk& disk, 
   TF_TRY(CheckArchivesAreOwn(archives, identity));
 
   Importer importer(engine, options, disk, runtime, new_session);
+  Status obstacle;
   for (const FoundArchive& archive : archives) {
     const Status imported = importer.Import(archive);
     if (imported.ok()) continue;
-    return Error(imported.code(), "it keeps {}, and cannot import it now: {}", archive.directory,
-                 imported.message());
+    Status kept = Error(imported.code(), "it keeps {}, and cannot import it now: {}",
+                        archive.directory, imported.message());
+    if (obstacle.ok() || kept.code() == Code::kCancelled) obstacle = std::move(kept);
+    // Those within a damaged one may be whole.
+    if (imported.code() != Code::kCorrupt) break;
   }
+  TF_TRY(obstacle);
   if (const Status read = ReadBack(engine, *new_session({})); !read.ok()) {
     return Error(read.code(), "it keeps {} for now: {}", archives.front().directory,
                  read.message());

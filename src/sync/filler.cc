@@ -36,6 +36,8 @@ class GapFiller {
         key_count_(key_count),
         fetcher_(session, intake, anchor, key_count, largest_loan_bytes) {}
 
+  void EndAt(Version last) { last_ = last; }
+
   // The engine holds that version.
   Status ContinueAfter(Version version) {
     // After a pause, the little that merges have freed is not worth another step.
@@ -63,10 +65,10 @@ class GapFiller {
 
  private:
   Status FillAfter(Version start) {
-    const std::uint64_t total = Number(anchor_.version) - Number(start);
-    session_.meter().Begin(SyncPhase::kHistory, anchor_.version);
+    const std::uint64_t total = Number(last_) - Number(start);
+    session_.meter().Begin(SyncPhase::kHistory, last_);
     session_.meter().Update(0, 0, total);
-    for (Version done = start; done < anchor_.version;) {
+    for (Version done = start; done < last_;) {
       const Status fetched = FetchRound(Next(done));
       const Version before = done;
       TF_ASSIGN(done, PublishAfter(done));
@@ -82,18 +84,17 @@ class GapFiller {
     WorkerPool* const workers = intake_.Hurry();
     const std::size_t width = workers != nullptr ? workers->width() : 1;
     // The threads share the last round evenly.
-    const std::uint64_t share = (Number(anchor_.version) - Number(first)) / width + 1;
+    const std::uint64_t share = (Number(last_) - Number(first)) / width + 1;
     span_ = std::min(span_, std::max(share, kFirstSpan));
     std::vector<std::pair<Version, Version>> wanted;
-    while (first <= anchor_.version && wanted.size() < width) {
+    while (first <= last_ && wanted.size() < width) {
       const auto later = ready_.lower_bound(first);
       if (later != ready_.end() && later->first == first) {
         first = Next(later->second.last.version);
         continue;
       }
-      const Version last =
-          std::min(Version{Number(first) + span_ - 1},
-                   later == ready_.end() ? anchor_.version : Previous(later->first));
+      const Version last = std::min(Version{Number(first) + span_ - 1},
+                                    later == ready_.end() ? last_ : Previous(later->first));
       wanted.emplace_back(std::exchange(first, Next(last)), last);
     }
     std::vector<FetchedRange> ranges(wanted.size());
@@ -129,6 +130,7 @@ class GapFiller {
   SyncSession& session_;
   Intake& intake_;
   const Header anchor_;
+  Version last_ = anchor_.version;
   const std::uint64_t key_count_;
   const RangeFetcher fetcher_;
   std::uint64_t span_ = kFirstSpan;
@@ -219,6 +221,25 @@ Status FillHistory(SyncSession& session, Engine& engine, const FillOptions& opti
   return Error(Code::kDiskFull,
                "{}. It keeps what it has fetched, unless `tallyfold history drop` deletes it",
                obstacle.message());
+}
+
+Status FillSpan(SyncSession& session, Engine& engine, VersionSpan span) {
+  const std::optional<Gap> gap = NextGap(engine, span.first);
+  if (!gap || gap->after > span.first || span.last > gap->before) {
+    return Error(Code::kUnavailable, "its gaps have changed meanwhile");
+  }
+  TF_ASSIGN(const std::unique_ptr<Intake> intake,
+            engine.OpenIntake([&session] { return session.pool().cancelled(); }));
+  TF_ASSIGN(const Header anchor, engine.HeaderAt(gap->before));
+  const FillOptions options;
+  GapFiller filler(session, *intake, anchor, engine.statistics().key_count,
+                   options.largest_loan_bytes);
+  filler.EndAt(span.last);
+  Status filled = gap->after == span.first ? filler.ContinueAfter(span.first)
+                                           : filler.StartAt(span.first, options);
+  session.ReleaseLease();
+  session.meter().Begin(SyncPhase::kIdle, std::nullopt);
+  return filled;
 }
 
 }  // namespace tallyfold

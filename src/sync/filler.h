@@ -31,4 +31,8 @@ struct FillOptions {
 // have returned before the engine discards its stores or begins a restore.
 Status FillHistory(SyncSession& session, Engine& engine, const FillOptions& options = {});
 
+// The same for two or more versions of one gap, counting those that bound it. It is for a source
+// that has lost the others.
+Status FillSpan(SyncSession& session, Engine& engine, VersionSpan span);
+
 }  // namespace tallyfold

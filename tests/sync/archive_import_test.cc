@@ -60,17 +60,15 @@ CommitPoint LastArchived(TestNode& node) {
                                               : std::nullopt;
 }
 
-// Spoils the middle page of the transactions that this directory has logged.
+// Spoils a page in the middle of the transactions that this directory has logged.
 void SpoilTransactions(TestNode& node, const std::string& directory) {
-  const auto files = ListFiles(node.disk(), directory + "/transactions");
-  ASSERT_OK(files);
-  for (const std::string& path : *files) {
-    if (!path.ends_with(".log")) continue;
-    std::string bytes = *ReadRawFile(node.disk(), path);
-    bytes.replace(bytes.find_last_not_of('\0') / 2 / kPageBytes * kPageBytes, kPageBytes,
-                  kPageBytes, 'x');
-    ASSERT_OK(WriteRawFile(node.disk(), path, bytes));
-  }
+  std::vector<std::string> files = *ListFiles(node.disk(), directory + "/transactions");
+  std::erase_if(files, [](const std::string& path) { return !path.ends_with(".log"); });
+  std::ranges::sort(files);
+  const std::string& path = files.at((files.size() - 1) / 2);
+  std::string bytes = *ReadRawFile(node.disk(), path);
+  bytes.replace(kPageBytes, kPageBytes, kPageBytes, 'x');
+  ASSERT_OK(WriteRawFile(node.disk(), path, bytes));
 }
 
 class ImportSweep : public FaultSweep {};
@@ -206,6 +204,36 @@ TEST(ArchiveImport, ADamagedOneStaysUntilAnotherSourceHasGivenItsVersions) {
     EXPECT_TRUE(HasCode(node.engine().ReadAt(Version{5}), Code::kUnavailable));
     EXPECT_THAT(*ListFiles(node.disk(), ArchiveOf(node)), testing::IsSupersetOf(files));
 
+    ASSERT_OK(CopyHistory(node.engine(), ledger.node().engine(), runtime));
+    ASSERT_OK(Import(node));
+    EXPECT_TRUE(ArchiveGoes(node));
+    EXPECT_TRUE(HoldsFrom(node, ledger.model(), Version{0}));
+  });
+}
+
+TEST(ArchiveImport, RecordsThatNobodyCanMendCostOnlyTheirOwnVersions) {
+  Simulate(1, [&](Runtime& runtime) {
+    ServingLedger ledger(runtime, {.accounts = 20, .versions = 50});
+    TestNode node(runtime, 1);
+    ASSERT_OK(OpenArchived(node, ledger, {Version{48}, Version{4}, Version{0}}));
+    SpoilTransactions(node, ArchiveOf(node));
+    std::vector<Version> lost;
+    {
+      const auto archive =
+          Engine::OpenReadOnly(ArchiveOptions(node.options()), node.disk(), runtime);
+      ASSERT_OK(archive);
+      for (Version version{4}; version <= Version{48}; version = Next(version)) {
+        if (!(*(*archive)->ReadAt(version))->Records().ok()) lost.push_back(version);
+      }
+    }
+    ASSERT_FALSE(lost.empty());
+    const std::vector<VersionSpan> rest{{Version{0}, Previous(lost.front())},
+                                        {Next(lost.back()), Version{50}}};
+    for (int attempt = 0; attempt < 2; ++attempt) {
+      EXPECT_TRUE(HasCode(Import(node), Code::kCorrupt));
+      EXPECT_EQ(node.engine().held(), rest);
+      EXPECT_TRUE(HasCode(node.engine().ReadAt(lost.front()), Code::kUnavailable));
+    }
     ASSERT_OK(CopyHistory(node.engine(), ledger.node().engine(), runtime));
     ASSERT_OK(Import(node));
     EXPECT_TRUE(ArchiveGoes(node));
