@@ -76,14 +76,15 @@ def test_a_keeper_that_was_away_keeps_its_history_and_fills_its_gap(make_cluster
     pay_bob(cluster, 9)
     cluster.converge()
     cluster.stop("v0")
-    for _ in range(10):
+    # Within 128 versions, it could get the blocks from its peers' vote logs.
+    for _ in range(20):
         last = pay_bob(cluster, 10) + 9
         wait_for(lambda last=last: cluster.nodes()["f0"]["version"] >= last, "f0 to keep up")
-    await_pruning(cluster, 60)
+    await_pruning(cluster, 160)
     cluster.stop("f0")
     cluster.start("v0")
     cluster.wait_for_state("v0", "serving")
-    assert cluster.balance("bob", "--node", "v0") == 109
+    assert cluster.balance("bob", "--node", "v0") == 209
     shown = cluster.run("status", "--node", "v0").stdout
     assert re.search(r"^set aside +versions 0 to 10,", shown, re.MULTILINE)
     assert re.search(r"^missing +versions 0 to", shown, re.MULTILINE)
@@ -106,7 +107,7 @@ def test_a_keeper_that_was_away_keeps_its_history_and_fills_its_gap(make_cluster
         assert cluster.balance("bob", "--node", "v0", "--version", version) == version - 1
         cluster.run("transaction", version, 0, "--prove", "--node", "v0")
     cluster.stop("v0")
-    assert "versions 0 to 110" in tallyfold("verify", "--data", data_of(cluster, "v0")).stdout
+    assert "versions 0 to 210" in tallyfold("verify", "--data", data_of(cluster, "v0")).stdout
     tallyfold(
         "backup",
         "create",
