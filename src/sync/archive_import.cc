@@ -4,8 +4,10 @@
 #include <utility>
 
 #include "base/check.h"
+#include "disk/files.h"
 #include "engine/directory/folders.h"
 #include "engine/directory/placed_folders.h"
+#include "engine/directory/reserve.h"
 #include "engine/history/archive.h"
 #include "engine/history/at_stake.h"
 #include "engine/history/space_margin.h"
@@ -92,10 +94,7 @@ class Importer {
   // Succeeds once the archive has nothing that the engine lacks and would retain.
   Status Import(const FoundArchive& archive) {
     if (!archive.marker) return CheckIsGone(archive);
-    // A store may be a link to a volume that is away, or that another directory uses (H6).
-    const EngineOptions level{.directory = archive.directory};
-    TF_TRY(CheckStoreFolders(level, disk_, archive.marker));
-    TF_TRY(CheckFoldersAreOwn(level, disk_, archive.marker, FolderUse::kReading));
+    TF_TRY(CheckIsOwn(archive));
     FollowRetention();
     if (!archive.marker->commit_point() || IsCovered(*archive.marker)) return {};
     const Header& last = archive.marker->committed.header;
@@ -111,7 +110,46 @@ class Importer {
                      : "below a gap that no member has filled");
   }
 
+  // A window is the way out of a full disk, which has no room for the import that would free it.
+  Status Prune(const FoundArchive& archive) {
+    constexpr Duration kLongestStep = std::chrono::seconds(10);
+    if (!options_.retained_versions || !archive.attached || !archive.marker ||
+        retained_from_ <= archive.marker->floor || retained_from_ > archive.marker->commit_point())
+      return {};
+    EngineOptions options = OptionsOf(archive);
+    options.retained_versions = Number(archive.marker->version()) - Number(retained_from_) + 1;
+    // An engine that lacks its reserve prunes at once, and as far as it may.
+    TF_TRY(CheckIsOwn(archive));
+    TF_TRY(RemoveFile(disk_, JoinPath(archive.directory, kReserveName)));
+    const std::shared_ptr<SyncSession> session = new_session_({});
+    TF_ASSIGN(const auto pruning, Engine::Open(std::move(options), disk_, runtime_));
+    std::uint64_t bytes = 0;
+    for (Time until = Time::max(); runtime_.Now() < until && !session->pool().cancelled();) {
+      const std::uint64_t now_bytes = pruning->statistics().disk_bytes;
+      if (until == Time::max() || now_bytes < bytes) {
+        bytes = now_bytes;
+        until = runtime_.Now() + kLongestStep;
+      }
+      runtime_.Sleep(std::chrono::milliseconds(100));
+    }
+    return {};
+  }
+
  private:
+  // A store may be a link to a volume that is away, or that another directory uses (H6).
+  Status CheckIsOwn(const FoundArchive& archive) const {
+    const EngineOptions level{.directory = archive.directory};
+    TF_TRY(CheckStoreFolders(level, disk_, archive.marker));
+    return CheckFoldersAreOwn(level, disk_, archive.marker, FolderUse::kReading);
+  }
+
+  EngineOptions OptionsOf(const FoundArchive& archive) const {
+    EngineOptions level = ArchiveOptions(options_);
+    level.directory = archive.directory;
+    level.create_directory = false;
+    return level;
+  }
+
   static Status OtherHistory(Version version) {
     return Error(Code::kMismatch,
                  "it is left from before a restore or a resync, and its version {} is of another "
@@ -151,9 +189,7 @@ class Importer {
       return archive.marker->floor < span.first && span.first <= archive.marker->version();
     });
     if (above == held.end()) return {};
-    EngineOptions options = ArchiveOptions(options_);
-    options.directory = archive.directory;
-    options.create_directory = false;
+    const EngineOptions options = OptionsOf(archive);
     TF_ASSIGN(const Header shared, engine_.HeaderAt(above->first));
     Status copied = [&]() -> Status {
       TF_ASSIGN(const auto source, Engine::OpenReadOnly(options, disk_, runtime_));
@@ -244,6 +280,9 @@ Status ImportArchives(Engine& engine, const EngineOptions& options, Disk& disk, 
     if (obstacle.ok() || kept.code() == Code::kCancelled) obstacle = std::move(kept);
     // Those within a damaged one may be whole.
     if (imported.code() != Code::kCorrupt) break;
+  }
+  if (obstacle.code() == Code::kDiskFull) {
+    for (const FoundArchive& archive : archives) std::ignore = importer.Prune(archive);
   }
   TF_TRY(obstacle);
   if (const Status read = ReadBack(engine, *new_session({})); !read.ok()) {

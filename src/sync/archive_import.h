@@ -2,7 +2,7 @@
 
 // Moves the archives of an earlier release (engine/history/archive.h) into the engine's own sealed
 // files. An archive may be the last copy of its versions. It is the filler's source, and so needs
-// no peer if it shares a version with the engine. Only a repair of its own damage writes to it.
+// no peer if it shares a version with the engine. Only its own repair or pruning writes to it.
 //
 //   crash during   the next call
 //   filling        resumes after the last batch that was published

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "base/check.h"
 #include "disk/files.h"
@@ -151,6 +152,40 @@ TEST(ArchiveImport, AfterItSuchAWindowPrunesEvenOnAFullDisk) {
     node.options().retained_versions = 15;
     ASSERT_OK(node.Open());
     EXPECT_TRUE(Eventually(runtime, [&] { return node.engine().floor() == Version{50}; }));
+  });
+}
+
+TEST(ArchiveImport, BeforeItSuchAWindowFreesAFullDiskToo) {
+  Simulate(1, [&](Runtime& runtime) {
+    ServingLedger ledger(runtime, {.accounts = 20, .versions = 64});
+    TestNode node(runtime, 1);
+    ASSERT_OK(OpenArchived(node, ledger, {Version{60}, Version{0}}));
+    node.Close();
+    ASSERT_OK(node.disk().Remove(node.options().directory + "/reserve"));
+    ASSERT_OK(node.disk().SetQuota(*node.disk().Usage()));
+    node.options().retained_versions = 15;
+    ASSERT_OK(node.Open());
+    std::ignore = Import(node);
+    ledger.Grow(1);
+    ASSERT_OK(ledger.Feed(node.engine(), ledger.model().tip()));
+    ASSERT_OK(node.disk().SetQuota({}));
+    ASSERT_OK(Import(node));
+    EXPECT_LE(node.engine().floor(), Version{51});
+    EXPECT_TRUE(HoldsFrom(node, ledger.model(), *node.engine().floor()));
+  });
+}
+
+// Known issue: An earlier release's archive is not served until it is imported
+TEST(ArchiveImport, OneThatDoesNotFitIsStillServed) {
+  Simulate(1, [&](Runtime& runtime) {
+    ServingLedger ledger(runtime, {.accounts = 20, .versions = 8});
+    TestNode node(runtime, 1);
+    ASSERT_OK(OpenArchived(node, ledger, {Version{6}, Version{0}}));
+    ASSERT_OK(node.disk().SetQuota(*node.disk().Usage()));
+    ASSERT_TRUE(HasCode(Import(node), Code::kDiskFull));
+    EXPECT_EQ(LastArchived(node), Version{6});
+    const bool is_served = node.engine().ReadAt(Version{5}).ok();
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_served), "is_served");
   });
 }
 
