@@ -297,6 +297,7 @@ TEST(ArchiveImport, AnUnfinishedOneIsImportedOnceTheGapAboveItIsFilled) {
     ASSERT_OK(Build(node, ArchiveOptions(node.options()), ledger, Version{0}, Version{5}));
     EXPECT_THAT(Import(node).message(), HasSubstr("below a gap"));
     EXPECT_EQ(LastArchived(node), Version{5});
+    EXPECT_TRUE(HasCode(node.engine().ReadAt(Version{3}), Code::kPruned));  // As in release 0.3.2.
 
     TestNode peer(runtime, 2);
     ASSERT_OK(OpenArchived(peer, ledger, {Version{5}}));
