@@ -85,6 +85,11 @@ def test_a_keeper_that_was_away_keeps_its_history_and_fills_its_gap(make_cluster
     cluster.start("v0")
     cluster.wait_for_state("v0", "serving")
     assert cluster.balance("bob", "--node", "v0") == 209
+    peers = ("v1", "v2", "v3")
+    wait_for(
+        lambda: floor_of(cluster, "v0") <= min(floor_of(cluster, name) for name in peers),
+        "v0 to fetch what they retain",
+    )
     shown = cluster.run("status", "--node", "v0").stdout
     assert re.search(r"^set aside +versions 0 to 10,", shown, re.MULTILINE)
     assert re.search(r"^missing +versions 0 to", shown, re.MULTILINE)
