@@ -123,6 +123,7 @@ class GapFiller {
       TF_TRY(
           intake_.Publish({std::exchange(unpublished_, {}), newest->last, anchor_, newest->path}));
       intake_.HasWaited();
+      if (ready_.empty()) intake_.EndDrafts();
     }
     return done;
   }

@@ -33,10 +33,10 @@ std::unique_ptr<ServingLedger> Pruned(Runtime& runtime, LedgerShape shape, std::
   return ledger;
 }
 
-Interceptor StallsAfter(Version version) {
-  return [version](const wire::Request& request, const Forward& forward) -> Result<std::string> {
+Interceptor StallsAfter(Version version, Code code = Code::kIo) {
+  return [=](const wire::Request& request, const Forward& forward) -> Result<std::string> {
     const auto* excerpt = std::get_if<sealed::ExcerptRequest>(&request);
-    if (excerpt != nullptr && excerpt->first > version) return Error(Code::kIo, "gone");
+    if (excerpt != nullptr && excerpt->first > version) return Error(code, "gone");
     return forward(request);
   };
 }
@@ -212,6 +212,30 @@ TEST(Filler, KeepsWhatItFetchedFromAKeeperThatIsAwayAndTakesWhatOthersHold) {
     ASSERT_OK(FillIn(node, keeper.Peers(1)));
     EXPECT_TRUE(HoldsFrom(node, keeper.model(), Version{0}));
     ExpectSameAnswers(node, keeper);
+  });
+}
+
+TEST(Filler, ALongFillKeepsNoDraftsOfItsEarlierSteps) {
+  Simulate(1, [&](Runtime& runtime) {
+    const LedgerShape shape{.accounts = 20, .versions = 60};
+    ServingLedger keeper(runtime, shape);
+    const auto pruned = Pruned(runtime, shape, 30);
+    TestNode node(runtime, 1);
+    ASSERT_NO_FATAL_FAILURE(SyncAt(node, keeper, keeper.model().tip()));
+    bool has_looked = false;
+    const Interceptor looks = [&](const wire::Request& request, const Forward& forward) {
+      if (std::holds_alternative<sealed::ExcerptRequest>(request) && FilledUpTo(node) &&
+          !std::exchange(has_looked, true)) {
+        EXPECT_TRUE(
+            Eventually(runtime, [&] { return FilesEndingWith(node, ".sealed.new").empty(); }));
+      }
+      return forward(request);
+    };
+    Sources sources = pruned->Peers(1, looks);
+    sources.push_back(keeper.Connect(StallsAfter(Version{0}, Code::kPruned)));
+    ASSERT_OK(FillIn(node, std::move(sources)));
+    EXPECT_TRUE(has_looked);
+    EXPECT_TRUE(HoldsFrom(node, keeper.model(), *pruned->node().engine().floor()));
   });
 }
 

@@ -24,6 +24,8 @@ class Intake {
   // Files that are written here and never published are removed after this has been destroyed.
   const sealed::Workshop& workshop() { return drafts_.workshop(); }
   Status Publish(OlderBatch batch);
+  // Gives up all that has been written and not published.
+  void EndDrafts() { site_.lost_files.EndDrafts(&drafts_); }
 
   // The memory for one thread's work.
   std::uint64_t share_bytes() const { return memory_bytes_ / most_threads_; }
