@@ -214,8 +214,9 @@ Status FillHistory(SyncSession& session, Engine& engine, const FillOptions& opti
           fmt::format("sync: history now reaches back to version {}", Number(*now)));
     }
     if (!status.ok()) obstacle = status;
-    // Other sources may hold the next gap.
-    if (!status.ok() && status.code() != Code::kUnavailable) break;
+    // Other sources may hold the next gap. An engine with too many refuses only a new range.
+    const bool may_go_on = status.code() == Code::kUnavailable || status.code() == Code::kInvalid;
+    if (!status.ok() && !may_go_on) break;
   }
   session.meter().Begin(SyncPhase::kIdle, std::nullopt);
   if (obstacle.code() != Code::kDiskFull) return obstacle;

@@ -239,6 +239,32 @@ TEST(Filler, ALongFillKeepsNoDraftsOfItsEarlierSteps) {
   });
 }
 
+TEST(Filler, ASourceThatMakesTooManyGapsStopsNoOtherFromFillingThem) {
+  Simulate(1, [&](Runtime& runtime) {
+    LedgerShape shape{.accounts = 200, .versions = 0};
+    shape.engine.tuning = {};
+    ServingLedger ledger(runtime, shape);
+    for (int i = 0; i < 64 * 18 + 20; ++i) ledger.Commit({});
+    TestNode node(runtime, 1, shape.engine);
+    ASSERT_NO_FATAL_FAILURE(SyncAt(node, ledger, ledger.model().tip()));
+    for (int i = 0; i < 64; ++i) {
+      const Version floor{Number(node.engine().held().front().first) - 18};
+      const Interceptor lie = [&](const wire::Request& request,
+                                  const Forward& forward) -> Result<std::string> {
+        if (!std::holds_alternative<wire::DescribeRequest>(request)) {
+          return StallsAfter(Version{Number(floor) + 16}, Code::kPruned)(request, forward);
+        }
+        return wire::Encode(Offer{floor, *ledger.node().engine().committed()});
+      };
+      ASSERT_OK(FillIn(node, ledger.Peers(1, lie)));
+    }
+    ASSERT_EQ(node.engine().held().size(), 65);
+    EXPECT_THAT(FillIn(node, ledger.Peers(1)).message(), testing::HasSubstr("too many gaps"));
+    ASSERT_OK(FillIn(node, ledger.Peers(1)));
+    EXPECT_EQ(node.engine().floor(), Version{0});
+  });
+}
+
 TEST(Filler, ALackOfRoomOnlyPausesIt) {
   WithAnUnfinishedFill(1, [](TestNode& node, ServingLedger& keeper) {
     const auto pruned = Pruned(node.runtime(), {.accounts = 20, .versions = 60}, 10);
