@@ -16,4 +16,4 @@ hashed where it lies.
 
 **Test.** `EachWayToUnfoldCountsAgainstTheMemory` in `src/sealed/records/records_test.cc`, and in
 `tests/sync/filler_test.cc`, `AFalsePieceBorrowsOnlyWhatItMayAndAMalformedOneNothing`,
-`RepliesOfTooManyPartsAreNotDecoded` and `OnlyOneThreadKeepsALargeReply`.
+`RepliesOfTooManyPartsAreNotDecoded` and `OnlyOneWorkerKeepsALargeReply`.

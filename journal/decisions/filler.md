@@ -59,6 +59,13 @@ those two changes apart.
 **The goal for speed is not shown.** At 16 core-µs a million transfers a second need 16 free cores, and filling takes
 at most half of a node's threads. The profile is flat: hashing is 15%, and the rest is the encoders and decoders.
 
+A model review filled in 7.3 million transfers among two million accounts, where version 0's state weighs less: 767,000
+a second at 9.2 core-µs, and 456,000 at 11.8 under a profiler and a load average of 140. The first kept seven of the
+eight threads busy, so more speed needs more threads, or less than the three passes over each record.
+
+With the largest legal transactions in the history, followers of 128, 192, 256 and 512 MiB peaked at 120, 162, 172 and
+335 MiB. One of 96 MiB peaked at 98, so it passed its bound.
+
 A follower with 256 MiB filled in 2.8 million transfers, at first under load, through a kill of its own and of a source.
 It peaked at 134 MiB.
 

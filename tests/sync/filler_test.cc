@@ -119,7 +119,7 @@ TEST_P(FillerSweep, AnOlderRangeCostsNothingThatWasFilled) {
   });
 }
 
-TEST(Filler, SeveralThreadsTakeSealedAndLoggedVersionsAlikeAndStoreNoMoreThanAPeer) {
+TEST(Filler, SeveralWorkersTakeSealedAndLoggedVersionsAlikeAndStoreNoMoreThanAPeer) {
   Simulate(1, [&](Runtime& runtime) {
     ServingLedger ledger(runtime, {.accounts = 10, .versions = 400});
     ASSERT_OK(ledger.node().engine().Compact());
@@ -706,7 +706,7 @@ TEST(Filler, NorIsAChunkOfMoreEntriesThanItsLimitHolds) {
       HasCode(NewRemoteSource("liar", call)->ReadChunk({.limit_bytes = 1024}, {}), Code::kCorrupt));
 }
 
-TEST(Filler, OnlyOneThreadKeepsALargeReply) {
+TEST(Filler, OnlyOneWorkerKeepsALargeReply) {
   Simulate(1, [&](Runtime& runtime) {
     ServingLedger ledger(runtime, {.accounts = 20, .versions = 0});
     for (int range = 0; range < 2; ++range) {
