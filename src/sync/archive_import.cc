@@ -204,7 +204,8 @@ class Importer {
   }
 
   std::shared_ptr<SyncSession> SessionOn(const Engine& source) const {
-    return new_session_(OneSource(std::make_unique<EngineSource>("the archive", source)));
+    return new_session_(
+        OneSource(std::make_unique<EngineSource>("a reader of the archive", source)));
   }
 
   Status Fill(const Engine& source, const Header& shared) {
