@@ -26,6 +26,12 @@ the engine holds every retained version of every level, with the archive's last 
 its files back. That one question also ends a deletion that a crash interrupted, removes an archive whose
 versions peers gave first, and keeps one of another history.
 
+## What it costs
+
+A follower with 192 MiB imported a 301 MiB archive of release 0.3.2, with a million accounts and 1.5 million
+transfers, in 73 s on a crowded machine. It committed 10,000 transfers a second for 30 s of that, and
+peaked at 108 MiB. After a resync, when no memory is reserved for the reader, it peaked at 105 MiB. Each is one run.
+
 ## Wrong guesses
 
 - The import first began when the node had caught up, as filling does. But a validator that the

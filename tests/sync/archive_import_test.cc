@@ -170,6 +170,7 @@ TEST(ArchiveImport, BeforeItSuchAWindowFreesAFullDiskToo) {
     ASSERT_OK(ledger.Feed(node.engine(), ledger.model().tip()));
     ASSERT_OK(node.disk().SetQuota({}));
     ASSERT_OK(Import(node));
+    EXPECT_TRUE(ArchiveGoes(node));
     EXPECT_LE(node.engine().floor(), Version{51});
     EXPECT_TRUE(HoldsFrom(node, ledger.model(), *node.engine().floor()));
   });

@@ -230,6 +230,7 @@ Status RemoveArchive(const EngineOptions& options, Disk& disk, const Identity& o
     TF_TRY(RemoveIfEmpty(disk, StoreFolderOf(archive, name)));
   }
   TF_TRY(RemoveFile(disk, JoinPath(archive.directory, kReserveName)));
+  TF_TRY(RemoveFile(disk, JoinPath(archive.directory, kOpeningProofName)));
   TF_TRY(RemoveOwnFiles(disk, archive.directory, IsMarkerFileName));
   return RemoveIfEmpty(disk, archive.directory);
 }
