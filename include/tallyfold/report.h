@@ -76,6 +76,7 @@ struct SealedStatistics {
   std::uint64_t cold_bytes = 0;   // Those of them that are in the cold directory.
   std::uint64_t stray_files = 0;  // No catalog names them, so they are neither read nor deleted.
   std::uint64_t reads = 0;        // The answers that they have given since the last recovery.
+  std::uint64_t log_bytes = 0;    // What the 22 logs still take.
   Status cold_error;              // Why the cold directory cannot be read, or takes no files.
 };
 

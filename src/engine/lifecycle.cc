@@ -498,6 +498,7 @@ EngineStatistics Lifecycle::statistics() const {
       session_->stores->sealed().Statistics(statistics.own_floor.value_or(Version{0}));
   statistics.disk_bytes += statistics.sealed.disk_bytes - statistics.sealed.cold_bytes;
   statistics.sealed.horizon = gate_->marker()->horizon();
+  statistics.sealed.log_bytes = session_->stores->MeasureLogs().kept_bytes;
   statistics.lost_history = site_->lost_files.Ranges();
   if (seen.committed) statistics.key_count = session_->stores->state().key_count();
   if (const Committer* committer = session_->committer.get()) {

@@ -43,6 +43,7 @@ struct BenchOptions {
   std::string work = "transfers";
   std::uint64_t record_bytes = 512;
   double warmup_seconds = 0;
+  double interval_seconds = 0;
   std::optional<std::uint64_t> retained_versions;
   std::optional<std::uint64_t> threads;
 
@@ -56,6 +57,7 @@ struct Usage {
   double disk_reads = 0;
   double written_bytes = 0;
   double stored_bytes = 0;
+  std::uint64_t rss_bytes = 0;
   std::uint64_t peak_rss_bytes = 0;
 
   static Usage Measure(const Disk& disk, const Engine& engine) {
@@ -71,6 +73,7 @@ struct Usage {
             .disk_reads = own.reads + unseen_read_bytes / kPageBytes,
             .written_bytes = std::max<double>(own.written_bytes, 512.0 * kernel.ru_oublock),
             .stored_bytes = static_cast<double>(engine.statistics().disk_bytes),
+            .rss_bytes = process.resident_bytes(),
             .peak_rss_bytes = process.peak_resident_bytes()};
   }
 };
@@ -91,6 +94,16 @@ std::uint64_t StateBytes(const Engine& engine) {
   return bytes;
 }
 
+// How far sealing is behind, and what that leaves on the disk.
+Json Backlog(const Engine& engine) {
+  const EngineStatistics now = engine.statistics();
+  const Version sealed = std::max(now.sealed.point, now.floor).value_or(Version{0});
+  const Version committed = std::max(now.committed.value_or(sealed), sealed);
+  return {{"unsealed_versions", Number(committed) - Number(sealed)},
+          {"log_bytes", now.sealed.log_bytes},
+          {"sealed_files", now.sealed.files}};
+}
+
 class Benchmark {
  public:
   Benchmark(const BenchOptions& options, const bench::TrafficOptions& traffic)
@@ -109,11 +122,13 @@ class Benchmark {
       WorkerPool readers(*runtime_, "bench-read", options_.engine_threads());
       TF_TRY(traffic_.ReadAll(*first.snapshot, readers));
     }
-    if (options_.warmup_seconds > 0) TF_TRY(Load(options_.warmup_seconds, 0).status());
+    if (options_.warmup_seconds > 0) TF_TRY(Load(options_.warmup_seconds, 0, 0).status());
 
     const Usage before = Usage::Measure(*disk_, *replica_->engine());
-    TF_ASSIGN(const bench::LoadResult load, Load(options_.seconds, options_.rate));
+    TF_ASSIGN(const bench::LoadResult load,
+              Load(options_.seconds, options_.rate, options_.interval_seconds));
     const Usage after = Usage::Measure(*disk_, *replica_->engine());
+    const Json backlog = Backlog(*replica_->engine());
 
     TF_ASSIGN(const CertifiedSnapshot last, replica_->ReadCertified());
     const Version newest = last.snapshot->header().version;
@@ -128,21 +143,23 @@ class Benchmark {
 
     const double seconds = ToSeconds(load.elapsed);
     const auto each = [&](double total) { return Rounded(total / load.transactions); };
-    return Json{{"txns_per_second", std::llround(load.transactions / seconds)},
-                {"p50_ms", QuantileMs(load.latencies, 0.5)},
-                {"p99_ms", QuantileMs(load.latencies, 0.99)},
-                {"state_bytes", StateBytes(*replica_->engine())},
-                {"peak_rss_bytes", Usage::Measure(*disk_, *replica_->engine()).peak_rss_bytes},
-                {"disk_reads_per_txn", each(after.disk_reads - before.disk_reads)},
-                {"bytes_written_per_txn", each(after.written_bytes - before.written_bytes)},
-                {"max_ms", QuantileMs(load.latencies, 1)},
-                {"growth_bytes_per_txn", each(after.stored_bytes - before.stored_bytes)},
-                {"cpu_cores", Rounded((after.cpu_seconds - before.cpu_seconds) / seconds)},
-                {"proof_reads_per_second", std::llround(load.proof_reads / seconds)},
-                {"new_proof_p99_ms", new_proof_ms},
-                {"old_proof_p99_ms", old_proof_ms},
-                {"startup_seconds", Rounded(ToSeconds(startup))},
-                {"version", Number(newest)}};
+    Json figures{{"txns_per_second", std::llround(load.transactions / seconds)},
+                 {"p50_ms", QuantileMs(load.latencies, 0.5)},
+                 {"p99_ms", QuantileMs(load.latencies, 0.99)},
+                 {"state_bytes", StateBytes(*replica_->engine())},
+                 {"peak_rss_bytes", Usage::Measure(*disk_, *replica_->engine()).peak_rss_bytes},
+                 {"disk_reads_per_txn", each(after.disk_reads - before.disk_reads)},
+                 {"bytes_written_per_txn", each(after.written_bytes - before.written_bytes)},
+                 {"max_ms", QuantileMs(load.latencies, 1)},
+                 {"growth_bytes_per_txn", each(after.stored_bytes - before.stored_bytes)},
+                 {"cpu_cores", Rounded((after.cpu_seconds - before.cpu_seconds) / seconds)},
+                 {"proof_reads_per_second", std::llround(load.proof_reads / seconds)},
+                 {"new_proof_p99_ms", new_proof_ms},
+                 {"old_proof_p99_ms", old_proof_ms},
+                 {"startup_seconds", Rounded(ToSeconds(startup))},
+                 {"version", Number(newest)}};
+    figures.update(backlog);
+    return figures;
   }
 
  private:
@@ -190,7 +207,28 @@ class Benchmark {
     }
   }
 
-  Result<bench::LoadResult> Load(double seconds, double rate) {
+  // Gives what prints a line for each interval from now on.
+  auto IntervalPrinter() {
+    return [this, began = Duration{}, before = Usage::Measure(*disk_, *replica_->engine())](
+               Duration ended, const std::vector<Duration>& latencies) mutable {
+      const Usage now = Usage::Measure(*disk_, *replica_->engine());
+      const double seconds = ToSeconds(ended - began);
+      const double transactions = latencies.size() * options_.block_transactions;
+      Json line{{"seconds", Rounded(ToSeconds(ended))},
+                {"txns_per_second", std::llround(transactions / seconds)},
+                {"p99_ms", latencies.empty() ? Json() : Json(QuantileMs(latencies, 0.99))},
+                {"cpu_cores", Rounded((now.cpu_seconds - before.cpu_seconds) / seconds)},
+                {"rss_bytes", now.rss_bytes},
+                {"disk_bytes", std::llround(now.stored_bytes)}};
+      line.update(Backlog(*replica_->engine()));
+      PrintJson(line);
+      static_cast<void>(CheckOutput());  // It flushes. The end of the run reports a failure.
+      began = ended;
+      before = now;
+    };
+  }
+
+  Result<bench::LoadResult> Load(double seconds, double rate, double interval_seconds) {
     // Flat out, a few blocks keep every stage busy, and more would only add waiting. At a set
     // rate the window is as wide as memory allows, so that one sync can clear a backlog.
     // Until it is committed, a transaction holds the buckets that it replaced and a few copies of
@@ -209,7 +247,9 @@ class Benchmark {
                            .block_transactions = options_.block_transactions,
                            .transactions_per_second = rate,
                            .window_blocks = std::min(wanted, affordable),
-                           .reads_per_transaction = options_.reads_per_transaction},
+                           .reads_per_transaction = options_.reads_per_transaction,
+                           .interval = FromSeconds(interval_seconds),
+                           .report = IntervalPrinter()},
                           traffic_, network_, *replica_, *runtime_);
   }
 
@@ -316,6 +356,8 @@ void AddBenchCommand(Command program, const ProgramContext& context) {
                   "A value's size, for writes and deletes");
   command.Add("--warmup", options->warmup_seconds, "Seconds of unmeasured load first")
       .Between(0, 1e7);
+  command.Add("--interval", options->interval_seconds, "Print a line of JSON every so many seconds")
+      .Between(0.1, 1e7);
   command.Add("--retain-versions", options->retained_versions, "Prune all but the newest versions")
       .Between(1, 1e18);
   command.Add("--threads", options->threads, "The engine's worker threads").Between(1, 1024);

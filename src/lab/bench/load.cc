@@ -29,7 +29,8 @@ class Load {
         reads_per_block_(options.reads_per_transaction *
                          static_cast<double>(options.block_transactions)),
         has_room_(runtime.NewCondition()),
-        has_reads_(runtime.NewCondition()) {}
+        has_reads_(runtime.NewCondition()),
+        has_finished_(runtime.NewCondition()) {}
 
   Result<LoadResult> Run() {
     std::vector<std::unique_ptr<Thread>> readers;
@@ -37,14 +38,20 @@ class Load {
       readers.push_back(runtime_.Spawn("bench-read", [this] { Fail(Read()); }));
     }
     const Time start = runtime_.Now();
+    std::unique_ptr<Thread> reporter;
+    if (options_.interval > Duration::zero()) {
+      reporter = runtime_.Spawn("bench-report", [this, start] { Report(start); });
+    }
     OrderBlocks(start);
 
     std::unique_lock lock(mutex_);
     finished_ = true;
+    has_finished_->NotifyAll();
     has_reads_->NotifyAll();
     has_room_->Wait(lock, [this] { return uncommitted_blocks_ == 0; });
     lock.unlock();
     readers.clear();
+    reporter.reset();
     TF_TRY(error_);
     result_.elapsed = runtime_.Now() - start;
     return std::move(result_);
@@ -112,6 +119,20 @@ class Load {
     has_room_->NotifyOne();
   }
 
+  void Report(Time start) {
+    std::size_t reported = 0;
+    for (Time due = start + options_.interval;; due += options_.interval) {
+      std::unique_lock lock(mutex_);
+      const bool is_over = has_finished_->WaitUntil(lock, due, [this] { return finished_; });
+      if (is_over && (!error_.ok() || due > start + options_.duration)) return;
+      const auto fresh = std::span(result_.latencies).subspan(reported);
+      const std::vector<Duration> latencies(fresh.begin(), fresh.end());
+      lock.unlock();
+      reported += latencies.size();
+      options_.report(runtime_.Now() - start, latencies);
+    }
+  }
+
   Status Read() {
     std::mt19937_64 random(runtime_.Random());
     while (const std::size_t count = TakeReads()) {
@@ -151,6 +172,7 @@ class Load {
   std::mutex mutex_;  // Guards all below, but for the count of transactions.
   const std::unique_ptr<Condition> has_room_;
   const std::unique_ptr<Condition> has_reads_;
+  const std::unique_ptr<Condition> has_finished_;
   std::size_t uncommitted_blocks_ = 0;
   double reads_owed_ = 0;
   bool finished_ = false;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <vector>
 
 #include "lab/bench/network.h"
@@ -16,6 +17,10 @@ struct LoadOptions {
   double transactions_per_second = 0;
   std::size_t window_blocks = 0;  // The most that may be ordered and not yet committed.
   double reads_per_transaction = 0;
+  // After each whole interval, if one is set, a thread of its own gives `report` the time since the
+  // start, and the latencies of the blocks that were committed since the last call.
+  Duration interval{};
+  std::function<void(Duration, const std::vector<Duration>&)> report;
 };
 
 struct LoadResult {
