@@ -15,6 +15,7 @@ each design decision, with the options that lost and their figures. Both record 
 - [Small changes to the large case, each by itself](decisions/small-speed-changes.md)
 - [Rebuilding the tree and the cache](decisions/rebuilt-tree.md)
 - [Following the large case to the disk's limit](decisions/disk-limit.md)
+- [Sealing at the main rate](decisions/sealing-at-the-main-rate.md)
 - [Opening a ledger with a billion accounts](decisions/opening-a-billion.md)
 - [Running a billion accounts](decisions/running-a-billion.md)
 - [Keeping the cache when prepared versions are dropped](decisions/keeping-the-cache.md)

@@ -93,4 +93,18 @@ Status TryEach(WorkerPool* workers, std::size_t count,
   return {};
 }
 
+Status Crew::TryEach(std::size_t count, const std::function<Status(std::size_t)>& body) const {
+  std::atomic<std::size_t> next = 0;
+  const auto work = [&](std::size_t) -> Status {
+    for (std::size_t index = next++; index < count; index = next++) {
+      Status status = body(index);
+      if (status.ok()) continue;
+      next = count;
+      return status;
+    }
+    return {};
+  };
+  return tallyfold::TryEach(workers, std::min(count, std::max<std::size_t>(most_threads, 1)), work);
+}
+
 }  // namespace tallyfold

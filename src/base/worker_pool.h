@@ -53,4 +53,14 @@ class WorkerPool {
 Status TryEach(WorkerPool* workers, std::size_t count,
                const std::function<Status(std::size_t)>& body);
 
+// Some of a pool's threads, the caller among them, for work whose memory limits their number. With
+// no pool the caller works alone.
+struct Crew {
+  WorkerPool* workers = nullptr;
+  std::size_t most_threads = 1;
+
+  // It begins no index after one has failed, and returns the error of one that did.
+  Status TryEach(std::size_t count, const std::function<Status(std::size_t)>& body) const;
+};
+
 }  // namespace tallyfold

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <set>
 #include <thread>
 
 #include "base/check.h"
@@ -40,6 +41,23 @@ TEST(WorkerPool, ALoopForOneThreadStaysOnTheCaller) {
   std::vector<std::thread::id> threads(100);
   pool.ForEach(threads.size(), [&](std::size_t i) { threads[i] = std::this_thread::get_id(); }, 1);
   EXPECT_EQ(std::ranges::count(threads, std::this_thread::get_id()), threads.size());
+}
+
+TEST(WorkerPool, ACrewKeepsToItsSizeAndStopsAtAFailure) {
+  const auto runtime = NewRealRuntime();
+  WorkerPool pool(*runtime, "test", 8);
+  std::vector<std::thread::id> threads(10'000);
+  EXPECT_OK((Crew{&pool, 2}.TryEach(threads.size(), [&](std::size_t index) {
+    threads[index] = std::this_thread::get_id();
+    return Status();
+  })));
+  EXPECT_EQ(std::ranges::count(threads, std::thread::id()), 0);
+  EXPECT_LE(std::set(threads.begin(), threads.end()).size(), 2);
+
+  std::atomic<int> ran = 0;
+  const auto fail = [&](std::size_t) { return Error(Code::kIo, "{}", ++ran); };
+  EXPECT_TRUE(HasCode(Crew{&pool, 2}.TryEach(100, fail), Code::kIo));
+  EXPECT_LE(ran, 2);
 }
 
 }  // namespace

@@ -26,6 +26,12 @@ Status FrameReader::Fill(std::uint64_t first, std::uint64_t end) {
   return {};
 }
 
+void FrameReader::DropLongRead() {
+  if (window_.size() <= (read_ahead_ + 2 * segments_.unit_sectors()) * kSectorBytes) return;
+  window_ = {};
+  end_ = first_;
+}
+
 Result<const char*> FrameReader::Raw(std::uint64_t number, std::uint64_t wanted) {
   TF_CHECK(number < limit_);
   if (!Holds(number)) {

@@ -17,6 +17,8 @@ class FrameReader {
       : segments_(segments), limit_(limit_sector), read_ahead_(read_ahead_sectors) {}
 
   void set_limit(std::uint64_t sector) { limit_ = sector; }
+  // Frees the memory that a large frame took beyond the reading ahead.
+  void DropLongRead();
 
   // The sector's bytes, unchecked, until the next call. `wanted` says how many the caller expects
   // to go on to.

@@ -204,6 +204,7 @@ Result<std::optional<Frame>> LogScanner::Next(std::uint64_t most_payload_bytes) 
     TF_ASSIGN(const FrameInfo info, cursor.reader.HeaderAround(sector));
     if (info.payload_bytes > most_payload_bytes) return std::nullopt;
     TF_ASSIGN(frame, cursor.reader.WithPayload(info));
+    cursor.reader.DropLongRead();
   }
   if (frame.info.position != cursor.position ||
       (cursor.last && frame.info.previous() != cursor.last)) {

@@ -179,8 +179,11 @@ std::uint64_t MergingBytes(Files files) {
 Files NextMerge(Files series, const MergeLimits& limits) {
   for (; !series.empty(); series = series.first(series.size() - 1)) {
     const bool are_tables = series.front().description.kind == Kind::kTable;
-    const Files inputs = are_tables ? LastTables(series, limits) : LastRecords(series, limits);
-    if (!inputs.empty()) return inputs;
+    Files inputs = are_tables ? LastTables(series, limits) : LastRecords(series, limits);
+    for (; inputs.size() >= 2; inputs = inputs.subspan(1)) {
+      const auto largest = std::ranges::max_element(inputs, {}, &ListedFile::file_bytes);
+      if (BytesOf(inputs) >= limits.least_growth * largest->file_bytes) return inputs;
+    }
   }
   return {};
 }

@@ -93,6 +93,8 @@ struct MergeLimits {
   std::span<const ListedFile> snapshots;  // For tables, those of their shard.
   std::optional<std::uint64_t> retained_bytes;
   std::span<const ListedFile> records;  // For marks, which are proved by them.
+  // The result must be this many times its largest input, so that few bytes are written again.
+  std::uint64_t least_growth = 1;
 };
 // About the most memory that merging these files takes.
 std::uint64_t MergingBytes(std::span<const ListedFile> files);

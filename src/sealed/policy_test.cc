@@ -16,9 +16,11 @@ struct Growth {
 };
 
 // Adds files of one version each, and merges as the policy says.
-Growth Grow(Kind kind, std::uint64_t count, std::optional<std::uint64_t> retained = std::nullopt) {
+Growth Grow(Kind kind, std::uint64_t count, std::optional<std::uint64_t> retained = std::nullopt,
+            std::uint64_t least_growth = 1) {
   constexpr std::uint64_t kBytes = 50'000;
-  const MergeLimits limits{.retained_versions = retained, .memory_bytes = 16 << 20};
+  const MergeLimits limits{
+      .retained_versions = retained, .memory_bytes = 16 << 20, .least_growth = least_growth};
   std::vector<ListedFile> series;
   Growth growth;
   std::uint64_t written = count;
@@ -47,6 +49,12 @@ TEST(PolicyTest, FilesStayFewAndBytesAreSeldomWrittenAgain) {
   const Growth records = Grow(Kind::kRecords, 10'000);
   EXPECT_LE(records.most_files, 60);
   EXPECT_LE(records.writes_per_byte, 5);
+}
+
+TEST(PolicyTest, ALeastGrowthSparesWritesAndStillBoundsAStack) {
+  const Growth tables = Grow(Kind::kTable, 1999, std::nullopt, 10);
+  EXPECT_EQ(tables.most_files, 1 + 9 + 9 + 9);
+  EXPECT_EQ(tables.writes_per_byte, 3);
 }
 
 TEST(PolicyTest, NoFileSpansOverAQuarterOfTheWindow) {

@@ -13,9 +13,13 @@ namespace {
 
 // A smaller version is not worth waking a worker for.
 constexpr std::size_t kLeastSharedTransactions = 100;
+constexpr std::size_t kGroupsPerThread = 4;
 
 // Every piece starts with over a kilobyte, so files that are this small together get new pieces.
 constexpr std::uint64_t kMostRepackedBytes = 256 << 10;
+
+// One piece of marks is being read, while the last is held both plain and encoded.
+constexpr std::uint64_t kMarksPiecesPerThread = 3;
 
 // Opens a file that was just written, and notes its size.
 template <typename Opened>
@@ -23,7 +27,7 @@ Result<Opened> ReadBack(const Workshop& workshop, ListedFile& file) {
   const Address address = workshop.AddressOf(file);
   TF_ASSIGN(Opened opened, Opened::Open(workshop.disk, address, workshop.compressor));
   // A proof reads no parity, and would pass a sector that parity had to mend.
-  TF_TRY(CheckSectors(opened.sectors()));
+  TF_TRY(CheckSectors(opened.sectors(), workshop.workers));
   const std::string& path = opened.sectors().path();
   if (opened.description() != file.description) {
     return Error(Code::kCorrupt, "{} does not read back as it was written", path)
@@ -84,14 +88,15 @@ Result<ListedFile> ProveRecords(const Workshop& workshop, ListedFile file,
   return file;
 }
 
-Status CheckSectors(const SectorReader& sectors) {
-  for (std::uint64_t group = 0; group < sectors.group_count(); ++group) {
+Status CheckSectors(const SectorReader& sectors, WorkerPool* workers) {
+  const auto check = [&](std::size_t group) -> Status {
     TF_ASSIGN(const bool is_bad, sectors.Scrub(group));
-    if (!is_bad) continue;
+    if (!is_bad) return {};
     return Error(Code::kCorrupt, "{} does not read back as it was written", sectors.path())
         .At({.file = sectors.path()});
-  }
-  return {};
+  };
+  return Crew{workers, sectors.group_count() / kGroupsPerThread}.TryEach(sectors.group_count(),
+                                                                         check);
 }
 
 Address Workshop::AddressOf(const ListedFile& file) const {
@@ -116,6 +121,7 @@ Status RangeSealer::Add(const Header& header, const ShardRoots& shard_roots,
                         const BlockRecords& records) {
   WorkerPool* const workers =
       records.write_sets.size() < kLeastSharedTransactions ? nullptr : workshop_->workers;
+  records_.ShareWith(workers);
   return TryEach(workers, 2, [&](std::size_t part) {
     return part == 0 ? records_.Add(header, shard_roots, records)
                      : tables_.Add(header.version, records.write_sets);
@@ -237,27 +243,32 @@ Description DescribeMarks(std::uint8_t shard, const Header& before, const Header
 Result<std::vector<ListedFile>> WriteMarks(const Workshop& workshop,
                                            std::span<const Description> wanted,
                                            const MarksSource& fill, Version floor,
-                                           const RootSource& roots) {
-  std::vector<ListedFile> files;
-  std::deque<Marks> opened;
-  std::vector<const Marks*> written;
-  for (const Description& description : wanted) {
-    ListedFile& file =
-        files.emplace_back(ListedFile{Identity::Random(workshop.runtime), description});
+                                           const RootSource& roots, std::uint64_t memory_bytes) {
+  const Crew crew{workshop.workers,
+                  memory_bytes / kMarksPiecesPerThread / workshop.marks_piece_bytes};
+  std::vector<ListedFile> files(wanted.size());
+  std::vector<std::optional<Marks>> opened(wanted.size());
+  std::vector<const Marks*> written(wanted.size());
+  const auto write = [&](std::size_t index) -> Status {
+    ListedFile& file = files[index];
+    file = {Identity::Random(workshop.runtime), wanted[index]};
     TF_ASSIGN(SectorWriter sectors, SectorWriter::Create(workshop.disk, workshop.AddressOf(file)));
     MarksWriter writer(std::move(sectors), workshop.marks_piece_bytes);
-    TF_TRY(fill(description, writer));
-    TF_TRY(writer.Finish(description));
+    TF_TRY(fill(wanted[index], writer));
+    TF_TRY(writer.Finish(wanted[index]));
     TF_ASSIGN(Marks marks, ReadBack<Marks>(workshop, file));
-    written.push_back(&opened.emplace_back(std::move(marks)));
-  }
-  TF_TRY(ProveMarks(written, floor, roots));
+    written[index] = &opened[index].emplace(std::move(marks));
+    return {};
+  };
+  TF_TRY(crew.TryEach(wanted.size(), write));
+  TF_TRY(ProveMarks(written, floor, roots, crew));
   return files;
 }
 
 Result<std::vector<ListedFile>> MergeMarks(const Workshop& workshop,
                                            std::span<const std::span<const ListedFile>> groups,
-                                           Version floor, const RootSource& roots) {
+                                           Version floor, const RootSource& roots,
+                                           std::uint64_t memory_bytes) {
   std::vector<Description> wanted;
   std::array<std::span<const ListedFile>, kShardCount> inputs;
   for (const std::span<const ListedFile> group : groups) {
@@ -277,7 +288,7 @@ Result<std::vector<ListedFile>> MergeMarks(const Workshop& workshop,
     }
     return {};
   };
-  return WriteMarks(workshop, wanted, fill, floor, roots);
+  return WriteMarks(workshop, wanted, fill, floor, roots, memory_bytes);
 }
 
 Result<Stack> OpenStack(const StackFiles& files, const TableOpener& open) {

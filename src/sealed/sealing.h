@@ -53,7 +53,7 @@ struct Workshop {
 };
 
 // Reads every sector, parity included. One that parity would have to mend is kCorrupt too.
-Status CheckSectors(const SectorReader& sectors);
+Status CheckSectors(const SectorReader& sectors, WorkerPool* workers = nullptr);
 
 // Turns consecutive versions into one file of records and a table for every shard. After an error
 // it can only be abandoned. One thread at a time may call it.
@@ -101,16 +101,18 @@ Result<ListedFile> WriteFloor(const Workshop& workshop, const VersionRecords& ve
                               const RootSource& roots);
 
 Description DescribeMarks(std::uint8_t shard, const Header& before, const Header& last);
-// These two write several files of marks, so that one reading of the roots proves them all.
+// These two write several files of marks, so that one reading of the roots proves them all. They
+// take as many of the workers as fit in `memory_bytes`, and those call `fill` together.
 using MarksSource = std::function<Status(const Description&, MarksWriter&)>;
 Result<std::vector<ListedFile>> WriteMarks(const Workshop& workshop,
                                            std::span<const Description> wanted,
                                            const MarksSource& fill, Version floor,
-                                           const RootSource& roots);
+                                           const RootSource& roots, std::uint64_t memory_bytes = 0);
 // Each group is of another shard, and its files are consecutive.
 Result<std::vector<ListedFile>> MergeMarks(const Workshop& workshop,
                                            std::span<const std::span<const ListedFile>> groups,
-                                           Version floor, const RootSource& roots);
+                                           Version floor, const RootSource& roots,
+                                           std::uint64_t memory_bytes = 0);
 
 // `open` gives each of the files.
 using TableOpener = std::function<Result<std::shared_ptr<const Table>>(const ListedFile&)>;

@@ -194,5 +194,67 @@ TEST(SealingTest, WhatItReturnsIsWholeAndDurableUnderAFaultAtAnyOperation) {
   ExpectMatchesModel(rig, catalog, 5);
 }
 
+TEST(SealingTest, ATableIsInOrderThoughHashesBeginAlikeAndVersionsComeInAnyOrder) {
+  Rig rig;
+  const std::array<std::string_view, 2> keys{"key213813", "key239972"};
+  ASSERT_GE(SharedBits(ModelSha256(keys[0]), ModelSha256(keys[1])), kShardBits + 32);
+  for (const std::size_t value_bytes : {0, 8, 900, 1100, 9000, 8}) {
+    const std::string value = RandomBytes(rig.random, value_bytes);
+    TestBlock block;
+    for (int i = 0; i < 60; ++i) block.AddTransaction({{keys[i % 2], value}});
+    block.AddTransaction({{keys[0], std::nullopt}});
+    rig.model.Apply(block);
+  }
+  const std::size_t shard = ShardOf(ModelSha256(keys[0]));
+  const auto files = rig.Seal(1, 6);
+  ASSERT_OK(files);
+  TableBuilder builder;
+  for (const std::uint64_t number : {4, 1, 6, 2, 5, 3}) {
+    ASSERT_OK(builder.Add(Version{number}, rig.model.block(Version{number}).records.write_sets));
+  }
+  WriteSum sum(*rig.runtime);
+  for (const auto& [position, write] : WritesOf(rig.model))
+    sum.Add({position, write.key, write.value});
+  EXPECT_OK(WriteTable(rig.workshop, (*files)[1 + shard].description, sum,
+                       [&](TableWriter& out) { return builder.Drain(shard, out); }));
+}
+
+TEST(SealingTest, WorkersWriteTheSameBytesAndLongVersionsGiveTheirRoots) {
+  Rig rig;
+  rig.workshop.records_piece_bytes = 4 << 10;
+  constexpr std::uint64_t kVersions = 15;
+  for (std::uint64_t number = 1; number <= kVersions; ++number) {
+    TestBlock block;
+    for (int i = 0; i < (number % 5 == 0 ? 0 : 700); ++i) {
+      block.AddTransaction({{std::to_string(i % 40), EightBytes(number)}},
+                           RandomBytes(rig.random, 70));
+    }
+    rig.model.Apply(block);
+  }
+  const auto content_of = [&](const ListedFile& file) {
+    const auto sectors = *SectorReader::Open(*rig.disk, rig.workshop.AddressOf(file));
+    return *sectors->Read({0, sectors->root().offset + sectors->root().length});
+  };
+  const auto alone = rig.Seal(1, kVersions);
+  WorkerPool workers(*rig.runtime, "sealer", 4);
+  rig.workshop.workers = &workers;
+  const auto shared = rig.Seal(1, kVersions);
+  ASSERT_OK(alone);
+  ASSERT_OK(shared);
+  EXPECT_GT(shared->front().file_bytes, 2 * kGroupBytes);
+  EXPECT_TRUE(std::ranges::equal(*alone, *shared, {}, content_of, content_of));
+
+  for (const std::uint64_t first : {0, 1, 5, 15}) {
+    std::uint64_t next = first;
+    const auto check = [&](Version version, const ShardRoots& roots) {
+      EXPECT_EQ(version, Version{next});
+      EXPECT_TRUE(roots == rig.After(next++).shard_roots);
+    };
+    EXPECT_OK(
+        rig.Open<Records>(shared->front())->VisitRoots(Version{first}, Version{kVersions}, check));
+    EXPECT_EQ(next, kVersions + 1);
+  }
+}
+
 }  // namespace
 }  // namespace tallyfold::sealed

@@ -142,6 +142,10 @@ class ShardHistory {
   using ChangeVisitor = std::function<void(Version, const Write&)>;
   virtual Result<std::vector<Subtree>> ReadChanges(Version first, std::size_t count,
                                                    const ChangeVisitor& visit) const = 0;
+  // The same for one more version at each call of the result. That holds `read_bytes` of the log,
+  // may outlive this object, and is of no use after an error.
+  using ChangeReader = std::function<Result<Subtree>(const ChangeVisitor&)>;
+  virtual ChangeReader FollowChanges(Version first, std::size_t read_bytes) const = 0;
 
   using BaseScan = tallyfold::BaseScan;
   virtual BaseScan ScanBase(const Prefix& prefix) const = 0;

@@ -211,7 +211,10 @@ def test_bench_checks_its_answers_and_reuses_its_directory(tmp_path, work):
     shape = ("--data", tmp_path, "--memory", "256MiB", "--block", 100, "--work", work, "--json")
     command = ("bench", *shape, "--seconds", 0.3, "--reads-per-txn", 0.5)
     first = json.loads(tallyfold(*command, "--accounts", 5000).stdout)
-    second = json.loads(tallyfold(*command, "--accounts", 5000, "--rate", 2000).stdout)
+    lines = tallyfold(*command, "--accounts", 5000, "--rate", 2000, "--interval", 0.1).stdout
+    *intervals, second = map(json.loads, lines.splitlines())
+    assert len(intervals) >= 2 and all(it["log_bytes"] and it["rss_bytes"] for it in intervals)
+    assert 0 <= second["unsealed_versions"] <= second["version"]
     assert 0 < first["version"] < second["version"] == inspect(tmp_path)["version"]
     assert 0 < second["txns_per_second"] <= 2000 and 0 < second["p50_ms"] <= second["p99_ms"]
     assert "another ledger" in tallyfold(*command, "--accounts", 6000, code=MISMATCH).stderr

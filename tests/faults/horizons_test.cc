@@ -230,18 +230,32 @@ TEST(Horizons, TheLogsStayWhileAFileFromAnEarlierRunDoesNotReadBack) {
   });
 }
 
+void HoldAMerge(CrashRig& rig) {
+  ASSERT_OK(Booted(2)(rig));
+  // The shard's next table is sealed, and then merged with the first.
+  rig.observe = [&rig, drafts = 0](Operations operation, const std::string& path) mutable {
+    if (operation == Operations::kCreate && path.starts_with(PathOf("state_03")) &&
+        path.ends_with(".sealed.new") && ++drafts == 2) {
+      rig.disk().Inject({.kind = Kind::kHold, .operations = Operations::kSync, .path = path});
+    }
+  };
+  for (int round = 0; round < 3; ++round) ASSERT_OK(Commits(2)(rig));
+  ASSERT_EQ(rig.disk().tally().held, 1);
+}
+
+TEST(Horizons, TheyRiseAgainAfterAFailureBesideALongMerge) {
+  CrashRig::Run({.cuts_logs = true}, [](CrashRig& rig) {
+    ASSERT_NO_FATAL_FAILURE(HoldAMerge(rig));
+    rig.disk().Inject({.kind = Kind::kFail, .operations = Operations::kWrite, .path = ".sealed"});
+    for (int round = 0; round < 3; ++round) ASSERT_OK(Commits(2)(rig));
+    EXPECT_EQ(HorizonOf(rig), rig.model().tip());
+    rig.disk().Release();
+  });
+}
+
 TEST(Horizons, TheyRiseWhileAMergeTakesLong) {
   CrashRig::Run({.cuts_logs = true}, [](CrashRig& rig) {
-    ASSERT_OK(Booted(2)(rig));
-    // The shard's next table is sealed, and then merged with the first.
-    rig.observe = [&, drafts = 0](Operations operation, const std::string& path) mutable {
-      if (operation == Operations::kCreate && path.starts_with(PathOf("state_03")) &&
-          path.ends_with(".sealed.new") && ++drafts == 2) {
-        rig.disk().Inject({.kind = Kind::kHold, .operations = Operations::kSync, .path = path});
-      }
-    };
-    for (int round = 0; round < 3; ++round) ASSERT_OK(Commits(2)(rig));
-    ASSERT_EQ(rig.disk().tally().held, 1);
+    ASSERT_NO_FATAL_FAILURE(HoldAMerge(rig));
     EXPECT_EQ(HorizonOf(rig), rig.model().tip());
     const std::vector<std::string> drafts = PathsWith(rig, ".sealed.new");
     EXPECT_EQ(drafts.size(), 4);

@@ -592,6 +592,24 @@ TEST(WithoutLogs, LostMarksAreSealedAgainWhileTheLogsLast) {
   });
 }
 
+TEST(WithoutLogs, APressedSealerGathersMarksAndLeavesMergesForLater) {
+  CrashRig::Run({.damages_files = true}, [](CrashRig& rig) {
+    const std::vector<std::string> keys = KeysOfShard(kShard, 1200);
+    Twins twins(rig, StateOf(keys));
+    rig.engine_options().memory_bytes = 32 << 20;
+    rig.engine_options().tuning.seal_interval_ms = 60'000;
+    twins.Restart();
+    for (std::size_t i = 0; i < 24; ++i) twins.Write({&keys[i % 2], 1}, Noise(100'000 + i));
+    rig.runtime().Sleep(std::chrono::seconds(5));
+    const auto count = [&](Kind kind) { return twins.Catalog().Series(kind, kShard).size(); };
+    EXPECT_GE(count(Kind::kTable), 3);
+    EXPECT_EQ(count(Kind::kMarks), 1);
+    rig.runtime().Sleep(std::chrono::seconds(15));
+    EXPECT_LE(count(Kind::kTable), 2);
+    twins.CompareWithoutLogs({keys.begin(), keys.begin() + 3});
+  });
+}
+
 TEST(WithoutLogs, ALargeShardGetsDeepMarksWhileTheyAreAllInner) {
   CrashRig::Run({.damages_files = true}, [](CrashRig& rig) {
     const std::vector<std::string> keys = KeysOfShard(kShard, 80'000);

@@ -12,6 +12,8 @@ constexpr Duration kTurn = std::chrono::milliseconds(10);
 constexpr Duration kLongestRest = std::chrono::seconds(2);
 constexpr Duration kWatch = std::chrono::milliseconds(500);
 constexpr std::int64_t kShare = 16;
+constexpr std::int64_t kBusyPercent = 50;
+constexpr std::int64_t kPressedBusyPercent = 85;
 
 }  // namespace
 
@@ -29,6 +31,7 @@ WorkerPool* BackgroundPace::Hurry(std::size_t wanted_threads) {
   WatchCommits(site_.runtime.Now());
   const std::size_t width =
       commits_are_busy_ ? 1 : std::min<std::size_t>(wanted_threads, site_.options.threads / 2);
+  width_ = std::max<std::int64_t>(width, 1);
   lock.unlock();
   if (width <= 1) {
     workers_.reset();
@@ -38,10 +41,21 @@ WorkerPool* BackgroundPace::Hurry(std::size_t wanted_threads) {
   return workers_.get();
 }
 
+void BackgroundPace::PressUntil(Time time) {
+  const std::lock_guard lock(mutex_);
+  pressed_until_ = time;
+}
+
+bool BackgroundPace::IsPressed() {
+  const std::lock_guard lock(mutex_);
+  return site_.runtime.Now() < pressed_until_;
+}
+
 void BackgroundPace::WatchCommits(Time now) {
   if (now - watched_at_ < kWatch) return;
   const Duration busy = busy_time_();
-  commits_are_busy_ = 2 * (busy - busy_when_watched_) > now - watched_at_ ||
+  const std::int64_t most_percent = now < pressed_until_ ? kPressedBusyPercent : kBusyPercent;
+  commits_are_busy_ = 100 * (busy - busy_when_watched_) > most_percent * (now - watched_at_) ||
                       (site_.options.commits_are_urgent && site_.options.commits_are_urgent());
   busy_when_watched_ = busy;
   watched_at_ = now;
@@ -55,11 +69,9 @@ Status BackgroundPace::Yield() {
     turn_at_ = now;
     WatchCommits(now);
     const Version committed = gate_.marker()->version();
-    if (std::exchange(seen_, committed) != committed &&
-        (commits_are_busy_ || workers_ == nullptr)) {
+    if (std::exchange(seen_, committed) != committed && (commits_are_busy_ || width_ == 1)) {
       const auto threads = std::min<std::int64_t>(site_.options.threads, kShare / 4 * 3);
-      const auto width = static_cast<std::int64_t>(workers_ == nullptr ? 1 : workers_->width());
-      turn_at_ += std::min(worked * (width * kShare - threads) / threads, kLongestRest);
+      turn_at_ += std::min(worked * (width_ * kShare - threads) / threads, kLongestRest);
     }
   }
   if (turn_at_ > now && loan_.expired()) AwaitTurn(lock);

@@ -17,6 +17,9 @@ namespace tallyfold {
 // rests, for as long as commits are busy less than half of the time. Whatever it takes from them
 // makes them busier, and so ends that. So does the host, while commits are urgent.
 //
+// Work that is pressed would fall behind for good. It hurries until commits are busy nearly all the
+// time, since only then do they wait for the processor rather than the disk.
+//
 // Any thread may call Yield, Stop and stopping. One at a time may call the rest.
 class BackgroundPace {
  public:
@@ -25,6 +28,9 @@ class BackgroundPace {
 
   // Gives the workers to use until the next call, or null if the caller must work alone.
   WorkerPool* Hurry(std::size_t wanted_threads);
+  WorkerPool* workers() const { return workers_.get(); }
+  void PressUntil(Time time);
+  bool IsPressed();
   // Comes between short pieces of work, and may rest. kCancelled once it has been stopped.
   Status Yield();
   // Returns false once it has been stopped.
@@ -57,11 +63,13 @@ class BackgroundPace {
   std::weak_ptr<Pin> loan_;
   Version awaited_{};  // Versions up to this one may borrow from borrow_at_ on.
   Time borrow_at_{};
+  Time pressed_until_{};
   Time watched_at_;
   Duration busy_when_watched_{};
   bool commits_are_busy_ = false;
+  std::int64_t width_ = 1;
 
-  std::unique_ptr<WorkerPool> workers_;  // Changes only while no other thread works.
+  std::unique_ptr<WorkerPool> workers_;  // Changes only while no other thread uses it.
 };
 
 }  // namespace tallyfold

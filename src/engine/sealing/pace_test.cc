@@ -82,6 +82,19 @@ TEST(BackgroundPace, HurriesOnHalfTheThreadsUnlessCommitsAreBusy) {
   });
 }
 
+TEST(BackgroundPace, PressedWorkHurriesUntilCommitsHaveNoTimeToSpare) {
+  Simulate(16, [](Paced& paced) {
+    paced.pace.PressUntil(paced.runtime.Now() + 10s);
+    paced.Pass(1s, 80);
+    EXPECT_EQ(paced.Hurry(8), 8);
+    EXPECT_EQ(paced.RestedMs(), 0);
+    paced.Pass(1s, 90);
+    EXPECT_EQ(paced.Hurry(8), 1);
+    paced.Pass(9s, 80);
+    EXPECT_EQ(paced.Hurry(8), 1);
+  });
+}
+
 TEST(BackgroundPace, DoesNotHurryWhileCommitsAreUrgent) {
   Simulate(8, [](Paced& paced) {
     EXPECT_EQ(paced.Hurry(8), 4);

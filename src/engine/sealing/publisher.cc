@@ -165,8 +165,10 @@ Status Publisher::Tidy() {
 
   std::set<std::string> changed;
   const auto sync_changed = [&]() -> Status {
-    for (const std::string& folder : std::exchange(changed, {})) TF_TRY(disk.SyncDirectory(folder));
-    return {};
+    const std::vector<std::string> folders(changed.begin(), changed.end());
+    changed.clear();
+    return TryEach(workshop_.workers, folders.size(),
+                   [&](std::size_t index) { return disk.SyncDirectory(folders[index]); });
   };
   for (const auto& [address, path] : found) {
     if (path == address.path() || !listed.contains(address.identity)) continue;

@@ -18,6 +18,18 @@ constexpr std::size_t kMostReadsPerPiece = 32;
 
 constexpr std::size_t Levels(MarksDepth depth) { return static_cast<std::size_t>(depth); }
 
+// Where the records from `first` on have reached this size, or else have a gap.
+Version EndOfRun(const sealed::Catalog& catalog, const sealed::ListedFile& first,
+                 std::uint64_t bytes) {
+  for (const sealed::ListedFile* file = &first;;) {
+    const Version last = file->description.last;
+    if (file->file_bytes >= bytes) return last;
+    bytes -= file->file_bytes;
+    file = catalog.Find(Kind::kRecords, 0, Next(last));
+    if (file == nullptr) return last;
+  }
+}
+
 }  // namespace
 
 // Pruning waits for a pass, so each lasts for one short read.
@@ -51,7 +63,8 @@ Result<std::optional<Version>> MarksSealer::FindStart(std::size_t shard, Version
   return Version{low} <= last ? std::optional(Version{low}) : std::nullopt;
 }
 
-Result<std::vector<sealed::Description>> MarksSealer::Wanted(const sealed::Catalog& catalog) {
+Result<std::vector<sealed::Description>> MarksSealer::Wanted(const sealed::Catalog& catalog,
+                                                             std::uint64_t records_bytes) {
   std::vector<sealed::Description> wanted;
   const std::span<const sealed::ListedFile> records = catalog.Series(Kind::kRecords);
   if (records.empty()) return wanted;
@@ -67,7 +80,7 @@ Result<std::vector<sealed::Description>> MarksSealer::Wanted(const sealed::Catal
         sealed::FirstGapIn(catalog.Series(Kind::kMarks, shard), std::max(floor, *starts_[shard]));
     const sealed::ListedFile* const file = catalog.Find(Kind::kRecords, 0, gap.first);
     if (file == nullptr) continue;
-    last = std::min(last, file->description.last);
+    last = std::min(last, EndOfRun(catalog, *file, records_bytes));
     wanted.push_back({.kind = Kind::kMarks,
                       .shard = shard,
                       .first = gap.first,

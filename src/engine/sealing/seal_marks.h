@@ -19,8 +19,11 @@ class MarksSealer {
   MarksSealer(Gate& gate, const sealed::Workshop& workshop, BackgroundPace& pace)
       : gate_(gate), workshop_(workshop), pace_(pace) {}
 
-  // Describes the oldest missing files that the logs can give, within one file of records.
-  Result<std::vector<sealed::Description>> Wanted(const sealed::Catalog& catalog);
+  // Describes the oldest missing files that the logs can give, within one file of records, or as
+  // many as it takes to reach `records_bytes`.
+  Result<std::vector<sealed::Description>> Wanted(const sealed::Catalog& catalog,
+                                                  std::uint64_t records_bytes = 0);
+  // Workers may call this together.
   Status Fill(const sealed::Description& file, sealed::MarksWriter& writer);
 
  private:

@@ -12,11 +12,18 @@ namespace {
 constexpr std::uint64_t kBatchVersions = 64;
 constexpr std::uint64_t kMemoryPerBatchByte = 16;
 constexpr std::uint64_t kLargestBatchBytes = 4 << 20;
+// Reading ahead in all the logs takes a seventh of the memory.
+constexpr std::uint64_t kMemoryPerLedgerReadByte = 64;
+constexpr std::uint64_t kMemoryPerShardReadByte = 256;
+constexpr std::uint64_t kLargestReadBytes = 1 << 20;
+// Without this much for each shard, they take turns with one longer read.
+constexpr std::uint64_t kLeastKeptReadBytes = 32 << 10;
+constexpr std::uint64_t kLoneReadBytes = 256 << 10;
 
 // Compares what one version's write sets say with what the shards logged.
 class WriteCheck {
  public:
-  explicit WriteCheck(const ByteList& write_sets) {
+  void Expect(const ByteList& write_sets) {
     Result<std::vector<Update>> updates = UpdatesOf(write_sets);
     is_well_formed_ = updates.ok();
     if (is_well_formed_) updates_ = *std::move(updates);
@@ -72,7 +79,10 @@ class RangeCopy {
         pace_(pace),
         memory_bytes_(memory_bytes),
         first_(first),
-        next_(first) {}
+        next_(first),
+        bookmark_{std::clamp(memory_bytes / kMemoryPerLedgerReadByte, kLeastKeptReadBytes,
+                             kLargestReadBytes),
+                  workshop.workers} {}
 
   // Three batches are under way at once: one is read, one checked, and one added to the files.
   Result<SealedRange> Run(Version last) {
@@ -80,7 +90,7 @@ class RangeCopy {
     Batch to_check;
     Batch to_add;
     for (bool reads = true; range.obstacle.ok();) {
-      // The tables' buffers grow by doubling, and the batches need room beside them.
+      // The rest is for reading ahead, and for the workers.
       const std::uint64_t batch_bytes = to_check.bytes + to_add.bytes;
       reads = reads && next_ <= last && loan_ == nullptr && to_check.obstacle.ok() &&
               (sealer_ ? sealer_->memory_bytes() : 0) + batch_bytes < memory_bytes_ / 4 * 3;
@@ -96,6 +106,8 @@ class RangeCopy {
       range.obstacle = to_add.obstacle;
       to_add = std::exchange(to_check, std::move(read));
     }
+    bookmark_ = {};
+    shards_ = {};
     if (sealer_) {
       TF_ASSIGN(range.files, sealer_->Finish());
     }
@@ -121,22 +133,30 @@ class RangeCopy {
     return query(*pass->stores);
   }
 
-  // Reads from `from`, for the batch that starts at `first`.
+  // Reads from `from`, where the last call ended, for the batch that starts at `first`.
   Result<std::vector<sealed::ShardRoots>> ReadShards(Version first, Version from, std::size_t count,
                                                      std::span<WriteCheck> checks,
                                                      WorkerPool* workers) {
+    const std::size_t kept_bytes =
+        std::min(memory_bytes_ / kMemoryPerShardReadByte, kLargestReadBytes);
+    const bool keeps = kept_bytes >= kLeastKeptReadBytes;
     std::vector<sealed::ShardRoots> roots(count);
-    TF_TRY(TryEach(workers, kShardCount, [&](std::size_t shard) -> Status {
-      const auto compare = [&](Version version, const Write& change) {
-        const std::size_t index = Number(version) - Number(first);
-        if (index < checks.size()) checks[index].AddLogged(shard, change);
-      };
-      const auto read = [&](StoreSet& stores) {
-        return stores.Watch(stores.state().HistoryOf(shard)->ReadChanges(from, count, compare));
-      };
-      TF_ASSIGN(const std::vector<Subtree> own, FromLogs(first, read));
-      for (std::size_t i = 0; i < count; ++i) roots[i][shard] = own[i];
-      return {};
+    TF_TRY(TryEach(workers, kShardCount, [&](std::size_t shard) {
+      return FromLogs(first, [&](StoreSet& stores) -> Status {
+        ShardHistory::ChangeReader read = std::exchange(shards_[shard], nullptr);
+        if (!read) {
+          read = stores.state().HistoryOf(shard)->FollowChanges(
+              from, keeps ? kept_bytes : kLoneReadBytes);
+        }
+        for (std::size_t i = 0; i < count; ++i) {
+          const auto compare = [&](Version, const Write& change) {
+            if (i < checks.size()) checks[i].AddLogged(shard, change);
+          };
+          TF_ASSIGN(roots[i][shard], stores.Watch(read(compare)));
+        }
+        if (keeps) shards_[shard] = std::move(read);
+        return {};
+      });
     }));
     return roots;
   }
@@ -151,13 +171,21 @@ class RangeCopy {
   }
 
   Status Read(Version last, Batch& batch) {
-    TF_TRY(BorrowIfLarge());
     last = std::min(last, Version{Number(next_) + kBatchVersions - 1});
     const std::size_t bytes = std::min(memory_bytes_ / kMemoryPerBatchByte, kLargestBatchBytes);
-    const auto read = [&](StoreSet& stores) {
-      return stores.ledger().RecordsOfRun(next_, last, bytes);
+    const auto read = [&](std::uint64_t most_bytes) {
+      return FromLogs(next_, [&](StoreSet& stores) {
+        return stores.ledger().RecordsOfRun(next_, last, bytes, most_bytes, &bookmark_);
+      });
     };
-    TF_ASSIGN(batch.versions, FromLogs(next_, read));
+    // Measuring a version takes several reads, which one that fits a batch can do without.
+    if (next_ > first_) {
+      TF_ASSIGN(batch.versions, read(bytes));
+    }
+    if (batch.versions.empty()) {
+      TF_TRY(BorrowIfLarge());
+      TF_ASSIGN(batch.versions, read(UINT64_MAX));
+    }
     for (const VersionRecords& version : batch.versions)
       batch.bytes += RecordsBytes(version.records);
     next_ = Version{Number(next_) + batch.versions.size()};
@@ -171,13 +199,13 @@ class RangeCopy {
       TF_ASSIGN(const auto before, ReadShards(first, Previous(first), 1, {}, nullptr));
       batch.roots_before = before.front();
     }
-    std::vector<WriteCheck> checks;
-    checks.reserve(batch.versions.size());
-    for (const VersionRecords& version : batch.versions) {
-      checks.emplace_back(version.records.write_sets);
-    }
     // Each worker holds a shard's frame, and those of a large version would not fit together.
     WorkerPool* const workers = batch.bytes < memory_bytes_ / 4 ? workshop_.workers : nullptr;
+    std::vector<WriteCheck> checks(batch.versions.size());
+    TF_TRY(TryEach(workers, checks.size(), [&](std::size_t index) {
+      checks[index].Expect(batch.versions[index].records.write_sets);
+      return Status();
+    }));
     TF_ASSIGN(const auto roots, ReadShards(first, first, checks.size(), checks, workers));
     for (std::size_t i = 0; i < checks.size(); ++i) {
       const Version version{Number(first) + i};
@@ -214,6 +242,8 @@ class RangeCopy {
   const std::uint64_t memory_bytes_;
   const Version first_;
   Version next_;  // To be read.
+  Ledger::Bookmark bookmark_;
+  std::array<ShardHistory::ChangeReader, kShardCount> shards_;
   std::shared_ptr<Pin> loan_;
   std::optional<sealed::RangeSealer> sealer_;
 };

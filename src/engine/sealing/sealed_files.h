@@ -18,9 +18,14 @@
 
 namespace tallyfold {
 
-// The sealer's share of the engine's memory.
+// The sealer's share of the engine's memory is a thirty-second. Keeping up with commits that run
+// flat out takes 80 MiB, so up to that it gets a quarter of what lies beyond 384 MiB, if that is
+// more.
 inline std::uint64_t SealingBytes(const EngineOptions& options) {
-  return std::min<std::uint64_t>(options.memory_bytes / 32, 256 << 20);
+  const std::uint64_t spare =
+      options.memory_bytes - std::min<std::uint64_t>(options.memory_bytes, 384 << 20);
+  return std::clamp<std::uint64_t>(options.memory_bytes / 32,
+                                   std::min<std::uint64_t>(spare / 4, 80 << 20), 256 << 20);
 }
 // What it works in, which a very small share would not suffice for.
 inline std::uint64_t SealerBytes(const EngineOptions& options) {

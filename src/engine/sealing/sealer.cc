@@ -27,6 +27,13 @@ constexpr std::uint64_t kMostThreads = 8;
 constexpr std::uint64_t kMemoryPerThreadBytes = 4 << 20;
 // With a backlog tables wait for company, so that each byte is merged less often.
 constexpr std::size_t kBacklogTables = 12;
+// The sealer is pressed while it has much to seal this many times in one interval. A merge must
+// then make a much larger file, unless its series is long, and marks wait for several ranges.
+constexpr std::int64_t kPressingTimes = 4;
+constexpr std::uint64_t kPressedGrowth = 10;
+constexpr std::size_t kLongStackTables = 48;
+constexpr std::size_t kLongSeriesFiles = 256;
+constexpr std::uint64_t kRecordsBytesPerMarks = 40 << 20;
 
 std::vector<std::span<const ListedFile>> AllSeries(const sealed::Catalog& catalog,
                                                    std::initializer_list<Kind> kinds) {
@@ -105,6 +112,7 @@ void Sealer::Run() {
 
 Status Sealer::SealAll() {
   const std::lock_guard lock(step_mutex_);
+  alone_until_ = {};
   pace_.EndRest();
   const Version committed = gate_.marker()->version();
   goal_ = committed;
@@ -166,15 +174,19 @@ std::invoke_result_t<Work> Sealer::BesideSealing(const Work& work) {
     outcome.emplace(std::move(result));
     ended->NotifyAll();
   });
-  // Short work has the memory to itself. A step that fails here is tried again in its own turn.
+  // Short work has the memory to itself. A step that fails here is reported in its own turn.
   const Time long_at = runtime.Now() + interval_;
-  for (Duration pause = kLookInterval;;) {
+  for (Duration pause = goal_ && pace_.IsPressed() ? Duration::zero() : kLookInterval;;) {
     std::unique_lock lock(mutex);
     if (ended->WaitUntil(lock, runtime.Now() + pause, [&] { return outcome.has_value(); })) break;
     lock.unlock();
-    if (pause > Duration::zero() && runtime.Now() < long_at && !HasMuchToSeal()) continue;
-    if (!ShortenLogs().ok()) break;
-    pause = has_more_.exchange(false) ? Duration::zero() : kLookInterval;
+    const bool can_wait = runtime.Now() < long_at && !HasMuchToSeal() && !pace_.IsPressed();
+    if (pause > Duration::zero() && can_wait) continue;
+    if (ShortenLogs().ok()) {
+      pause = has_more_.exchange(false) ? Duration::zero() : kLookInterval;
+    } else {
+      pause = std::clamp(2 * pause, 2 * kLookInterval, kLongestRetryPause);
+    }
   }
   thread.reset();
   publisher_.SpareDrafts(false);
@@ -188,6 +200,26 @@ Result<ListedFile> Sealer::RemakeBesideSealing(const std::function<Result<Listed
 
 bool Sealer::HasMuchToSeal() const {
   return stores_.MeasureLogs().written_bytes - written_when_sealed_ >= kLongLogsBytes;
+}
+
+std::uint64_t Sealer::LeastGrowth(std::span<const ListedFile> series) {
+  const bool is_stack = series.front().description.kind == Kind::kTable;
+  const bool is_long = series.size() >= (is_stack ? kLongStackTables : kLongSeriesFiles);
+  return pace_.IsPressed() && !is_long ? kPressedGrowth : 1;
+}
+
+// One thread costs commits the least, so it works alone for as long as that keeps up.
+void Sealer::ChooseWorkers() {
+  if (is_beside_work_ && workshop_.workers != nullptr) return;
+  const bool hurries = pace_.IsPressed() || (goal_ && site_.runtime.Now() >= alone_until_);
+  pace_.Hurry(hurries ? std::min(kMostThreads, memory_bytes_ / kMemoryPerThreadBytes) : 1);
+  if (!is_beside_work_) workshop_.workers = pace_.workers();
+}
+
+sealed::Workshop Sealer::OwnWorkshop() const {
+  sealed::Workshop workshop = workshop_;
+  workshop.workers = pace_.workers();
+  return workshop;
 }
 
 std::uint64_t Sealer::LoggedBytes() const {
@@ -255,10 +287,12 @@ Status Sealer::Seal() {
   const bool is_much = HasMuchToSeal() || LoggedBytes() - logged_when_sealed_ >=
                                               site_.options.memory_bytes / kMemoryPerUnsealedByte;
   const bool is_due = site_.runtime.Now() >= seal_at_;
-  if ((is_much || goal_ || is_due) && !is_beside_work_) {
-    const std::uint64_t threads = std::min(kMostThreads, memory_bytes_ / kMemoryPerThreadBytes);
-    workshop_.workers = pace_.Hurry(is_much || goal_ ? threads : 1);
+  const Time soon = site_.runtime.Now() + interval_ / kPressingTimes;
+  if (is_much && site_.runtime.Now() < seal_at_ - interval_ + interval_ / kPressingTimes) {
+    pace_.PressUntil(soon);
   }
+  if (is_much && !goal_) alone_until_ = soon;
+  if (is_much || goal_ || is_due) ChooseWorkers();
   if (is_much || is_due) {
     goal_ = marker->version();
     seal_at_ = site_.runtime.Now() + interval_;
@@ -276,22 +310,23 @@ Status Sealer::Seal() {
     return {};
   }
   const std::uint64_t range_bytes =
-      std::min(memory_bytes_ / (is_beside_work_ ? 2 : 1),
-               std::max(room_bytes / kRoomPerRangeByte, 2 * kLeastRoomBytes));
+      std::min(BytesToSeal(), std::max(room_bytes / kRoomPerRangeByte, 2 * kLeastRoomBytes));
 
   publisher_.ExpectDrafts();
-  TF_ASSIGN(SealedRange range, SealRange(gate_, workshop_, pace_, gap.first,
+  TF_ASSIGN(SealedRange range, SealRange(gate_, OwnWorkshop(), pace_, gap.first,
                                          gap.last.value_or(marker->version()), range_bytes));
   const Version next = range.files.empty() ? gap.first : Next(range.files[0].description.last);
   // A file that was lost leaves a gap in its own series alone.
   std::erase_if(range.files, [&](const ListedFile& file) {
     return catalog.Find(file.description.kind, file.description.shard, gap.first) != nullptr;
   });
-  for (ListedFile& file : range.files) {
-    if (file.description.kind != Kind::kTable) continue;
+  TF_TRY(TryEach(workshop_.workers, range.files.size(), [&](std::size_t index) {
+    ListedFile& file = range.files[index];
+    if (file.description.kind != Kind::kTable) return Status();
     // A span only saves reads, and the floor may have passed the range.
     if (const auto span = LogSpanOf(file.description); span.ok()) file.log_span = *span;
-  }
+    return Status();
+  }));
   if (!range.files.empty()) TF_TRY(publisher_.Publish({.added = range.files}));
   if (range.obstacle.code() == Code::kMismatch) unsealable_ = next;
   if (range.obstacle.code() == Code::kPruned) return {};
@@ -337,14 +372,19 @@ Status Sealer::SealMarks() {
   const sealed::Catalog catalog = Current();
   const Version floor = gate_.marker()->floor;
   const Status status = [&]() -> Status {
-    TF_ASSIGN(const std::vector<sealed::Description> wanted, marks_.Wanted(catalog));
+    TF_ASSIGN(const bool gathers, pace_.IsPressed() ? HasRoom(kLongLogsBytes) : false);
+    TF_ASSIGN(const std::vector<sealed::Description> wanted,
+              marks_.Wanted(catalog, gathers ? kRecordsBytesPerMarks : 0));
     if (wanted.empty()) return {};
+    if (gathers && goal_ && catalog.Find(Kind::kRecords, 0, Next(wanted[0].last)) == nullptr)
+      return {};
     TF_ASSIGN(const std::uint64_t room_bytes, RoomToSeal());
     if (room_bytes == 0) return {};
     publisher_.ExpectDrafts();
-    TF_ASSIGN(std::vector<ListedFile> files,
-              sealed::WriteMarks(workshop_, wanted, std::bind_front(&MarksSealer::Fill, &marks_),
-                                 floor, sealed::RootsIn(workshop_, catalog)));
+    TF_ASSIGN(
+        std::vector<ListedFile> files,
+        sealed::WriteMarks(OwnWorkshop(), wanted, std::bind_front(&MarksSealer::Fill, &marks_),
+                           floor, sealed::RootsIn(workshop_, catalog), BytesToSeal()));
     has_more_ = true;
     return publisher_.Publish({.added = std::move(files)});
   }();
@@ -368,6 +408,7 @@ Status Sealer::Merge() {
        AllSeries(catalog, {Kind::kRecords, Kind::kTable})) {
     const sealed::Description& first = series.front().description;
     if (first.kind == Kind::kTable) limits.snapshots = catalog.Series(Kind::kSnapshot, first.shard);
+    limits.least_growth = LeastGrowth(series);
     const std::span<const ListedFile> inputs =
         sealed::NextMerge(site_.lost_files.AfterLast(series), limits);
     if (inputs.empty() || (goal_ && series.size() < kBacklogTables)) continue;
@@ -375,7 +416,8 @@ Status Sealer::Merge() {
     TF_ASSIGN(const bool has_room, HasRoom(merged_bytes + bytes));
     if (!has_room) continue;
     merges.push_back(inputs);
-    threads = std::clamp<std::uint64_t>(memory_bytes_ / sealed::MergingBytes(inputs), 1, threads);
+    threads =
+        std::clamp<std::uint64_t>(memory_bytes_ / 2 / sealed::MergingBytes(inputs), 1, threads);
     // Small merges share a write of the marker. Large ones free their inputs before the next.
     merged_bytes += bytes;
     if (merged_bytes > 4 * memory_bytes_ && merges.size() % threads == 0) break;
@@ -421,6 +463,7 @@ Status Sealer::MergeMarks() {
   std::vector<std::span<const ListedFile>> groups;
   std::vector<ListedFile> inputs;
   for (const std::span<const ListedFile> series : AllSeries(catalog, {Kind::kMarks})) {
+    limits.least_growth = LeastGrowth(series);
     const std::span<const ListedFile> group = sealed::NextMerge(series, limits);
     if (group.empty()) continue;
     TF_ASSIGN(const bool has_room, HasRoom(sealed::BytesOf(inputs) + sealed::BytesOf(group)));
@@ -430,7 +473,8 @@ Status Sealer::MergeMarks() {
   }
   if (groups.empty()) return {};
   const auto merged = BesideSealing([&] {
-    return sealed::MergeMarks(workshop_, groups, limits.floor, sealed::RootsIn(workshop_, catalog));
+    return sealed::MergeMarks(workshop_, groups, limits.floor, sealed::RootsIn(workshop_, catalog),
+                              memory_bytes_ / 2);
   });
   TF_TRY(Doubt(merged.status(), inputs));
   sealed::CatalogChange change{.added = *merged};

@@ -59,6 +59,12 @@ class Sealer {
   Result<sealed::LogSpan> LogSpanOf(const sealed::Description& table);
   // If the status speaks of damage, has these files checked, and the one that it names. Returns it.
   Status Doubt(const Status& status, std::span<const sealed::ListedFile> files);
+  std::uint64_t LeastGrowth(std::span<const sealed::ListedFile> series);
+  void ChooseWorkers();
+  // For sealing, which may have been given workers since the work beside it began.
+  sealed::Workshop OwnWorkshop() const;
+  // Sealing and the work beside it have half of the memory each.
+  std::uint64_t BytesToSeal() const { return memory_bytes_ / (is_beside_work_ ? 2 : 1); }
   Result<std::uint64_t> RoomToSeal() const;
   // For work that frees nothing: whether every folder would keep the space that is left to commits.
   Result<bool> HasRoom(std::uint64_t more_bytes) const;
@@ -88,6 +94,7 @@ class Sealer {
   HorizonRaiser horizons_{stores_, gate_, committer_, workshop_, pace_, publisher_, marks_};
   std::size_t snapshot_shard_ = 0;  // Shards take turns.
   Time seal_at_;
+  Time alone_until_{};  // Unless it is pressed, it takes no workers before then.
   std::uint64_t logged_when_sealed_;
   std::uint64_t written_when_sealed_ = stores_.MeasureLogs().written_bytes;
   std::optional<Version> goal_;         // Set while it works through what was committed by then.

@@ -43,15 +43,17 @@ std::uint64_t Unzigzag(std::uint64_t number) { return (number >> 1) ^ -(number &
 
 }  // namespace
 
-void ColumnWriter::PutKey(std::string_view key) {
-  std::size_t digits = 0;
-  while (digits < key.size() && ValueOf(key[key.size() - 1 - digits]) != kNoDigit) ++digits;
-  const std::size_t packed_bytes = digits < kLeastPackedDigits ? 0 : digits / 2;
+void PackKey(std::string_view key, std::string& heads, std::string& digits) {
+  std::size_t count = 0;
+  while (count < key.size() && ValueOf(key[key.size() - 1 - count]) != kNoDigit) ++count;
+  const std::size_t packed_bytes = count < kLeastPackedDigits ? 0 : count / 2;
   const std::size_t head_bytes = key.size() - 2 * packed_bytes;
-  PutBytes(columns_[kKeyHeads], key.substr(0, head_bytes));
-  PutVarint(columns_[kKeyHeads], packed_bytes);
+  PutBytes(heads, key.substr(0, head_bytes));
+  PutVarint(heads, packed_bytes);
+  digits.resize(digits.size() + packed_bytes);
+  char* next = digits.data() + digits.size() - packed_bytes;
   for (std::size_t i = head_bytes; i < key.size(); i += 2) {
-    PutByte(columns_[kKeyDigits], ValueOf(key[i]) << 4 | ValueOf(key[i + 1]));
+    *next++ = static_cast<char>(ValueOf(key[i]) << 4 | ValueOf(key[i + 1]));
   }
 }
 
@@ -129,11 +131,6 @@ Result<ColumnReader> ColumnReader::Open(std::string_view piece, std::size_t coun
   }
   TF_TRY(reader.Finish("a piece"));
   return result;
-}
-
-PackedKey ColumnReader::ReadKey() {
-  return {.head = columns_[kKeyHeads].ReadBytes(),
-          .digits = columns_[kKeyDigits].ReadRaw(columns_[kKeyHeads].ReadVarint())};
 }
 
 void PackedKey::AppendTo(std::string& out) const {

@@ -51,12 +51,15 @@ enum SharedColumn : std::size_t {
 // A key's last eight-byte value in the piece so far.
 using LastNumber = std::optional<std::uint64_t>;
 
+// The two outputs may be one string.
+void PackKey(std::string_view key, std::string& heads, std::string& digits);
+
 class ColumnWriter {
  public:
   explicit ColumnWriter(std::size_t count) : columns_(count) {}
 
   std::string& operator[](std::size_t column) { return columns_[column]; }
-  void PutKey(std::string_view key);
+  void PutKey(std::string_view key) { PackKey(key, columns_[kKeyHeads], columns_[kKeyDigits]); }
   void PutValue(std::optional<std::string_view> value, LastNumber& last);
 
   std::size_t plain_bytes() const;
@@ -71,7 +74,11 @@ struct PackedKey {
   std::string_view head;
   std::string_view digits;  // Two a byte.
 
+  static PackedKey Read(Reader& heads, Reader& digits) {
+    return {.head = heads.ReadBytes(), .digits = digits.ReadRaw(heads.ReadVarint())};
+  }
   void AppendTo(std::string& out) const;
+  friend bool operator==(const PackedKey&, const PackedKey&) = default;
 };
 
 // The bytes that a piece says its columns have, found without unpacking any.
@@ -88,7 +95,7 @@ class ColumnReader {
 
   Reader& operator[](std::size_t column) { return columns_[column]; }
   // The result lasts as long as the reader.
-  PackedKey ReadKey();
+  PackedKey ReadKey() { return PackedKey::Read(columns_[kKeyHeads], columns_[kKeyDigits]); }
   // The result lasts until the next call. It is empty for a deletion.
   std::optional<std::string_view> ReadValue(LastNumber& last);
 

@@ -146,13 +146,17 @@ Result<std::string> PieceCursor::Read() {
   run_length_ = piece.offset == run_end_ ? run_length_ + 1 : 1;
   run_end_ = piece.offset + piece.length;
   if (run_length_ > 2 && piece.length < kGroupBytes && !IsAhead(piece)) {
-    const std::uint64_t left =
-        list_->extents.back().offset + list_->extents.back().length - piece.offset;
+    // It goes on from what it has to the end of a group, so that each group takes one read.
+    ahead_.erase(0, piece.offset >= ahead_offset_ ? piece.offset - ahead_offset_ : ahead_.size());
+    ahead_offset_ = piece.offset;
+    const std::uint64_t begin = piece.offset + ahead_.size();
+    const std::uint64_t end = std::min(list_->extents.back().offset + list_->extents.back().length,
+                                       RoundUp(run_end_, kGroupPayloadBytes));
     // Damage further on must not fail this piece.
-    if (auto bytes = sectors.Read({piece.offset, std::min<std::uint64_t>(left, kGroupBytes)});
-        bytes.ok()) {
-      ahead_ = *std::move(bytes);
-      ahead_offset_ = piece.offset;
+    if (const auto bytes = sectors.Read({begin, end - begin}); bytes.ok()) {
+      std::string both;
+      both.reserve(ahead_.size() + bytes->size());
+      ahead_ = std::move(both.append(ahead_).append(*bytes));
     } else {
       run_length_ = 0;
     }

@@ -16,7 +16,6 @@ constexpr std::string_view kMagic = "TFSEALED";
 constexpr std::uint32_t kFormat = 1;
 constexpr std::size_t kSignatureBytes = sizeof(kFormat) + kMagic.size();
 constexpr std::size_t kFooterBytes = kDescriptionBytes + sizeof(Extent) + kSignatureBytes;
-constexpr std::size_t kGroupPayloadBytes = kGroupDataSectors * kSectorPayloadBytes;
 
 std::span<char> SectorOf(std::span<char> sectors, std::size_t index) {
   return sectors.subspan(index * kSectorBytes, kSectorBytes);

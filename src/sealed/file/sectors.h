@@ -35,6 +35,7 @@ namespace tallyfold::sealed {
 inline constexpr std::size_t kSectorBytes = kPageBytes;
 inline constexpr std::size_t kSectorPayloadBytes = kSectorBytes - sizeof(std::uint64_t);
 inline constexpr std::size_t kGroupDataSectors = 64;
+inline constexpr std::size_t kGroupPayloadBytes = kGroupDataSectors * kSectorPayloadBytes;
 inline constexpr std::size_t kParitySectors = 2;
 inline constexpr std::size_t kGroupBytes = (kGroupDataSectors + kParitySectors) * kSectorBytes;
 

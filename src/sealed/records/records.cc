@@ -13,6 +13,8 @@ namespace {
 constexpr std::size_t kPlaceBytes = sizeof(Version) + sizeof(std::uint32_t);
 constexpr std::size_t kLabelBytes = kPlaceBytes + sizeof(std::uint64_t);
 constexpr std::size_t kPiecesPerWorker = 4;
+constexpr std::uint64_t kLongVersionLeaves = 512;
+constexpr std::size_t kPreloadedEnds = 12;
 
 // A statement's entry needs its own, that of its version's end, and often the one after each.
 constexpr std::size_t kKeptPieces = 4;
@@ -22,6 +24,10 @@ std::string PlaceOf(Version version, std::uint32_t index) {
   PutFixed64(place, Number(version));
   PutFixed32(place, index);
   return place;
+}
+
+std::string EndOf(Version version) {
+  return PlaceOf(version, std::numeric_limits<std::uint32_t>::max());
 }
 
 // Where two files were merged, their shard roots may differ in shapes that change no hash.
@@ -99,10 +105,23 @@ Result<RecordsWriter> RecordsWriter::Create(Disk& disk, const Address& address,
   return RecordsWriter(std::move(file), start, compressor, piece_bytes);
 }
 
+Status RecordsWriter::Flush() {
+  std::vector<FullPiece> full = std::exchange(full_, {});
+  TF_TRY(TryEach(workers_, full.size() + 1, [&](std::size_t index) {
+    RecordsPieceEncoder& encoder = index < full.size() ? full[index].encoder : encoder_;
+    encoder.EncodeQueued();
+    if (index < full.size()) full[index].bytes = encoder.Finish(*compressor_);
+    return Status();
+  }));
+  for (const FullPiece& piece : full) TF_TRY(pieces_.Add(piece.label, piece.bytes));
+  return {};
+}
+
 Status RecordsWriter::NextPiece() {
-  const std::string piece = encoder_.Finish(*compressor_);
-  encoder_ = RecordsPieceEncoder(boundary_);
-  return pieces_.Add(std::exchange(label_, LabelOf(boundary_)), piece);
+  const bool is_large = encoder_.plain_bytes() > 2 * kRecordsPieceBytes;
+  full_.push_back({std::exchange(label_, LabelOf(boundary_)),
+                   std::exchange(encoder_, RecordsPieceEncoder(boundary_))});
+  return workers_ == nullptr || is_large || full_.size() >= workers_->width() ? Flush() : Status();
 }
 
 Status RecordsWriter::Add(const Header& header, const ShardRoots& shard_roots,
@@ -128,8 +147,9 @@ Status RecordsWriter::Add(const Header& header, const ShardRoots& shard_roots,
       appended = 1 + i;
       TF_TRY(NextPiece());
     }
-    encoder_.Add(
+    encoder_.Queue(
         {records.transactions[i], records.outcomes[i], records.events[i], records.write_sets[i]});
+    if (i + 1 == records.transactions.size()) TF_TRY(Flush());
     const std::uint64_t bytes = BytesOf(records, i);
     description_.largest_transaction_bytes =
         std::max(description_.largest_transaction_bytes, bytes);
@@ -153,6 +173,7 @@ Result<Description> RecordsWriter::Finish() {
   description_.last_header = HeaderHash(boundary_.header);
   description_.end_leaf = boundary_.frontier.size();
   TF_TRY(NextPiece());
+  TF_TRY(Flush());
   TF_TRY(nodes_.WriteTo(pieces_));
   TF_TRY(pieces_.Finish(description_));
   return description_;
@@ -168,8 +189,9 @@ std::size_t Records::PieceLimitBytes() const {
          std::min<std::uint64_t>(description().largest_transaction_bytes, 4 * kMaxRecordBytes);
 }
 
-Result<RecordsPiece> Records::DecodePiece(std::string_view label, std::string_view bytes) const {
-  Result<RecordsPiece> piece = RecordsPiece::Decode(bytes, *compressor_, PieceLimitBytes());
+Result<RecordsPiece> Records::DecodePiece(std::string_view label, std::string_view bytes,
+                                          decltype(&RecordsPiece::Decode) decode) const {
+  Result<RecordsPiece> piece = decode(bytes, *compressor_, PieceLimitBytes());
   TF_TRY(file_.Blame(piece.status()));
   if (LabelOf(piece->start) == label) return piece;
   return file_.Blame(Error(Code::kCorrupt, "a piece is not the one that the index names"));
@@ -194,16 +216,21 @@ Status Records::Prove(const Hash& last_header, const std::function<Status(const 
   HighNodes nodes;
   TF_ASSIGN(bool found, cursor.Next());
   const auto is_at_records = [&] { return found && !HighNodes::IsLabel(cursor.label()); };
-  while (is_at_records()) {
-    std::vector<Part> parts;
+  const auto read = [&](std::vector<Part>& parts) -> Status {
     while (is_at_records() &&
            parts.size() < (workers == nullptr ? 1 : kPiecesPerWorker * workers->width())) {
       Part& part = parts.emplace_back(Part{.label = std::string(cursor.label())});
       TF_ASSIGN(part.bytes, cursor.Read());
       TF_ASSIGN(found, cursor.Next());
     }
-    const auto pass = [&](std::size_t index) -> Status {
-      Part& part = parts[index];
+    return {};
+  };
+  for (std::vector<Part> next; is_at_records() || !next.empty();) {
+    std::vector<Part> parts = std::exchange(next, {});
+    TF_TRY(read(parts));
+    const auto pass = [&](std::size_t task) -> Status {
+      if (task == 0) return workers == nullptr ? Status() : read(next);
+      Part& part = parts[task - 1];
       TF_ASSIGN(const RecordsPiece piece, DecodePiece(part.label, std::exchange(part.bytes, {})));
       part.start = part.end = piece.start;
       for (const Slice& slice : piece.slices) {
@@ -212,7 +239,7 @@ Status Records::Prove(const Hash& last_header, const std::function<Status(const 
       }
       return {};
     };
-    TF_TRY(TryEach(workers, parts.size(), pass));
+    TF_TRY(TryEach(workers, 1 + parts.size(), pass));
     for (const Part& part : parts) {
       const Boundary& start = part.start;
       if (at ? !Continues(*at, start) : start.version() != claim.first || !start.CanStartFile()) {
@@ -262,19 +289,35 @@ Status Records::CopyPieces(PieceWriter& out, HighNodes& nodes) const {
 Status Records::VisitRoots(Version first, Version last, const RootVisitor& visit) const {
   PieceCursor cursor(file_);
   Version next = first;
+  Version sought = first;
+  // Only the piece in which a version ends is needed. Those of long versions are read together.
+  const Description& file = description();
+  const bool are_long = (file.end_leaf - file.first_leaf) / kLongVersionLeaves >
+                        Number(file.last) - Number(file.first);
+  Version preloaded = first;
   const auto offer = [&](Version version, const ShardRoots& roots) {
     if (version == next && next <= last) visit(std::exchange(next, Next(next)), roots);
   };
   TF_ASSIGN(bool found, cursor.SeekAtOrBefore(PlaceOf(Next(first), 0)));
   while (found && !HighNodes::IsLabel(cursor.label())) {
     TF_ASSIGN(const std::string bytes, cursor.Read());
-    TF_ASSIGN(const RecordsPiece piece, DecodePiece(cursor.label(), bytes));
+    TF_ASSIGN(const RecordsPiece piece,
+              DecodePiece(cursor.label(), bytes, RecordsPiece::DecodeEnds));
     offer(piece.start.header.version, piece.start.shard_roots);
     for (const Slice& slice : piece.slices) {
       if (slice.end) offer(slice.version, slice.end->shard_roots);
     }
     if (next > last) return {};
-    TF_ASSIGN(found, cursor.Next());
+    if (next == std::exchange(sought, next)) break;
+    if (are_long && next >= preloaded) {
+      std::vector<PieceCursor::Seek> seeks;
+      for (preloaded = next; preloaded <= last && seeks.size() < kPreloadedEnds;
+           preloaded = Next(preloaded)) {
+        seeks.push_back({&cursor, EndOf(preloaded)});
+      }
+      PieceCursor::Preload(seeks);
+    }
+    TF_ASSIGN(found, cursor.SeekAtOrBefore(EndOf(next)));
   }
   return file_.Blame(Error(Code::kNotFound, "there are no roots of version {}", Number(next)));
 }

@@ -43,7 +43,18 @@ class RecordsWriter {
   // The last call, after at least one version. On success the file and its name are durable.
   Result<Description> Finish();
 
+  // They hash and encode what is added from now on, and hold a piece each.
+  void ShareWith(WorkerPool* workers) { workers_ = workers; }
+
  private:
+  struct FullPiece {
+    std::string label;
+    RecordsPieceEncoder encoder;
+    std::string bytes;
+  };
+
+  // Encodes all that is queued, and writes the pieces that are full.
+  Status Flush();
   RecordsWriter(SectorWriter file, const Boundary& start, Compressor& compressor,
                 std::size_t piece_bytes);
   bool IsFull() const { return encoder_.plain_bytes() >= piece_bytes_; }
@@ -54,6 +65,8 @@ class RecordsWriter {
   std::size_t piece_bytes_;
   Description description_;
   Boundary boundary_;
+  WorkerPool* workers_ = nullptr;
+  std::vector<FullPiece> full_;
   RecordsPieceEncoder encoder_;
   std::string label_;  // Of the encoder's piece.
   HighNodes nodes_;
@@ -85,7 +98,9 @@ class Records {
   Records(PieceFile file, Compressor& compressor)
       : file_(std::move(file)), compressor_(&compressor) {}
   std::size_t PieceLimitBytes() const;
-  Result<RecordsPiece> DecodePiece(std::string_view label, std::string_view bytes) const;
+  Result<RecordsPiece> DecodePiece(
+      std::string_view label, std::string_view bytes,
+      decltype(&RecordsPiece::Decode) decode = RecordsPiece::Decode) const;
 
   PieceFile file_;
   Compressor* compressor_;

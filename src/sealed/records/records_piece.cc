@@ -20,6 +20,9 @@ constexpr std::size_t kVersionBytes = kHeaderBytes + kShardCount * sizeof(Hash);
 // The most that the columns hold beside the records: a boundary, and the last version's end.
 constexpr std::size_t kFixedColumnBytes = 8 << 10;
 
+// Tiny transactions would take many times their piece in the queue.
+constexpr std::size_t kMostQueued = 2048;
+
 // A shorter name costs less than a reference to it.
 constexpr std::size_t kLeastNameBytes = 4;
 // How far ahead a name is sought, beyond the length of the value that was written before it.
@@ -84,12 +87,14 @@ Result<Boundary> ReadBoundary(Reader& reader) {
   return start;
 }
 
+enum class Transactions : std::uint8_t { kRead, kSkip };
+
 class Decoder {
  public:
   Decoder(ColumnReader columns, std::size_t limit_bytes)
       : columns_(std::move(columns)), limit_bytes_(limit_bytes) {}
 
-  Result<RecordsPiece> ReadAll() {
+  Result<RecordsPiece> ReadAll(Transactions transactions) {
     RecordsPiece piece;
     TF_ASSIGN(piece.start, ReadBoundary(columns_[kHashes]));
     ShardRoots roots = piece.start.shard_roots;
@@ -102,7 +107,8 @@ class Decoder {
       if (!ends && (word == 0 || !slices.done())) Fail();
       if (plain_bytes_ >= kRecordsPieceBytes) Fail();
       Slice& slice = piece.slices.emplace_back(Slice{version, std::exchange(index, 0)});
-      for (std::uint64_t i = 0; i < word / 2 && ok(); ++i) ReadTransaction(&slice.records);
+      const std::uint64_t count = transactions == Transactions::kRead ? word / 2 : 0;
+      for (std::uint64_t i = 0; i < count && ok(); ++i) ReadTransaction(&slice.records);
       if (!ends) break;
       const Hash block = columns_[kHashes].ReadHash();
       std::optional<Hash> validators;
@@ -111,6 +117,7 @@ class Decoder {
       Spend(kVersionBytes);
       version = Next(version);
     } while (!slices.done());
+    if (transactions == Transactions::kSkip && columns_.ok()) return piece;
     TF_TRY(columns_.Finish("a piece of records"));
     return piece;
   }
@@ -235,7 +242,24 @@ RecordsPieceEncoder::RecordsPieceEncoder(const Boundary& start)
 }
 
 void RecordsPieceEncoder::Add(const TransactionRecords& transaction) {
+  Queue(transaction);
+  EncodeQueued();
+}
+
+void RecordsPieceEncoder::Queue(const TransactionRecords& transaction) {
   TF_CHECK(plain_bytes_ < kRecordsPieceBytes);
+  if (queued_.size() == kMostQueued) EncodeQueued();
+  queued_.push_back(transaction);
+  plain_bytes_ += kTransactionBytes + transaction.transaction.size() + transaction.outcome.size() +
+                  transaction.events.size() + transaction.write_set.size();
+}
+
+void RecordsPieceEncoder::EncodeQueued() {
+  for (const TransactionRecords& transaction : queued_) Encode(transaction);
+  queued_.clear();
+}
+
+void RecordsPieceEncoder::Encode(const TransactionRecords& transaction) {
   // The coding is canonical, so writes that parse give the same bytes again.
   const Result<std::vector<Write>> parsed = DecodeWriteSet(transaction.write_set);
   const std::span<const Write> writes = parsed.ok() ? *parsed : std::span<const Write>();
@@ -251,11 +275,9 @@ void RecordsPieceEncoder::Add(const TransactionRecords& transaction) {
     }
     columns_.PutValue(write.value, known->second.last);
   }
-  plain_bytes_ += kTransactionBytes + transaction.write_set.size();
   for (const std::string_view text :
        {transaction.transaction, transaction.outcome, transaction.events}) {
     PutText(text, writes);
-    plain_bytes_ += text.size();
   }
   ++slice_size_;
 }
@@ -284,7 +306,7 @@ void RecordsPieceEncoder::PutText(std::string_view text, std::span<const Write> 
 }
 
 void RecordsPieceEncoder::EndVersion(const VersionEnd& end) {
-  TF_CHECK(slice_size_ > 0 || plain_bytes_ < kRecordsPieceBytes);
+  TF_CHECK(queued_.empty() && (slice_size_ > 0 || plain_bytes_ < kRecordsPieceBytes));
   PutVarint(columns_[kSlices], 2 * std::exchange(slice_size_, 0) + 1);
   PutHash(columns_[kHashes], end.block);
   PutChangedRoots(columns_[kHashes], shard_roots_, end.shard_roots, end.validators);
@@ -293,7 +315,7 @@ void RecordsPieceEncoder::EndVersion(const VersionEnd& end) {
 }
 
 std::string RecordsPieceEncoder::Finish(Compressor& compressor) {
-  TF_CHECK(plain_bytes_ > 0);
+  TF_CHECK(queued_.empty() && plain_bytes_ > 0);
   if (slice_size_ > 0) PutVarint(columns_[kSlices], 2 * slice_size_);
   return columns_.Finish(compressor);
 }
@@ -301,7 +323,13 @@ std::string RecordsPieceEncoder::Finish(Compressor& compressor) {
 Result<RecordsPiece> RecordsPiece::Decode(std::string_view piece, Compressor& compressor,
                                           std::size_t limit_bytes) {
   TF_ASSIGN(Decoder decoder, DecoderOf(piece, compressor, limit_bytes));
-  return decoder.ReadAll();
+  return decoder.ReadAll(Transactions::kRead);
+}
+
+Result<RecordsPiece> RecordsPiece::DecodeEnds(std::string_view piece, Compressor& compressor,
+                                              std::size_t limit_bytes) {
+  TF_ASSIGN(Decoder decoder, DecoderOf(piece, compressor, limit_bytes));
+  return decoder.ReadAll(Transactions::kSkip);
 }
 
 Result<BlockRecords> RecordsPiece::DecodeOne(std::string_view piece, Version version,

@@ -49,6 +49,9 @@ class RecordsPieceEncoder {
   // its last transaction.
   void Add(const TransactionRecords& transaction);
   void EndVersion(const VersionEnd& end);
+  // Add in two steps. The first only counts, and its bytes must last until the second.
+  void Queue(const TransactionRecords& transaction);
+  void EncodeQueued();
   // What it costs a reader to hash the piece: its records, and a fixed amount for each version.
   std::size_t plain_bytes() const { return plain_bytes_; }
   // The last call. Something must have been added.
@@ -59,8 +62,10 @@ class RecordsPieceEncoder {
     std::uint32_t number = 0;
     LastNumber last;
   };
+  void Encode(const TransactionRecords& transaction);
   void PutText(std::string_view text, std::span<const Write> writes);
 
+  std::vector<TransactionRecords> queued_;
   ColumnWriter columns_;
   // Ordered, since clients choose the keys and could make them collide in a hash table.
   std::map<std::string, KeyState, std::less<>> keys_;
@@ -78,6 +83,9 @@ struct RecordsPiece {
   // that, whatever the bytes say. Any thread may call it.
   static Result<RecordsPiece> Decode(std::string_view piece, Compressor& compressor,
                                      std::size_t limit_bytes = kMaxRecordsPieceBytes);
+  // The same, but the slices have no transactions, and those are not checked.
+  static Result<RecordsPiece> DecodeEnds(std::string_view piece, Compressor& compressor,
+                                         std::size_t limit_bytes);
   // Lists of just that transaction, in a fraction of the time, or kNotFound. It checks only as much
   // of the piece as it needs.
   static Result<BlockRecords> DecodeOne(std::string_view piece, Version version,

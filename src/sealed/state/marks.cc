@@ -1,6 +1,7 @@
 #include "sealed/state/marks.h"
 
 #include <algorithm>
+#include <mutex>
 #include <utility>
 
 #include "base/check.h"
@@ -104,20 +105,24 @@ Status Marks::ForEachPiece(const std::function<Status(MarksPiece)>& take) const 
   return file_.Blame(Error(Code::kCorrupt, "the pieces are not of the file's versions"));
 }
 
-Status ProveMarks(std::span<const Marks* const> files, Version floor, const RootSource& roots) {
+Status ProveMarks(std::span<const Marks* const> files, Version floor, const RootSource& roots,
+                  const Crew& crew) {
+  std::mutex mutex;  // Guards the claims.
   std::vector<Claim> claims;
-  for (const Marks* file : files) {
-    TF_TRY(file->ForEachPiece([&](const MarksPiece& piece) {
+  TF_TRY(crew.TryEach(files.size(), [&](std::size_t index) {
+    const Marks* const file = files[index];
+    return file->ForEachPiece([&](const MarksPiece& piece) {
       if (piece.marks.empty() || piece.last() < floor) return Status();
       Claim claim{file, std::max(Previous(piece.first), floor), piece.last()};
       const std::vector<Hash> given = piece.Roots();
       for (const Hash& root : std::span(given).last(Number(claim.last) - Number(claim.first) + 1)) {
         claim.claimed = InnerHash(claim.claimed, root);
       }
+      const std::lock_guard lock(mutex);
       claims.push_back(claim);
       return Status();
-    }));
-  }
+    });
+  }));
   std::ranges::stable_sort(claims, {}, &Claim::first);
   for (auto begin = claims.begin(), end = begin; begin != claims.end(); begin = end) {
     Version last = begin->last;

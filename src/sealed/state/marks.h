@@ -9,6 +9,7 @@
 #include <span>
 #include <vector>
 
+#include "base/worker_pool.h"
 #include "sealed/file/columns.h"
 #include "sealed/file/pieces.h"
 #include "sealed/records/boundary.h"
@@ -63,6 +64,7 @@ using RootSource = std::function<Status(Version first, Version last, const RootV
 
 // kCorrupt unless the marks give their shard's root at every version from the floor up. The files
 // share one reading of the roots.
-Status ProveMarks(std::span<const Marks* const> files, Version floor, const RootSource& roots);
+Status ProveMarks(std::span<const Marks* const> files, Version floor, const RootSource& roots,
+                  const Crew& crew = {});
 
 }  // namespace tallyfold::sealed

@@ -40,6 +40,7 @@ std::span<const MarksPiece::Replaced> MarksPiece::ReplacedBy(std::size_t number)
 
 std::string MarksPiece::Encode() const {
   std::string out;
+  out.reserve(plain_bytes() + marks.size() * sizeof(Hash));
   PutByte(out, static_cast<std::uint8_t>(depth));
   PutVarint(out, ends.size());
   for (std::size_t number = 0; number < ends.size(); ++number) {
@@ -63,6 +64,7 @@ Result<MarksPiece> MarksPiece::Decode(Version first, std::string_view bytes) {
   if (reader.ok()) piece.marks.resize(MarkCount(piece.depth));
   piece.ends.resize(reader.ReadCount());
   if (piece.ends.empty()) reader.Fail();
+  piece.replaced.reserve(bytes.size() / (1 + sizeof(Hash)));
   for (std::uint32_t& end : piece.ends) {
     std::size_t slot = 0;
     for (std::size_t count = reader.ReadCount(sizeof(Hash)); count > 0; --count) {

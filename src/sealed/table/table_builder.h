@@ -7,6 +7,9 @@
 
 #include <array>
 #include <cstddef>
+#include <deque>
+#include <memory>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -25,17 +28,22 @@ class TableBuilder {
   Status Drain(std::size_t shard, TableWriter& out);
 
  private:
+  // Entries are kept packed and without their hashes, since a longer range needs fewer syncs.
   struct Row {
-    Position position;
-    std::size_t offset = 0;  // In `bytes`, of the key and then the value.
-    std::uint32_t key_bytes = 0;
-    std::optional<std::uint32_t> value_bytes;
+    const char* bytes = nullptr;  // In a chunk.
+    std::uint32_t length = 0;
+    std::uint32_t order = 0;  // The bits of the key's hash that follow the shard's.
+
+    std::string_view view() const { return {bytes, length}; }
   };
   struct Shard {
-    std::vector<Row> rows;
-    std::string bytes;
+    std::deque<Row> rows;
+    std::vector<std::unique_ptr<char[]>> chunks;
+    std::span<char> room;  // The unused end of a chunk.
+    std::size_t chunk_bytes = 0;
   };
 
+  std::string packed_;  // Scratch for one entry.
   std::array<Shard, kShardCount> shards_;
 };
 

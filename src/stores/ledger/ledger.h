@@ -16,6 +16,8 @@
 
 namespace tallyfold {
 
+class LedgerScanner;
+
 // Where a read or a scrub met bad bytes in a ledger store.
 struct LedgerDamage {
   // Empty when every checksum holds and yet the stores disagree, so that any may be at fault.
@@ -72,10 +74,17 @@ class Ledger {
   Result<AccumulatorFrame> Accumulator(Version version);
   Result<Snapshot::ReadingBytes> BytesToRead(Version version);
   Result<VersionRecords> Records(Version version);
-  // See Snapshot::RecordsOnward.
+  // Where a run ended in the logs, with what was read beyond it. For one thread at a time.
+  struct Bookmark {
+    std::size_t read_bytes = 0;     // Of each store at once.
+    WorkerPool* workers = nullptr;  // They unpack and check large blocks.
+    std::shared_ptr<LedgerScanner> scanner;
+  };
+  // See Snapshot::RecordsOnward. Consecutive runs that share a bookmark read no byte twice.
   Result<std::vector<VersionRecords>> RecordsOfRun(Version first, Version last,
                                                    std::size_t limit_bytes,
-                                                   std::uint64_t most_bytes = UINT64_MAX);
+                                                   std::uint64_t most_bytes = UINT64_MAX,
+                                                   Bookmark* bookmark = nullptr);
   Result<StoredTransaction> RecordsOf(Version version, std::size_t index);
   // The same version from memory, if it is recent.
   std::shared_ptr<const LedgerVersion> Recent(Version version) const {

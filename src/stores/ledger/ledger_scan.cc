@@ -14,6 +14,8 @@ using Payloads = std::array<std::string, kLedgerParts.size()>;
 constexpr std::size_t kVerifyReadBytes = 1 << 20;
 constexpr std::size_t kRunBytesPerReadByte = 16;
 constexpr std::size_t kSmallVersionBytes = 1 << 20;
+constexpr std::size_t kLeastSharedBytes = 256 << 10;
+constexpr std::size_t kMostSharedBytes = 4 << 20;
 // A transaction has a place in each list, and its leaf and the nodes above it are computed again.
 constexpr std::uint64_t kCheckingBytesPerTransaction = 192;
 // Small versions are padded to whole sectors, so even a short run reads many times its bytes.
@@ -21,11 +23,15 @@ constexpr std::size_t kShortRunReadBytes = 32 << 10;
 // Two batches are in memory at a time, beside the versions that the workers have unpacked.
 constexpr std::size_t kBatchBytesPerWorker = 512 << 10;
 
+}  // namespace
+
 // One store's frames from `first` on. For one thread, which stops at the first error.
 class PayloadScanner {
  public:
   PayloadScanner(LedgerStore& store, Version first, std::size_t read_bytes)
       : store_(store), read_bytes_(read_bytes), version_(first) {}
+
+  Version version() const { return version_; }
 
   // A frame that is larger than `most_bytes` counts as missing.
   Result<std::string> Next(std::uint64_t most_bytes = UINT64_MAX) {
@@ -65,6 +71,8 @@ class LedgerScanner {
     }
   }
 
+  bool IsAt(Version version) const { return stores_.front().version() == version; }
+
   Result<Payloads> Next(std::uint64_t most_bytes = UINT64_MAX) {
     Payloads payloads;
     for (std::size_t i = 0; i < payloads.size(); ++i) {
@@ -76,6 +84,8 @@ class LedgerScanner {
  private:
   std::deque<PayloadScanner> stores_;
 };
+
+namespace {
 
 // Of the records, once they are unpacked. The check reports a frame that has no index.
 std::uint64_t PlainBytesOf(const Payloads& payloads) {
@@ -108,11 +118,16 @@ Result<CheckedVersion> CheckVersion(Payloads payloads, Ledger& ledger, WorkerPoo
   VersionRecords stored{.header = lead.header,
                         .parent = lead.parent.value_or(Header{}),
                         .parent_frontier = lead.start.peaks()};
-  for (const LedgerPart part : kRecordParts) {
+  const auto decode = [&](std::size_t index) {
+    const LedgerPart part = kRecordParts[index];
     const std::string payload = std::move(payloads[IndexOf(part)]);
-    TF_TRY(DecodeRecordFrame(part, payload, ledger.codec(), stored.records)
-               .During(ledger.store(part).name()));
-  }
+    return DecodeRecordFrame(part, payload, ledger.codec(), stored.records)
+        .During(ledger.store(part).name());
+  };
+  // A very large version frees each frame before it unpacks the next.
+  const std::uint64_t bytes = PlainBytesOf(payloads);
+  const bool shares = kLeastSharedBytes < bytes && bytes < kMostSharedBytes;
+  TF_TRY(TryEach(shares ? workers : nullptr, kRecordParts.size(), decode));
   TF_ASSIGN(LedgerVersion rebuilt,
             LedgerVersion::Checked(
                 {stored.header, stored.parent, stored.parent_frontier, std::move(stored.records)},
@@ -212,24 +227,28 @@ std::size_t MemoryOf(const VersionRecords& version) {
 
 Result<std::vector<VersionRecords>> Ledger::RecordsOfRun(Version first, Version last,
                                                          std::size_t limit_bytes,
-                                                         std::uint64_t most_bytes) {
+                                                         std::uint64_t most_bytes,
+                                                         Bookmark* bookmark) {
   std::optional<Header> previous;
-  std::optional<LedgerScanner> scanner;
+  Bookmark own{std::max(std::clamp(limit_bytes, kPageBytes, kShortRunReadBytes),
+                        limit_bytes / kRunBytesPerReadByte)};
+  if (bookmark == nullptr) bookmark = &own;
+  std::shared_ptr<LedgerScanner>& scanner = bookmark->scanner;
+  if (scanner && !scanner->IsAt(first)) scanner.reset();
   const auto read = [&](Version version,
                         std::uint64_t room_bytes) -> Result<std::optional<VersionRecords>> {
     const std::shared_ptr<const LedgerVersion> recent = Recent(version);
     if (recent != nullptr && RecordsBytes(recent->records) > room_bytes) return std::nullopt;
     if (!scanner && recent == nullptr) {
-      scanner.emplace(*this, version,
-                      std::max(std::clamp(limit_bytes, kPageBytes, kShortRunReadBytes),
-                               limit_bytes / kRunBytesPerReadByte));
+      scanner = std::make_shared<LedgerScanner>(*this, version, bookmark->read_bytes);
     }
     if (scanner) {
       Result<Payloads> payloads = scanner->Next(room_bytes);
       if (payloads.ok() && PlainBytesOf(*payloads) > room_bytes) return std::nullopt;
-      // The check takes no workers, which commits need more.
+      // The check does not take the ledger's workers, which commits need more.
       Result<CheckedVersion> checked =
-          payloads.ok() ? CheckVersion(*std::move(payloads), *this, nullptr) : payloads.status();
+          payloads.ok() ? CheckVersion(*std::move(payloads), *this, bookmark->workers)
+                        : payloads.status();
       if (checked.ok() && checked->summary.has_records &&
           (!previous || checked->parent == previous)) {
         previous = checked->summary.header;

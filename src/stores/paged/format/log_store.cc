@@ -11,7 +11,6 @@ namespace {
 // Pruning frees whole segments, and there are 17 of these logs, so theirs are shorter.
 constexpr std::uint64_t kSegmentDivisor = 4;
 constexpr std::uint64_t kMemoryPerCachedByte = 2048;
-constexpr std::size_t kReadAheadBytes = 256 << 10;
 
 }  // namespace
 
@@ -28,7 +27,7 @@ LogStore::LogStore(const StateOptions& options, std::string_view name)
 Result<Frame> FrameStream::Next() {
   if (!scanner_) {
     TF_ASSIGN(const FrameInfo first, log_.Find(first_));
-    scanner_.emplace(log_, first.position, kReadAheadBytes);
+    scanner_.emplace(log_, first.position, read_bytes_);
   }
   TF_ASSIGN(std::optional<Frame> frame, scanner_->Next());
   if (!frame) return Error(Code::kCorrupt, "the log of {} ends too soon", log_.options().store);

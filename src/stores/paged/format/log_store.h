@@ -46,7 +46,10 @@ class LogStore : public Store {
 // A log's frames in order, from one version on. For one thread.
 class FrameStream {
  public:
-  FrameStream(const Log& log, Version first) : log_(log), first_(first) {}
+  static constexpr std::size_t kReadBytes = 256 << 10;
+
+  FrameStream(const Log& log, Version first, std::size_t read_bytes = kReadBytes)
+      : log_(log), first_(first), read_bytes_(read_bytes) {}
 
   // The end of the log is kCorrupt.
   Result<Frame> Next();
@@ -54,6 +57,7 @@ class FrameStream {
  private:
   const Log& log_;
   const Version first_;
+  const std::size_t read_bytes_;
   std::optional<LogScanner> scanner_;
 };
 

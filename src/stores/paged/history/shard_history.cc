@@ -124,19 +124,26 @@ class PagedHistory final : public ShardHistory {
 
   Result<std::vector<Subtree>> ReadChanges(Version first, std::size_t count,
                                            const ChangeVisitor& visit) const override {
-    const auto take = [&](const Record& record) {
-      if (record.kind == Record::Kind::kPut) visit(record.version, {record.key, record.value});
-      if (record.kind == Record::Kind::kDelete) visit(record.version, {record.key, std::nullopt});
-    };
-    FrameStream frames(shard_.log(), first);
-    std::vector<Subtree> roots;
-    while (roots.size() < count) {
-      const Result<Frame> frame = frames.Next();
-      const Result<Subtree> root = frame.ok() ? DecodeFrame(*frame, take) : frame.status();
-      TF_TRY(shard_.Blame(root.status()));
-      roots.push_back(*root);
+    const ChangeReader read = FollowChanges(first, FrameStream::kReadBytes);
+    std::vector<Subtree> roots(count);
+    for (Subtree& root : roots) {
+      TF_ASSIGN(root, read(visit));
     }
     return roots;
+  }
+
+  ChangeReader FollowChanges(Version first, std::size_t read_bytes) const override {
+    const auto frames = std::make_shared<FrameStream>(shard_.log(), first, read_bytes);
+    return [&shard = shard_, frames](const ChangeVisitor& visit) -> Result<Subtree> {
+      const auto take = [&](const Record& record) {
+        if (record.kind == Record::Kind::kPut) visit(record.version, {record.key, record.value});
+        if (record.kind == Record::Kind::kDelete) visit(record.version, {record.key, std::nullopt});
+      };
+      const Result<Frame> frame = frames->Next();
+      const Result<Subtree> root = frame.ok() ? DecodeFrame(*frame, take) : frame.status();
+      TF_TRY(shard.Blame(root.status()));
+      return *root;
+    };
   }
 
   BaseScan ScanBase(const Prefix& prefix) const override {
@@ -181,7 +188,8 @@ class PagedHistory final : public ShardHistory {
     const auto take = [&](const Record& record) {
       if (const auto node = ReplacedAt(depth, record)) nodes.push_back(*node);
     };
-    FrameStream frames(shard_.log(), first);
+    // The last frame runs over the limit, which should not cost one more read.
+    FrameStream frames(shard_.log(), first, kMostLogBytes / 4 + kMostLogBytes / 128);
     for (std::uint64_t bytes = 0; bytes < kMostLogBytes; nodes.clear()) {
       const Result<Frame> frame = frames.Next();
       TF_TRY(shard_.Blame(frame.ok() ? DecodeFrame(*frame, take).status() : frame.status()));
