@@ -39,10 +39,23 @@ The changes were timed in three rounds, each on another machine, and **not one a
 | 2 | A proof of records reads on while it hashes | 1.0 to 0.7 µs, merges included |
 | 2 | Folders are synced together | 51 to 38 ms a publication |
 | 2 | Workers unpack and check versions | Reading stayed at 2.0 µs, on a disk that was 15% slower. No gain is shown |
-| 3 | 80 MiB for the sealer, where round 1 had 48 and the last release about 22 | See below. By Zipf's law the smaller cache costs about 3% more reads |
-| 3 | A sealer that is neither pressed nor behind works alone | See below |
+| 3 | 80 MiB for the sealer, where round 1 had 48 and the last release about 22 | Ranges of 330,000, and 6.9 to 5.4 µs at the same time for a read. By Zipf's law the smaller cache costs about 3% more reads |
+| 3 | A sealer that is neither pressed nor behind works alone | At the peak, while it seals, the p99 fell from 40 ms on 4.5 cores to 27 to 31 ms on 2.7, but for longer. Over 40 s it fell from 30 to 26 ms |
 
 The sealer is **pressed** while it has much to seal at least four times a minute. A stack of 48 tables, or 256 files of records or marks, merges by the usual rule even then.
+
+## The result
+
+These ran in this order on the third machine, whose disk was uneven.
+
+| Run | Commits a second, and their range over 8 s | Backlog |
+|---|---|---|
+| Sealing, 48 s | 111,000 (90,000 to 134,000) | 145 to 347 versions, and 205 to 477 MB of logs. The sealer had a quarter of its time to spare |
+| No sealer, 24 s | 141,000 (113,000 to 173,000) | It grew to 2.7 GB |
+| Sealing that backlog with retention on, 32 s | 137,000 (135,000 to 140,000) | It shrank, since 184,000 a second were sealed. Files grew from 519 to 788 |
+
+So it keeps up. **Its cost is not settled:** it was 3% and 22% here, and nothing in round 1. Round 2 held its logs under 663 MB for 96 s. Memory peaked at 844 MB.
+Both goals for the peak are missed, at 26 ms and 2.0 cores. The build before these changes was not timed beside this one, and its published p99 is lower, at 20 ms.
 
 ## What lost, and wrong guesses
 
@@ -54,7 +67,7 @@ The sealer is **pressed** while it has much to seal at least four times a minute
 
 ## What is left
 
-- Where commits fill the processor the sealer still yields. In the cached case it cost 2%, and finished no range in 9 s.
+- Where commits fill the processor the sealer still yields. In the cached case it cost 2%, and finished no range in 9 s. On a machine with 2.6 times as much work as cores it sealed 25,000 a second.
 - A merge that began with workers keeps them to its end, and shares their allowance if commits become busy.
 - While long work runs, nothing is mended or dropped. A merge that needs over half of a small sealer's memory takes it beside the half that sealing has.
 - Old values are slower under pressure, since a stack is deeper. That was not timed, and nor was a run of 30 minutes.
