@@ -50,6 +50,8 @@ using SealedVisitor =
     std::function<bool(const Hash& key_hash, std::string_view key, std::string_view value,
                        std::optional<std::uint64_t> log_position)>;
 
+using KeyTaker = std::function<void(std::size_t index, std::string_view key)>;
+
 // What sealed files hold of one shard, for a new base at one version.
 struct SealedShard {
   std::uint64_t replaced_bytes = 0;  // Of the files that the base would let go.
@@ -83,6 +85,9 @@ struct StateOptions {
   // Offers what the sealed files have, at a version, for ascending keys of one shard. It must be
   // set if any log has a horizon.
   std::function<Status(Version, std::span<const LoggedWrite>, const ValueOffer&)> find_sealed;
+  // Gives those keys of one shard that are cheap to find in sealed files, each at most once. The
+  // hashes ascend.
+  std::function<void(std::span<const Hash>, const KeyTaker&)> find_keys = [](auto, auto&) {};
 };
 
 enum class StackCheck : std::uint8_t {

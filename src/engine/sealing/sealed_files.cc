@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "sealed/logged_writes.h"
 #include "sealed/policy.h"
+#include "sealed/table/table_keys.h"
 
 namespace tallyfold {
 namespace {
@@ -114,6 +115,38 @@ Status SealedFiles::FindLogged(Version version, std::span<const LoggedWrite> wri
   return ReadTables([&](const sealed::TableOpener& open) {
     return sealed::FindLogged(files, open, version, writes, offer);
   });
+}
+
+// The oldest file has most of the keys, so the others are asked for few.
+void SealedFiles::FindKeys(std::span<const Hash> key_hashes, const KeyTaker& take) {
+  if (key_hashes.empty()) return;
+  const std::shared_ptr<const sealed::Catalog> catalog = catalog_.Pin();
+  const std::size_t shard = ShardOf(key_hashes[0]);
+  const std::span series = catalog->Series(sealed::Kind::kTable, shard);
+  if (series.empty()) return;
+  const sealed::StackFiles stack = sealed::StackAt(*catalog, shard, series.back().description.last);
+
+  std::vector<bool> taken(key_hashes.size());
+  const auto look_in = [&](const sealed::ListedFile& file) {
+    std::vector<Hash> left;
+    std::vector<std::size_t> indexes;
+    for (std::size_t i = 0; i < key_hashes.size(); ++i) {
+      if (taken[i]) continue;
+      left.push_back(key_hashes[i]);
+      indexes.push_back(i);
+    }
+    if (left.empty() || file.is_cold()) return;
+    // A lost file must fail only the reads that have nowhere else to look (H2).
+    std::ignore = ReadTables([&](const sealed::TableOpener& open) -> Status {
+      TF_ASSIGN(const auto table, open(file));
+      return sealed::FindKeys(*table, left, [&](std::size_t index, std::string_view key) {
+        taken[indexes[index]] = true;
+        take(indexes[index], key);
+      });
+    });
+  };
+  if (stack.snapshot != nullptr) look_in(*stack.snapshot);
+  for (const sealed::ListedFile& table : stack.tables) look_in(table);
 }
 
 void SealedFiles::Suspect(const sealed::Identity& identity) { site_.lost_files.Suspect(identity); }

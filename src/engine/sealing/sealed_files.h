@@ -59,6 +59,8 @@ class SealedFiles {
 
   // Lets `read` open tables, and tells the sealer of any damage that it meets, which is kCorrupt.
   Status ReadTables(const std::function<Status(const sealed::TableOpener&)>& read);
+  // For StateOptions::find_keys.
+  void FindKeys(std::span<const Hash> key_hashes, const KeyTaker& take);
   // For StateOptions::find_sealed. Execution calls it, so it takes no turn.
   Status FindLogged(Version version, std::span<const LoggedWrite> writes, const ValueOffer& offer);
 

@@ -145,7 +145,8 @@ Result<std::string> PieceCursor::Read() {
   const Extent piece = list_->extents[piece_];
   run_length_ = piece.offset == run_end_ ? run_length_ + 1 : 1;
   run_end_ = piece.offset + piece.length;
-  if (run_length_ > 2 && piece.length < kGroupBytes && !IsAhead(piece)) {
+  if (run_length_ > 2 && piece.length < kGroupBytes && !IsAhead(piece) &&
+      !preloaded_.contains(piece.offset)) {
     // It goes on from what it has to the end of a group, so that each group takes one read.
     ahead_.erase(0, piece.offset >= ahead_offset_ ? piece.offset - ahead_offset_ : ahead_.size());
     ahead_offset_ = piece.offset;

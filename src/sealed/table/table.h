@@ -50,6 +50,8 @@ class Table {
   static Result<Table> Open(Disk& disk, const Address& address, Compressor& compressor);
   void KeepListsIn(ListCache* cache) { file_.KeepListsIn(cache); }
 
+  const PieceFile& pieces() const { return file_; }
+  Compressor& compressor() const { return *compressor_; }
   const SectorReader& sectors() const { return file_.sectors(); }
   const Description& description() const { return sectors().description(); }
 

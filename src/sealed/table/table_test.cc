@@ -1,5 +1,6 @@
 #include "sealed/table/table.h"
 
+#include "sealed/table/table_keys.h"
 #include "sealed/table/write_sum.h"
 #include "sealed/test_rig.h"
 
@@ -120,6 +121,39 @@ TEST_F(TableTest, ASeekIntoABusyKeyTakesTwoReads) {
     EXPECT_TRUE(*TableCursor(table).Find(writes[i].position.key_hash, writes[i].position.version));
     EXPECT_EQ(disk->tally().reads - before, 2);
   }
+}
+
+TEST_F(TableTest, KeysAreFoundByReadingEachPieceOnce) {
+  std::map<Hash, std::string> keys;
+  while (keys.size() < 600) {
+    const std::string key = "a/" + ToHex(RandomBytes(random, 32));
+    if (const Hash hash = ModelSha256(key); ShardOf(hash) == 0) keys[hash] = key;
+  }
+  // A fifth are absent, and a few have more writes than a piece holds.
+  std::vector<Hash> hashes;
+  std::vector<FoundWrite> writes;
+  for (const auto& [hash, key] : keys) {
+    hashes.push_back(hash);
+    const std::uint32_t count = hashes.size() % 5 == 1 ? 0 : hashes.size() % 200 == 9 ? 2000 : 1;
+    for (std::uint32_t index = 0; index < count; ++index) {
+      writes.push_back({{hash, Version{5}, index}, key, EightBytes(random())});
+    }
+  }
+  const Table table = Write(writes);
+  std::size_t found = 0;
+  const auto take = [&](std::size_t index, std::string_view key) {
+    EXPECT_EQ(key, std::exchange(keys.at(hashes[index]), "given already"));
+    ++found;
+  };
+  ASSERT_OK(FindKeys(table, std::span(hashes).first(3), take));
+  EXPECT_EQ(found, 0);
+
+  std::size_t pieces = 0;
+  for (PieceCursor cursor(table.pieces()); *cursor.Next();) ++pieces;
+  const std::uint64_t before = disk->tally().reads;
+  ASSERT_OK(FindKeys(table, hashes, take));
+  EXPECT_EQ(found, 480);
+  EXPECT_LE(disk->tally().reads - before, 1 + pieces);
 }
 
 TEST_F(TableTest, TheWriterRefusesEntriesThatAreOutOfPlace) {

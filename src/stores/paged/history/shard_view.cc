@@ -260,7 +260,7 @@ Status ShardView::Fetch(std::span<Entry* const> entries) {
   });
 }
 
-Status ShardView::TakeKeysFromBase(std::span<Entry> entries) {
+Status ShardView::TakeKeysInRuns(std::span<Entry> entries) {
   std::vector<Entry*> keyless;
   std::vector<Hash> hashes;
   keyless.reserve(entries.size());
@@ -275,14 +275,24 @@ Status ShardView::TakeKeysFromBase(std::span<Entry> entries) {
   // It never grows past this, so the keys in it stay where they are.
   std::string& keys = bytes_.emplace_back();
   keys.reserve(most_bytes);
-  return base_->FindAny(hashes, [&](std::size_t index, std::string_view key, std::string_view) {
+  bool sizes_agree = true;
+  const auto take = [&](std::size_t index, std::string_view key) {
     Entry& entry = *keyless[index];
-    if (key.size() + entry.value.size() != entry.size_bytes) return WrongValue(shard_);
+    sizes_agree = sizes_agree && key.size() + entry.value.size() == entry.size_bytes;
+    if (!sizes_agree) return;
     const std::size_t begin = keys.size();
     entry.key = std::string_view(keys.append(key)).substr(begin);
     entry.form = Entry::Form::kInline;
+  };
+  TF_TRY(base_->FindAny(hashes, [&](std::size_t index, std::string_view key, std::string_view) {
+    take(index, key);
     return Status();
-  });
+  }));
+  std::erase_if(keyless, [](const Entry* entry) { return !entry->lacks_bytes(); });
+  hashes.clear();
+  for (const Entry* entry : keyless) hashes.push_back(entry->key_hash);
+  shard_.options().find_keys(hashes, take);
+  return sizes_agree ? Status() : WrongValue(shard_);
 }
 
 Status ShardView::FetchInParts(std::span<const Entry> entries,
@@ -299,7 +309,7 @@ Status ShardView::FetchInParts(std::span<const Entry> entries,
       bytes += part.back().size_bytes;
     }
     entries = entries.subspan(part.size());
-    TF_TRY(TakeKeysFromBase(part));
+    TF_TRY(TakeKeysInRuns(part));
     TF_TRY(Fetch(PointersTo(std::span(part))));
     TF_TRY(visit(part));
     bytes_.resize(kept);

@@ -109,9 +109,9 @@ class ShardView {
   // The same for those of the entries whose records the log no longer has.
   Status ReadUnlogged(std::span<Entry* const> entries, std::vector<std::size_t> left,
                       Version horizon, const ValueOffer& offer);
-  // Makes those ascending keyless entries inline whose keys the base has. A key never changes, and
-  // the base is read in runs, where the log would take a read for each.
-  Status TakeKeysFromBase(std::span<Entry> entries);
+  // Makes those ascending keyless entries inline whose keys the base or sealed files have. A key
+  // never changes, and those are read in runs, where the log would take a read for each.
+  Status TakeKeysInRuns(std::span<Entry> entries);
   enum class Values : std::uint8_t { kKeepSmall, kHashOnly };
   Status RewindKeeping(std::span<Entry* const> entries, Values values);
   void Adopt(Entry& entry, std::string_view key, std::string_view value);
