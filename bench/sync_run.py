@@ -111,11 +111,13 @@ class Cluster:
             total.update({k: int(v) for k, v in self.status(node)["counters"].items()})
         return total
 
+    def pid(self, node: str) -> int:
+        return int((self.directory / node / "node.pid").read_text())
+
     def processor_seconds(self, *nodes: str) -> float:
         ticks = 0
         for node in nodes:
-            pid = int((self.directory / node / "node.pid").read_text())
-            fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+            fields = Path(f"/proc/{self.pid(node)}/stat").read_text().rpartition(")")[2].split()
             ticks += int(fields[11]) + int(fields[12])
         return ticks / os.sysconf("SC_CLK_TCK")
 
@@ -134,6 +136,8 @@ class Cluster:
         shape += ["--memory", options.memory, "--threads", options.threads]
         # Any retention window keeps the follower from building a second copy for older history.
         shape += ["--retain", options.retain, "--replay-limit", NEVER]
+        if options.bad_sources:
+            shape.append("--allow-faults")
         self.manage("up", *shape, "--no-wait")
         if options.steps == ["catch-up"]:
             self.wait_until_serving(SYNCER)
@@ -202,6 +206,18 @@ def age(cluster: Cluster) -> None:
         with cluster.load(rate=0, skew="uniform") as aging:
             time.sleep(options.age_seconds)
     report("age", transfers=aging["transactions"])
+
+
+def wait_for_sealing(cluster: Cluster) -> None:
+    """Aging outruns sealing, where a ledger that took years would have sealed nearly all."""
+    started = time.monotonic()
+    aged = int(cluster.status("v0").get("version", 0))
+    for node in cluster.sources:
+        for _ in cluster.polls(f"{node} to seal"):
+            if int(cluster.status(node)["storage"].get("sealed_version", 0)) >= aged:
+                break
+            time.sleep(0.5)
+    report("seal", seconds=time.monotonic() - started)
 
 
 def timed_load(cluster: Cluster) -> None:
@@ -312,7 +328,11 @@ def interrupted_sync(cluster: Cluster) -> None:
     targets = set()
     phases = []
     written = 0
+    bad_sources = cluster.options.bad_sources
+    if bad_sources:
+        cluster.run("fault", "export-wrongly", "--cluster", cluster.directory, "--node", "v3")
     with cluster.load(cluster.options.rate) as load, open(config.with_name("node.log"), "a") as log:
+        log_start = log.tell()
         for turn in range(count):
             with subprocess.Popen(command, stdout=log, stderr=log) as process:
                 try:
@@ -320,6 +340,9 @@ def interrupted_sync(cluster: Cluster) -> None:
                     seen = watch_until(cluster, 2 if turn == count - 1 else 0.9 * turn / count)
                     targets.add(seen["target"])
                     phases.append(seen["phase"])
+                    if bad_sources and turn == count // 2:
+                        os.kill(cluster.pid("v2"), signal.SIGKILL)
+                        watch_until(cluster, 0.9 * (turn + 0.5) / count)
                     if turn % 2 == 0:
                         cluster.ask(SYNCER, "fault", "power-cut")
                 finally:
@@ -330,6 +353,12 @@ def interrupted_sync(cluster: Cluster) -> None:
                 written += int(counters[counters.index("write_bytes:") + 1])
         cluster.manage("start", SYNCER)
         cluster.wait_until_serving(SYNCER)
+    logged = Path(log.name).read_bytes()[log_start:].decode()
+    lies = len(re.findall(r"sync: dropping peer 3: chunk-", logged))
+    if bad_sources:
+        if lies == 0:
+            raise SystemExit("the follower met no false chunk")
+        cluster.manage("start", "v2")
     root = cluster.check_roots()
     print("one root:", root, file=sys.stderr)
     cluster.manage("stop", SYNCER)
@@ -338,6 +367,8 @@ def interrupted_sync(cluster: Cluster) -> None:
     report(
         "interrupted_sync",
         interruptions=count,
+        power_cuts=len(re.findall(r"fault command: .power-cut", logged)),
+        lies_caught=lies,
         during_snapshot=phases.count("snapshot"),
         targets=len(targets),
         repeated_mb_per_interruption=(written - kept) / count / MEGA,
@@ -426,9 +457,11 @@ def parse_options() -> argparse.Namespace:
     add("--rate", type=int, default=15_000, help="transfers a second meanwhile")
     add("--age-seconds", type=float, default=5, help="of uniform transfers, flat out")
     add("--age-records", type=float, default=0, help="the share of the records to rewrite")
+    add("--seal-first", action="store_true", help="wait until the aged state is sealed")
     add("--absent-seconds", type=float, default=20, help="that the follower must catch up on")
     add("--absent-rate", type=int, default=15_000, help="transfers a second then, or 0: flat out")
     add("--interruptions", type=int, default=20)
+    add("--bad-sources", action="store_true", help="among the interruptions, v3 lies and v2 dies")
     add("--retain", type=int, default=NEVER, help="versions, to bound the history")
     add("--base-port", type=int, default=7400)
     steps = ["sync", "catch-up", "interrupted", "pruning", "backup"]
@@ -442,6 +475,8 @@ def parse_options() -> argparse.Namespace:
     options = parser.parse_args()
     if options.name_digits and options.age_records:
         parser.error("--age-records rewrites only counted names")
+    if options.bad_sources and options.sources < 4:
+        parser.error("--bad-sources needs four sources, to keep a quorum")
     return options
 
 
@@ -464,6 +499,8 @@ def main() -> None:
         else:
             cluster.up()
             age(cluster)
+        if options.seal_first:
+            wait_for_sealing(cluster)
         if options.steps:
             timed_load(cluster)
         if "sync" in options.steps:

@@ -10,8 +10,9 @@ namespace {
 
 class MisreadingState final : public State {
  public:
-  MisreadingState(std::unique_ptr<State> real, const std::atomic<bool>& armed)
-      : real_(std::move(real)), armed_(armed) {}
+  MisreadingState(std::unique_ptr<State> real, const std::atomic<bool>& armed,
+                  const std::atomic<bool>* lies)
+      : real_(std::move(real)), armed_(armed), lies_(lies) {}
 
   Result<std::vector<Value>> ReadTip(std::span<const Hash> key_hashes) override {
     TF_ASSIGN(std::vector<Value> values, real_->ReadTip(key_hashes));
@@ -70,7 +71,15 @@ class MisreadingState final : public State {
   Result<std::unique_ptr<Pin>> Lease(Version version) override { return real_->Lease(version); }
   Result<std::optional<Chunk>> Export(Version version, const Prefix& prefix,
                                       std::size_t limit_bytes) override {
-    return real_->Export(version, prefix, limit_bytes);
+    TF_ASSIGN(std::optional<Chunk> chunk, real_->Export(version, prefix, limit_bytes));
+    if (!chunk || lies_ == nullptr || !*lies_) return chunk;
+    const ByteList values = std::exchange(chunk->entries.values, {});
+    for (std::size_t i = 0; i < values.size(); ++i) {
+      std::string value(values[i]);
+      if (i == values.size() / 2 && !value.empty()) value.back() ^= 1;
+      chunk->entries.values.Add(value);
+    }
+    return chunk;
   }
   std::unique_ptr<ShardHistory> HistoryOf(std::size_t shard) override {
     return real_->HistoryOf(shard);
@@ -94,16 +103,18 @@ class MisreadingState final : public State {
  private:
   const std::unique_ptr<State> real_;
   const std::atomic<bool>& armed_;
+  const std::atomic<bool>* const lies_;
 };
 
 }  // namespace
 
-StateOpener WrongState(StateOpener inner, const std::atomic<bool>& armed) {
+StateOpener WrongState(StateOpener inner, const std::atomic<bool>& armed,
+                       const std::atomic<bool>* lies) {
   if (!inner) inner = OpenPagedState;
-  return [inner = std::move(inner),
-          &armed](const StateOptions& options) -> Result<std::unique_ptr<State>> {
+  return [inner = std::move(inner), &armed,
+          lies](const StateOptions& options) -> Result<std::unique_ptr<State>> {
     TF_ASSIGN(std::unique_ptr<State> real, inner(options));
-    return std::make_unique<MisreadingState>(std::move(real), armed);
+    return std::make_unique<MisreadingState>(std::move(real), armed, lies);
   };
 }
 

@@ -49,6 +49,7 @@ std::string FaultHelp() {
                                       lose what passes to and from those members, but not clients
   heal                                end every partition
   execute-wrongly                     compute wrong roots, until clear or a restart
+  export-wrongly                      send false snapshots of recent versions, for as long
 )";
 }
 
@@ -62,7 +63,8 @@ FaultSeams::FaultSeams(const MemberSetup& setup, const LiveMembers& members,
       partition_(transport) {}
 
 StateOpener FaultSeams::WrapState(StateOpener inner) const {
-  return WrongState(inner ? std::move(inner) : OpenBuiltInState, executes_wrongly_);
+  return WrongState(inner ? std::move(inner) : OpenBuiltInState, executes_wrongly_,
+                    &exports_wrongly_);
 }
 
 Result<std::string> FaultSeams::Run(std::string_view command) {
@@ -82,7 +84,11 @@ Result<std::string> FaultSeams::Run(std::string_view command) {
     executes_wrongly_ = true;
     return "every balance and sequence that execution reads is now wrong";
   }
-  if (words == std::vector<std::string>{"clear"}) executes_wrongly_ = false;
+  if (words == std::vector<std::string>{"export-wrongly"}) {
+    exports_wrongly_ = true;
+    return "every chunk of a version that the logs hold now has one wrong bit";
+  }
+  if (words == std::vector<std::string>{"clear"}) executes_wrongly_ = exports_wrongly_ = false;
   return RunFaultCommand(*disk_, command);
 }
 

@@ -43,6 +43,7 @@ class FaultSeams {
   const std::unique_ptr<FaultDisk> disk_;
   Partition partition_;
   std::atomic<bool> executes_wrongly_ = false;
+  std::atomic<bool> exports_wrongly_ = false;
 };
 
 }  // namespace tallyfold
