@@ -48,6 +48,19 @@ def ledger(make_cluster):
     return cluster
 
 
+def test_a_sync_takes_nothing_from_sources_that_lie(ledger):
+    pay_bob(ledger, 80)
+    wipe(ledger, "f0")
+    for name in ("v0", "v1", "v2", "v3"):
+        ledger.fault(name, "export-wrongly")
+    ledger.start("f0")
+    wait_for(lambda: "sync: dropping peer" in ledger.log("f0"), "a false chunk")
+    assert "version" not in status_of(ledger, "f0")
+    ledger.fault("v2", "clear")
+    ledger.wait_for_state("f0", "serving")
+    ledger.converge()
+
+
 @pytest.mark.parametrize("name", ["v1", "f0"])
 def test_an_emptied_node_syncs_under_load_and_later_proves_old_versions(ledger, name):
     first = pay_bob(ledger, 80)

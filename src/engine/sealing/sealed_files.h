@@ -15,6 +15,7 @@
 #include "engine/site.h"
 #include "sealed/current_catalog.h"
 #include "sealed/sealing.h"
+#include "sealed/state/tree_part.h"
 
 namespace tallyfold {
 
@@ -82,6 +83,8 @@ class SealedFiles {
   BlockingMutex& read_turns() { return read_turns_; }
   BlockingMutex& tree_turns() { return tree_turns_; }
   BlockingMutex& whole_shard_turn() { return whole_shard_turn_; }
+  // Several chunks lie under one mark, and each one's proof needs all that is under it hashed.
+  sealed::PartCache& exported_parts() { return exported_parts_; }
   // For sealed::RecordsCursor.
   BlockingMutex& large_piece_turn() { return large_piece_turn_; }
 
@@ -105,6 +108,9 @@ class SealedFiles {
   const Site& site_;
   sealed::Compressor compressor_;
   sealed::ListCache lists_{SealedReadBytes(site_.options) / 2};
+  // A sync takes the shards in turn, so it must hold more parts than there are shards.
+  sealed::PartCache exported_parts_{
+      std::min<std::size_t>(SealedReadBytes(site_.options) / 2, 8 << 20), kShardCount + 4};
   sealed::Workshop workshop_;
   sealed::CurrentCatalog catalog_{sealed::Catalog()};
   SealedScrubber scrubber_;

@@ -53,7 +53,8 @@ Result<std::optional<Chunk>> SealedState::Export(Version version, const Prefix& 
                                                  std::size_t limit_bytes) {
   TF_ASSIGN(const sealed::Boundary end, SealedLedger(view_).EndOf(version));
   FileSource source(gate_, view_, version);
-  return sealed::StateTree(end.shard_roots, source).Export(prefix, limit_bytes);
+  sealed::StateTree tree(end.shard_roots, source, &view_.stores->sealed().exported_parts());
+  return tree.Export(prefix, limit_bytes);
 }
 
 }  // namespace tallyfold

@@ -80,11 +80,17 @@ struct StateTest : testing::Test, Rig, StateSource {
         ASSERT_TRUE(*tree.Prove(ModelSha256(key)) == model.Prove(at, key)) << key;
         const Prefix prefix = Prefix::Of(ModelSha256(key), random() % 8 == 0 ? 256 : random() % 18);
         ASSERT_TRUE(*tree.Export(prefix, SIZE_MAX) == model.Export(at, prefix)) << prefix.length;
+        ASSERT_TRUE(ExportSharing(prefix) == model.Export(at, prefix)) << prefix.length;
       }
     }
   }
 
+  std::optional<Chunk> ExportSharing(const Prefix& prefix) {
+    return *StateTree(After(Number(at)).shard_roots, *this, &shared).Export(prefix, SIZE_MAX);
+  }
+
   Catalog catalog;
+  PartCache shared{256 << 10, 4};
   Version at{};
   std::size_t scanned = 0;
   std::vector<Hash> false_marks;
@@ -143,6 +149,17 @@ TEST_F(StateTest, MarksGiveEveryVersionBeforeAndAfterMergingAndSpareHashing) {
   ASSERT_OK(tree.Prove(ModelSha256(KeysOfShard(kShard, 1)[0])));
   EXPECT_LT(scanned, 60);
   EXPECT_EQ(*tree.Export(Prefix::Nth(kShard, kShardBits), 100), std::nullopt);
+
+  // The chunks under one mark are each read once, and the mark once for all of them.
+  scanned = 0;
+  std::size_t exported = 0;
+  for (std::size_t part = 0; part < 8; ++part) {
+    const Prefix prefix = Prefix::Nth((kShard << 9) + part, 13);
+    const std::optional<Chunk> chunk = ExportSharing(prefix);
+    ASSERT_TRUE(chunk == model.Export(at, prefix));
+    exported += std::max<std::size_t>(chunk->entries.size(), 1);
+  }
+  EXPECT_LE(scanned, 2 * exported);
 }
 
 TEST_F(StateTest, ForgedMarksAreNeverListedOrBelieved) {

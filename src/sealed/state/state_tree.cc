@@ -1,7 +1,6 @@
 #include "sealed/state/state_tree.h"
 
 #include <algorithm>
-#include <bit>
 
 #include "base/check.h"
 #include "merkle/verify.h"
@@ -12,14 +11,8 @@ namespace {
 
 // A scan keeps this many levels, so the next one reads a small share of the same entries.
 constexpr std::size_t kScannedLevels = 8;
-constexpr std::size_t kMostParts = 10;
-
-// The bits of `hash` from `begin` to `end`, as a number.
-std::size_t BitsOf(const Hash& hash, std::size_t begin, std::size_t end) {
-  std::size_t number = 0;
-  for (std::size_t bit = begin; bit < end; ++bit) number = 2 * number + (hash.Bit(bit) ? 1 : 0);
-  return number;
-}
+// For the deepest marks of two shards, and what lies under a dozen of them.
+constexpr std::size_t kOwnPartsBytes = 768 << 10;
 
 Status WrongAt(const Prefix& place) {
   return Error(Code::kCorrupt, "the sealed files of shard {} do not give its node at depth {}",
@@ -28,32 +21,15 @@ Status WrongAt(const Prefix& place) {
 
 }  // namespace
 
-StateTree::Part::Part(const Prefix& place, std::span<const Subtree> lowest)
-    : top(place), nodes(lowest.size()) {
-  nodes.insert(nodes.end(), lowest.begin(), lowest.end());
-  for (std::size_t count = lowest.size() / 2; count > 0; count /= 2) {
-    JoinPairs(std::span(nodes).subspan(2 * count, 2 * count),
-              std::span(nodes).subspan(count, count));
-  }
-}
+StateTree::StateTree(const ShardRoots& roots, StateSource& source, PartCache* shared)
+    : source_(source), crown_({}, roots), own_(kOwnPartsBytes, 1), shared_(shared) {}
 
-std::span<const Subtree> StateTree::Part::ChildrenOf(const Prefix& place) const {
-  const int below = place.length - top.length;
-  if (below < 0 || below >= std::countr_zero(nodes.size()) - 1 || !top.Contains(place.bits))
-    return {};
-  const std::size_t node = (std::size_t{1} << below) + BitsOf(place.bits, top.length, place.length);
-  return std::span(nodes).subspan(2 * node, 2);
-}
-
-StateTree::StateTree(const ShardRoots& roots, StateSource& source)
-    : source_(source), crown_({}, roots) {}
-
-Result<StateTree::Part> StateTree::Build(const Prefix& top) {
+Result<TreePart> StateTree::Build(const Prefix& top) {
   std::vector<Subtree> lowest;
   if (top.length == kShardBits) {
     TF_ASSIGN(const std::vector<Hash> marks, source_.MarksOf(ShardOf(top.bits)));
     std::ranges::transform(marks, std::back_inserter(lowest), &Subtree::Inner);
-    if (!marks.empty()) return Part(top, lowest);
+    if (!marks.empty()) return TreePart(top, lowest);
   }
   const std::size_t depth = std::min(top.length + kScannedLevels, kMaxTreeDepth);
   lowest.resize(std::size_t{1} << (depth - top.length));
@@ -75,22 +51,21 @@ Result<StateTree::Part> StateTree::Build(const Prefix& top) {
     return true;
   }));
   finish();
-  return Part(top, lowest);
+  return TreePart(top, lowest);
 }
 
 Result<std::span<const Subtree>> StateTree::ChildrenAt(const Path& path) {
-  if (path.end.length < kShardBits) return crown_.ChildrenOf(path.end);
-  const auto kept = std::ranges::find_if(
-      parts_, [&](const Part& part) { return !part.ChildrenOf(path.end).empty(); });
-  if (kept != parts_.end()) {
-    parts_.splice(parts_.begin(), parts_, kept);
-  } else {
-    TF_ASSIGN(Part built, Build(path.end));
+  if (path.end.length < kShardBits) return crown_.ChildrenOf(path.end, path.node.hash);
+  last_ = own_.Find(path.end, path.node.hash);
+  if (last_ == nullptr && shared_ != nullptr) last_ = shared_->Find(path.end, path.node.hash);
+  if (last_ == nullptr) {
+    TF_ASSIGN(TreePart built, Build(path.end));
     if (built.nodes[1].hash != path.node.hash) return WrongAt(path.end);
-    if (parts_.size() == kMostParts) parts_.pop_back();
-    parts_.push_front(std::move(built));
+    last_ = std::make_shared<const TreePart>(std::move(built));
+    own_.Add(last_);
+    if (shared_ != nullptr) shared_->Add(last_);
   }
-  return parts_.front().ChildrenOf(path.end);
+  return last_->ChildrenOf(path.end, path.node.hash);
 }
 
 Result<StateTree::Path> StateTree::Descend(const Prefix& target, std::optional<bool> then_right) {

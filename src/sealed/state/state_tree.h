@@ -6,13 +6,14 @@
 // prove.
 
 #include <cstddef>
-#include <list>
+#include <memory>
 #include <optional>
 #include <span>
 #include <vector>
 
 #include "sealed/records/boundary.h"
 #include "sealed/stack.h"
+#include "sealed/state/tree_part.h"
 #include "tallyfold/proof.h"
 
 namespace tallyfold::sealed {
@@ -32,29 +33,21 @@ class StateSource {
 // thread.
 class StateTree {
  public:
-  StateTree(const ShardRoots& roots, StateSource& source);
+  // With `shared`, it uses the parts that other trees have proved, and leaves its own for them.
+  StateTree(const ShardRoots& roots, StateSource& source, PartCache* shared = nullptr);
 
   // These are as in Snapshot. kCorrupt if the source does not give the roots.
   Result<StateProof> Prove(const Hash& key_hash);
   Result<std::optional<Chunk>> Export(const Prefix& prefix, std::size_t limit_bytes);
 
  private:
-  // Some whole levels below one node.
-  struct Part {
-    Part(const Prefix& place, std::span<const Subtree> lowest);
-    // Empty unless it has them.
-    std::span<const Subtree> ChildrenOf(const Prefix& place) const;
-
-    Prefix top;
-    std::vector<Subtree> nodes;  // The children of node N are 2N and 2N + 1.
-  };
   struct Path {
     Prefix end;
     Subtree node;
     std::vector<Hash> siblings;
   };
 
-  Result<Part> Build(const Prefix& top);
+  Result<TreePart> Build(const Prefix& top);
   // The path ends at an inner node. The result lasts until the next call.
   Result<std::span<const Subtree>> ChildrenAt(const Path& path);
   // Goes towards the target as far as there are inner nodes. Given a side, it goes on from there to
@@ -68,8 +61,10 @@ class StateTree {
   Status Scan(const Prefix& prefix, const Stack::Visitor& visit);
 
   StateSource& source_;
-  const Part crown_;
-  std::list<Part> parts_;  // The last one used comes first.
+  const TreePart crown_;
+  PartCache own_;
+  PartCache* const shared_;
+  std::shared_ptr<const TreePart> last_;
 };
 
 }  // namespace tallyfold::sealed
