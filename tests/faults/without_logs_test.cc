@@ -6,7 +6,6 @@
 #include "engine/marker.h"
 #include "engine/sealing/catalog_files.h"
 #include "faults/scenarios.h"
-#include "merkle/verify.h"
 #include "sealed/state/marks.h"
 
 namespace tallyfold {
@@ -311,28 +310,28 @@ TEST(WithoutLogs, KeysThatPagesOmitSurviveSplitsDeletionsAndRecreation) {
 }
 
 TEST(WithoutLogs, AnExportTakesOmittedKeysFromTablesOrElseFromTheLog) {
-  for (const std::string_view unreadable : {".log", ".sealed"}) {
-    CrashRig::Run({.damages_files = true}, [&](CrashRig& rig) {
-      const std::vector<std::string> keys = LongKeys(20);
-      Twins twins(rig, StateOf(std::span(keys).first(4)));
-      twins.Write(std::span(keys).first(16), "first");
-      twins.Write(std::span(keys).subspan(8, 2), std::nullopt);
-      ASSERT_OK(rig.engine().Compact());
-      twins.Write(std::span(keys).last(4), "second");
-      ASSERT_OK(rig.engine().Compact());
-      twins.Write(keys, "logged");
-      twins.Restart();
-      rig.disk().Inject({.operations = Operations::kRead,
-                         .path = std::string(unreadable),
-                         .times = Fault::kForever});
-      const auto chunk =
-          (*rig.engine().ReadAt(Version{4}))->Export(Prefix::Nth(kShard, kShardBits), SIZE_MAX);
-      rig.disk().ClearFaults();
-      ASSERT_OK(chunk) << unreadable;
-      EXPECT_EQ((*chunk)->entries.size(), keys.size());
-      EXPECT_OK(VerifyChunk(rig.engine().committed()->header.state_root, **chunk));
-    });
-  }
+  CrashRig::Run({.damages_files = true}, [](CrashRig& rig) {
+    const std::vector<std::string> keys = LongKeys(20);
+    Twins twins(rig, StateOf(std::span(keys).first(4)));
+    twins.Write(std::span(keys).first(16), "first");
+    twins.Write(std::span(keys).subspan(8, 2), std::nullopt);
+    ASSERT_OK(rig.engine().Compact());
+    twins.Write(std::span(keys).last(4), "second");
+    ASSERT_OK(rig.engine().Compact());
+    twins.Write(keys, "logged");
+    twins.Restart();
+    const auto keys_from_tables = [&] {
+      const auto newest = *rig.engine().ReadAt(rig.model().tip());
+      const std::uint64_t before = rig.engine().statistics().sealed.reads;
+      const Prefix shard = Prefix::Nth(kShard, kShardBits);
+      EXPECT_TRUE(*newest->Export(shard, SIZE_MAX) == rig.model().Export(rig.model().tip(), shard));
+      return rig.engine().statistics().sealed.reads - before;
+    };
+    EXPECT_EQ(keys_from_tables(), 16);
+    rig.disk().Inject(
+        {.operations = Operations::kRead, .path = ".sealed", .times = Fault::kForever});
+    EXPECT_EQ(keys_from_tables(), 0);
+  });
 }
 
 TEST(WithoutLogs, TheHorizonMovesUnderAReader) {

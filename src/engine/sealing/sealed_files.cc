@@ -147,6 +147,7 @@ void SealedFiles::FindKeys(std::span<const Hash> key_hashes, const KeyTaker& tak
   };
   if (stack.snapshot != nullptr) look_in(*stack.snapshot);
   for (const sealed::ListedFile& table : stack.tables) look_in(table);
+  CountReads(std::ranges::count(taken, true));
 }
 
 void SealedFiles::Suspect(const sealed::Identity& identity) { site_.lost_files.Suspect(identity); }
