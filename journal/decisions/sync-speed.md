@@ -172,3 +172,72 @@ That is one run at a load near 100, which held both back. Nothing was changed. A
 reading and checking (0.3 s of processor time), the link (0.2 s) and the follower's commit go one after another. Having the source read ahead, and only the transactions, would shorten it.
 
 A long link and a quiet machine were not measured.
+
+## Keys from sealed tables
+
+Sealing has since built that file without meaning to: a table has its keys in order of hash. But the export still followed each entry to its last write, which is in the log for any recent key.
+With 8 million opened accounts and 20 million transfers, the sources made 1.8 million reads.
+
+| Option | Outcome |
+|---|---|
+| A new file of keys, or a new base from time to time | Not built: another format, and another copy of every key |
+| **Ask the base, the snapshot and then the tables, oldest first, for the keys still missing** | Kept. Only the columns of keys are decoded, and a key proves itself by its hash |
+
+A piece that could give fewer than four keys is passed over, by an estimate of the two costs. Those keys, and a lost table's, are read as before.
+
+The first run with the change still made 1.7 million reads. I had assumed that the openings were sealed, but aging had outrun sealing by over five minutes. Once it had caught up there were 180,000.
+So keys that no table has yet still cost a read each, and the script has `--seal-first`. The comparison below is of sealed openings, with old and new in turn on a machine that ran nothing else:
+
+    bench/sync_run.py --dir /fast/b --keep --threads 16 --records 0 --name-digits 64 --accounts 1000 --new-accounts 5000000 --age-seconds 5 --seal-first --steps
+    bench/sync_run.py --dir /fast/b --keep --steps sync
+
+| 370 MB, after a million transfers | af57902 | With the change |
+|---|---|---|
+| MB/s until serving | 120, 150, 178 | 232, 89, 254 |
+| The sources' processor time, commits included | 16.3, 14.5, 13.5 s | 7.6, 16.6, 6.8 s |
+| Their reads | 173,000, 102,000, 65,000 | 24,000, 24,000, 25,000 |
+| Their MB read | 1,851, 1,383, 1,328 | 373, 406, 377 |
+| Clients' p99 before | 18, 19, 17 ms | 23, 42, 18 ms |
+| Clients' p99 during | 60, 56, 50 ms | 58, 144, 60 ms |
+
+The second new run fell in a spell when the host starved the machine of processors.
+
+## Chunks below the horizon
+
+[Each chunk hashed its whole mark](../bugs/each-chunk-hashes-its-whole-mark.md). Exporting eighths of a mark from those 8 million accounts took 8.1, 7.1 and 8.1 µs and 1,060 bytes read a key.
+With shared parts it takes 2.0, 2.8 and 2.2 µs, and 450 bytes. Those chunks were of only 1,000 keys. The change's own effect on a whole sync was not timed.
+Chunks as large as a mark would not fit the memory on a large state. Asking one source for all of a mark's chunks would save more, and was not built.
+
+## At 8 GB
+
+    bench/sync_run.py --dir /fast/a --keep --threads 16 --records 0 --name-digits 64 --accounts 110000000 --age-seconds 40 --steps
+    bench/sync_run.py --dir /fast/a --keep --absent-rate 0 --absent-seconds 10 --steps sync catch-up
+
+The state was only lightly aged: by a million uniform transfers, and then by each run. The runs are in their order.
+
+| Build | Processors' wait for the host | Fetched, live, serving at | The sources' processor time | p99 before, during | Catching up |
+|---|---|---|---|---|---|
+| af57902 | 1 s | 27, 39, 48 s | 257 s | 38, 97 ms | |
+| New | 1 s | 24, 35, 42 s | 224 s | 33, 85 ms | 121,000 tx/s |
+| af57902 | 991 s | Not serving after 110 s | | 1,148 ms before | |
+| New | 328 s | 51, 76, 90 s | 434 s | 235, 205 ms | 126,000 tx/s |
+| New | 611 s | Not serving after 110 s | | 101 ms before | |
+
+I put the two that did not end down to the host, and did not confirm it. One quiet pair shows no gain, and none of these keys needed a table.
+
+The goal is missed by a factor of three. The sources read 22 GB, and the follower wrote 13.5 and read 11, all on one disk. That takes 57% of the 42 s, so this disk would allow 340 MB/s.
+The fetch ran at 340 MB/s, the read-back took 11 s, and replaying small blocks from a cold cache took 7 s. Building pages as chunks arrive would hide the second, and was not built.
+
+Catching up was not changed. Its rate includes the node's start. The two validators, sharing the disk, had committed the same transfers flat out at 140,000 and 144,000 a second.
+
+## Through faults, at 8 GB
+
+    bench/sync_run.py --dir /fast/f --sources 4 --bad-sources --records 14000000 --name-digits 64 --threads 4 --rate 2000 --steps interrupted
+
+One run synced 8.2 GB of records and accounts, barely aged, under 2,000 transfers a second. To save room, the four sources were copies of one directory on a memory disk, with their bases hard-linked. The follower was on ext4.
+
+- The follower had ten kills, and ten power cuts that keep a random part of what was not synced. Nineteen struck the fetch, and the last kill the read-back.
+- One source was killed halfway, during the fetch, and stayed dead until the follower served.
+- One source put a wrong bit in each chunk. The follower caught it twenty times. No earlier fault could do that, since a source's own checksums find a bit that its disk flips, so `export-wrongly` was added.
+
+It kept one target, answered nothing early, ended at the sources' root and passed `verify`. The load held its rate, with a p99 of 71 ms.

@@ -1,0 +1,36 @@
+# What grows with a long history
+
+Sealed files are meant to make nothing but the disk's use grow with the number of versions. To check that, one ledger was grown through the real executor and engine, and copied at three sizes:
+
+    build/long_history_benchmark grow DIR 10000000
+    build/old_values_benchmark COPY
+    build/long_history_benchmark measure COPY BACKUPS
+
+Each version has one Zipf transfer among 100,000 accounts with names of 64 digits. `tallyfold bench --block 1` made 7,300 versions a second on five cores, and never waits for sealing.
+The driver commits 50 at a time and does wait. It took 36 minutes on a memory disk. The copies were measured on ext4, once each, while other work kept the 32 cores at a load of 35 to 55, and 65 to 95 for the largest.
+So the counts can be trusted, the processor times roughly, and the elapsed times least. [The manual](../../docs/evidence/network-runs.md#a-long-history) has the other figures.
+
+| | 100,000 | 1 million | 10 million |
+|---|---|---|---|
+| Sealed files, once merged | 94 | 145 | 149 |
+| An old value: reads, processor ms | 2.4, 0.65 | 2.2, 0.66 | 2.2, 0.75 |
+| An old proof | 12.7, 2.6 | 14.2, 2.8 | 19.1, 6.1 |
+| An entry of a busy statement | 0.1, 0.07 | 0.1, 0.07 | 0.1, 0.10 |
+| An entry of a sparse one | 2.7, 1.4 | 2.2, 1.1 | 2.7, 1.4 |
+| A key exported from an old version, processor µs | 17 | 23 | 58 |
+| A start with no logs: reads, KB | 113, 659 | 113, 618 | 115, 709 |
+| A start after 130 s at 40 versions a second: reads, MB, ms | 392, 200, 226 | 436, 198, 196 | 419, 204, 283 |
+| A whole scrub: MB, processor ms | 50, 51 | 357, 138 | 3,385, 2,205 |
+| The first backup: MB read | 22 | 23 | 24 |
+| Three more, each of 1,000 versions: MB read | 8.8, 10.1, 11.3 | 8.9, 10.3, 11.6 | 9.0, 10.3, 11.6 |
+
+The manual's peak of state and logs is from those 130 s. Its cost of scrubbing is a whole pass divided by its bytes, since no single step was timed.
+**Extrapolated** to ten years of 40 such versions a second, the history takes 4.2 TB.
+
+Two things grow:
+
+- **An old proof or export.** It scans the keys under one mark, and decodes the pieces that hold their writes since the last snapshot. Only a key with more than a piece of writes is skipped.
+  I take that to be the cause, from reading and not from a profile. A snapshot ends it, but comes only after 1 GiB of a shard's tables, which is far off for a state this small. Earlier snapshots would cost lasting bytes, and were not tried.
+- **A backup** reads back the earlier backups that it depends on, unless it is `--quick`. That grows with the backups since the last full one, and not with the node's history.
+
+An old value misses its goal at every size, on this busy machine.
