@@ -29,8 +29,27 @@ The manual's peak of state and logs is from those 130 s. Its cost of scrubbing i
 
 Two things grow:
 
-- **An old proof or export.** It scans the keys under one mark, and decodes the pieces that hold their writes since the last snapshot. Only a key with more than a piece of writes is skipped.
-  I take that to be the cause, from reading and not from a profile. A snapshot ends it, but comes only after 1 GiB of a shard's tables, which is far off for a state this small. Earlier snapshots would cost lasting bytes, and were not tried.
+- **An old proof or export.** It scans the keys under one mark, and decodes every piece that holds their writes in the tables that it uses, later writes too. Only a key with more than a piece of writes is skipped.
 - **A backup** reads back the earlier backups that it depends on, unless it is `--quick`. That grows with the backups since the last full one, and not with the node's history.
 
 An old value misses its goal at every size, on this busy machine.
+
+## Why the slowest proofs grow
+
+The first guess was that all proofs slow alike. A model's review then timed five shards of the largest ledger, with ten proofs at each of versions 1,000, 1 million and 9 million, on a memory disk:
+
+| | Processor ms a proof | Reads |
+|---|---|---|
+| Four shards with marks | 1.6 to 3.4 | 9 to 14 |
+| The shard that has none | 36 to 40 | 42 to 44 |
+
+A shard gets marks only once all its buckets lie below their depth. With 6,300 keys a shard, one of the sixteen fell just short, so each of its proofs decodes its whole table of 3.4 MB.
+That shard is the p99. The version's own age made no difference. The manual's bounds are **extrapolated** from its 10 ms a MB, to a 64th of 1 GiB and to all of it. Skipping busy keys can only lower them.
+
+So the goal of 100 ms at any age is missed, and small ledgers miss it first. None of these was built:
+
+| Option | What stands against it |
+|---|---|
+| Snapshots after every few MB | No format changes, but ten million transfers would add some 32 files that never merge, and a sparse statement visits every table |
+| Shallower marks for small shards | A new depth is a new format |
+| Computing a small shard's marks from its writes while sealing | No format changes, and it is the best next step. It is a second way to make marks, and leaves the bound of 0.2 s |
