@@ -50,6 +50,8 @@ using SealedVisitor =
     std::function<bool(const Hash& key_hash, std::string_view key, std::string_view value,
                        std::optional<std::uint64_t> log_position)>;
 
+using KeyTaker = std::function<void(std::size_t index, std::string_view key)>;
+
 // What sealed files hold of one shard, for a new base at one version.
 struct SealedShard {
   std::uint64_t replaced_bytes = 0;  // Of the files that the base would let go.
@@ -83,6 +85,9 @@ struct StateOptions {
   // Offers what the sealed files have, at a version, for ascending keys of one shard. It must be
   // set if any log has a horizon.
   std::function<Status(Version, std::span<const LoggedWrite>, const ValueOffer&)> find_sealed;
+  // Gives those keys of one shard that are cheap to find in sealed files, each at most once. The
+  // hashes ascend.
+  std::function<void(std::span<const Hash>, const KeyTaker&)> find_keys = [](auto, auto&) {};
 };
 
 enum class StackCheck : std::uint8_t {
@@ -142,6 +147,10 @@ class ShardHistory {
   using ChangeVisitor = std::function<void(Version, const Write&)>;
   virtual Result<std::vector<Subtree>> ReadChanges(Version first, std::size_t count,
                                                    const ChangeVisitor& visit) const = 0;
+  // The same for one more version at each call of the result. That holds `read_bytes` of the log,
+  // may outlive this object, and is of no use after an error.
+  using ChangeReader = std::function<Result<Subtree>(const ChangeVisitor&)>;
+  virtual ChangeReader FollowChanges(Version first, std::size_t read_bytes) const = 0;
 
   using BaseScan = tallyfold::BaseScan;
   virtual BaseScan ScanBase(const Prefix& prefix) const = 0;

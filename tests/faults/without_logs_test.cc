@@ -309,6 +309,31 @@ TEST(WithoutLogs, KeysThatPagesOmitSurviveSplitsDeletionsAndRecreation) {
   });
 }
 
+TEST(WithoutLogs, AnExportTakesOmittedKeysFromTablesOrElseFromTheLog) {
+  CrashRig::Run({.damages_files = true}, [](CrashRig& rig) {
+    const std::vector<std::string> keys = LongKeys(20);
+    Twins twins(rig, StateOf(std::span(keys).first(4)));
+    twins.Write(std::span(keys).first(16), "first");
+    twins.Write(std::span(keys).subspan(8, 2), std::nullopt);
+    ASSERT_OK(rig.engine().Compact());
+    twins.Write(std::span(keys).last(4), "second");
+    ASSERT_OK(rig.engine().Compact());
+    twins.Write(keys, "logged");
+    twins.Restart();
+    const auto keys_from_tables = [&] {
+      const auto newest = *rig.engine().ReadAt(rig.model().tip());
+      const std::uint64_t before = rig.engine().statistics().sealed.reads;
+      const Prefix shard = Prefix::Nth(kShard, kShardBits);
+      EXPECT_TRUE(*newest->Export(shard, SIZE_MAX) == rig.model().Export(rig.model().tip(), shard));
+      return rig.engine().statistics().sealed.reads - before;
+    };
+    EXPECT_EQ(keys_from_tables(), 16);
+    rig.disk().Inject(
+        {.operations = Operations::kRead, .path = ".sealed", .times = Fault::kForever});
+    EXPECT_EQ(keys_from_tables(), 0);
+  });
+}
+
 TEST(WithoutLogs, TheHorizonMovesUnderAReader) {
   CrashRig::Run({}, [](CrashRig& rig) {
     const std::vector<std::string> keys = LongKeys(6);
@@ -589,6 +614,24 @@ TEST(WithoutLogs, LostMarksAreSealedAgainWhileTheLogsLast) {
     rig.Settle();
     // The lost versions are now read as one piece, in which the shard empties.
     EXPECT_EQ(twins.Depths(), (std::vector{kNone, kShallow}));
+  });
+}
+
+TEST(WithoutLogs, APressedSealerGathersMarksAndLeavesMergesForLater) {
+  CrashRig::Run({.damages_files = true}, [](CrashRig& rig) {
+    const std::vector<std::string> keys = KeysOfShard(kShard, 1200);
+    Twins twins(rig, StateOf(keys));
+    rig.engine_options().memory_bytes = 32 << 20;
+    rig.engine_options().tuning.seal_interval_ms = 60'000;
+    twins.Restart();
+    for (std::size_t i = 0; i < 24; ++i) twins.Write({&keys[i % 2], 1}, Noise(100'000 + i));
+    rig.runtime().Sleep(std::chrono::seconds(5));
+    const auto count = [&](Kind kind) { return twins.Catalog().Series(kind, kShard).size(); };
+    EXPECT_GE(count(Kind::kTable), 3);
+    EXPECT_EQ(count(Kind::kMarks), 1);
+    rig.runtime().Sleep(std::chrono::seconds(15));
+    EXPECT_LE(count(Kind::kTable), 2);
+    twins.CompareWithoutLogs({keys.begin(), keys.begin() + 3});
   });
 }
 

@@ -16,12 +16,18 @@
 #include "engine/site.h"
 #include "sealed/current_catalog.h"
 #include "sealed/sealing.h"
+#include "sealed/state/tree_part.h"
 
 namespace tallyfold {
 
-// The sealer's share of the engine's memory.
+// The sealer's share of the engine's memory is a thirty-second. Keeping up with commits that run
+// flat out takes 80 MiB, so up to that it gets a quarter of what lies beyond 384 MiB, if that is
+// more.
 inline std::uint64_t SealingBytes(const EngineOptions& options) {
-  return std::min<std::uint64_t>(options.memory_bytes / 32, 256 << 20);
+  const std::uint64_t spare =
+      options.memory_bytes - std::min<std::uint64_t>(options.memory_bytes, 384 << 20);
+  return std::clamp<std::uint64_t>(options.memory_bytes / 32,
+                                   std::min<std::uint64_t>(spare / 4, 80 << 20), 256 << 20);
 }
 // What it works in, which a very small share would not suffice for.
 inline std::uint64_t SealerBytes(const EngineOptions& options) {
@@ -60,6 +66,8 @@ class SealedFiles {
 
   // Lets `read` open tables, and tells the sealer of any damage that it meets, which is kCorrupt.
   Status ReadTables(const std::function<Status(const sealed::TableOpener&)>& read);
+  // For StateOptions::find_keys.
+  void FindKeys(std::span<const Hash> key_hashes, const KeyTaker& take);
   // For StateOptions::find_sealed. Execution calls it, so it takes no turn.
   Status FindLogged(Version version, std::span<const LoggedWrite> writes, const ValueOffer& offer);
 
@@ -81,6 +89,8 @@ class SealedFiles {
   BlockingMutex& read_turns() { return read_turns_; }
   BlockingMutex& tree_turns() { return tree_turns_; }
   BlockingMutex& whole_shard_turn() { return whole_shard_turn_; }
+  // Several chunks lie under one mark, and each one's proof needs all that is under it hashed.
+  sealed::PartCache& exported_parts() { return exported_parts_; }
   // For sealed::RecordsCursor.
   BlockingMutex& large_piece_turn() { return large_piece_turn_; }
 
@@ -107,6 +117,9 @@ class SealedFiles {
   const Site& site_;
   sealed::Compressor compressor_;
   sealed::ListCache lists_{SealedReadBytes(site_.options) / 2};
+  // A sync takes the shards in turn, so it must hold more parts than there are shards.
+  sealed::PartCache exported_parts_{
+      std::min<std::size_t>(SealedReadBytes(site_.options) / 2, 8 << 20), kShardCount + 4};
   sealed::Workshop workshop_;
   sealed::CurrentCatalog catalog_{sealed::Catalog()};
   SealedScrubber scrubber_;
