@@ -389,6 +389,18 @@ TEST(Ranges, AWindowHasItsGapsFilledButNothingBelowItsOldestVersion) {
   });
 }
 
+TEST(Ranges, HistoryThatWasPrunedBeforeItWasSealedIsSetAside) {
+  WithRig([](Rig& rig) {
+    rig.node.options().retained_versions = 5;
+    ASSERT_OK(rig.node.Open());
+    ASSERT_OK(rig.Hold(0, 8));
+    ASSERT_TRUE(rig.Await([&] { return rig.engine().floor() == Version{4}; }));
+    ASSERT_OK(rig.Rejoin(8, 8));
+    ASSERT_OK(rig.Bridge());
+    rig.ExpectHolds({Span(4, 8)});
+  });
+}
+
 TEST(Ranges, AHostThatStopsEndsTheSealingAndNothingIsDiscarded) {
   WithRig([](Rig& rig) {
     rig.node.options().should_stop = [] { return true; };

@@ -9,6 +9,7 @@
 #include "engine/history/set_aside.h"
 #include "engine/repair/remake.h"
 #include "engine/sealing/sealed_ledger.h"
+#include "stores/paged/repair/refetch.h"
 
 namespace tallyfold {
 
@@ -16,6 +17,9 @@ using sealed::Kind;
 using sealed::ListedFile;
 
 namespace {
+
+// Parts are chosen to be far smaller.
+constexpr std::size_t kMostExportBytes = 256 << 20;
 
 bool HasStart(const sealed::Catalog& catalog, const OlderRange& range) {
   return ShardsWithNoStart(catalog, range).empty();
@@ -104,13 +108,25 @@ Status RangeKeeper::StandAlone() {
   TF_ASSIGN(const sealed::Boundary end, find_end());
   const sealed::Catalog catalog = Current();
   const Version point = Previous(sealed::FirstGap(catalog, floor).first);
+  StateRepair logs;
+  logs.fetch = [&](Version, const Prefix& part) -> Result<EntryList> {
+    TF_ASSIGN(const Gate::Pass pass, gate_.EnterAt(floor));
+    TF_ASSIGN(auto chunk, stores_.Watch(stores_.state().Export(floor, part, kMostExportBytes)));
+    if (!chunk) return Error(Code::kOverloaded, "a part of the state is too large to export");
+    return std::move(chunk->entries);
+  };
   const auto write = [&](std::size_t shard) -> Result<ListedFile> {
     const ShardHistory::BaseScan base =
         stores_.state().HistoryOf(shard)->ScanBase(Prefix::Nth(shard, kShardBits));
     if (base.version == floor)
       return sealed::WriteSnapshot(workshop_, shard, nullptr, base.next, end);
-    TF_ASSIGN(const sealed::StackFiles stack, StackBelow(catalog, shard, floor, base.version));
-    return sealed::WriteSnapshot(workshop_, stack, stack.snapshot == nullptr ? base.next : nullptr,
+    if (const auto stack = StackBelow(catalog, shard, floor, base.version); stack.ok()) {
+      return sealed::WriteSnapshot(workshop_, *stack,
+                                   stack->snapshot == nullptr ? base.next : nullptr, end);
+    }
+    // Pruning overtook the sealer, so only the logs lead from the base to the floor.
+    const auto place = paged::Place::Of(Prefix::Nth(shard, kShardBits).bits.top(), kShardBits);
+    return sealed::WriteSnapshot(workshop_, shard, nullptr, paged::FetchInOrder(place, floor, logs),
                                  end);
   };
   publisher_.ExpectDrafts();
