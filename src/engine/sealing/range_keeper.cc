@@ -197,7 +197,10 @@ Result<bool> RangeKeeper::AdoptThrough(const OlderRange& aside, Version last, co
   TF_ASSIGN(const auto records, workshop_.Open<sealed::Records>(*file));
   TF_ASSIGN(const auto shared,
             sealed::RecordsCursor(*records, &stores_.sealed().large_piece_turn()).Summarise(last));
-  const Status adopted = Adopt(aside, shared.end.header, anchor, path);
+  const Status adopted =
+      last == aside.last && HeaderHash(shared.end.header) != aside.last_header
+          ? Error(Code::kMismatch, "the records do not end with the marker's header")
+          : Adopt(aside, shared.end.header, anchor, path);
   if (adopted.code() != Code::kMismatch) TF_TRY(adopted);
   if (!adopted.ok()) differing_.emplace(aside.id, last);
   return adopted.ok();
