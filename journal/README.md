@@ -50,6 +50,8 @@ each design decision, with the options that lost and their figures. Both record 
 - [When a slow stub gives way](decisions/stub-handover.md)
 - [Stubs are known by key](decisions/stubs-by-key.md)
 - [Changing the validators while the ledger runs](decisions/changing-members.md)
+- [How operators, hosts and clients follow a change of validators](decisions/following-the-validators.md)
+- [High rates and bare quorums](decisions/high-rates-and-bare-quorums.md)
 - [Entering an epoch with the engine running](decisions/entering-an-epoch.md)
 - [A change of members in the ledger's data](decisions/members-in-the-data.md)
 - [Cards, reloads and guests](decisions/cards.md)
@@ -81,6 +83,10 @@ each design decision, with the options that lost and their figures. Both record 
 - [Pruning without old logs](decisions/pruning-without-logs.md)
 - [The cold tier](decisions/cold-tier.md)
 - [Older history as ranges of the catalog](decisions/ranges.md)
+- [What grows with a long history](decisions/long-history.md)
+- [Mending once the old logs are gone](decisions/mending-without-logs.md)
+- [Reading below the horizon](decisions/reading-below-the-horizon.md)
+- [Reading sealed versions without logs](decisions/reading-without-logs.md)
 - [Filling gaps by copying and proving](decisions/filler.md)
 - [Gaps that nothing proves](decisions/unproved-gaps.md)
 - [Restoring over data](decisions/restoring-over-data.md)
@@ -90,6 +96,7 @@ each design decision, with the options that lost and their figures. Both record 
 - [A front door that needs no socket meter](decisions/front-door.md)
 - [What the Python client checks, and how](decisions/client-verification.md)
 - [The Go client, and one table of scenarios](decisions/go-client.md)
+- [Signed batches in a client, and times in statements](decisions/signing-clients.md)
 - [Exact answers about ranges, and streams that cannot mislead](decisions/exact-answers.md)
 - [Whose payment it was](decisions/whose-payment.md)
 - [Proving that a payment did not run](decisions/proving-that-a-payment-did-not-run.md)

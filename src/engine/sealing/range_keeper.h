@@ -7,8 +7,7 @@
 //   StandAlone   snapshots at the floor, so that the live range's files can outlast its stores
 //   AddStart     such a snapshot from peers, where a discard could not write it
 //   Join         what was set aside, up to a version that is held with the same header, or up to
-//   its
-//                last if the bridge that it has kept leads to one
+//                its last if the bridge that it has kept leads to one
 //   Bridge       the same, up to its last version, which a proof shows to be an ancestor
 //   Drop         the retirement of files that no range in the marker needs
 //
