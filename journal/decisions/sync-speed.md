@@ -225,6 +225,10 @@ The state was only lightly aged: by a million uniform transfers, and then by eac
 
 I put the two that did not end down to the host, and did not confirm it. One quiet pair shows no gain, and none of these keys needed a table.
 
+A model's review looked for an endless stall, and found none. The 110 s was only how long the run waited. Chunks and the target outlast a failed attempt, a late source still gives one reader half its time,
+and a finished snapshot is followed by replay and not by another. In one run at 81 MB, all three nodes ran for 0.3 s between pauses of up to 5 s. The sync advanced at every look, kept its target, and served after 89 s.
+That does not show where the two large runs were. A follower that replays more slowly than the ledger commits never serves.
+
 The goal is missed by a factor of three. The sources read 22 GB, and the follower wrote 13.5 and read 11, all on one disk. That takes 57% of the 42 s, so this disk would allow 340 MB/s.
 The fetch ran at 340 MB/s, the read-back took 11 s, and replaying small blocks from a cold cache took 7 s. Building pages as chunks arrive would hide the second, and was not built.
 
