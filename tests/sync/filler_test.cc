@@ -369,7 +369,7 @@ TEST(Filler, RangesOutgrowTheirMemoryAndAreCutShortWhereTheLedgerGetsBusy) {
     LedgerShape shape{.accounts = 20, .versions = 20};
     shape.engine.tuning = {};
     ServingLedger ledger(runtime, shape);
-    for (int version = 0; version < 40; ++version) {
+    for (int version = 0; version < 80; ++version) {
       ByteList transactions;
       for (int i = 0; i < 20; ++i) {
         const std::string key = fmt::format("busy-{}", runtime.Random() % 50);
