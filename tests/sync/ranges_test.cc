@@ -426,6 +426,22 @@ TEST(Ranges, AnEarlierSnapshotDividesTheFilesAndTheRestGoesOnceItIsHeldAgain) {
   });
 }
 
+TEST(Ranges, WhatIsSetAsideStaysIfTheCopyThatIsHeldHasBeenLostUnnoticed) {
+  WithRig([](Rig& rig) {
+    rig.node.options().tuning.logged_versions = 0;
+    rig.node.options().scrub_bytes_per_second = 0;
+    ASSERT_OK(rig.node.Open());
+    ASSERT_OK(rig.Hold(0, 9));
+    ASSERT_OK(rig.Rejoin(5, 8));
+    ASSERT_TRUE(rig.Await([&] { return rig.engine().floor() == Version{0}; }));
+    ASSERT_OK(rig.engine().Compact());
+    rig.Remove(NameOf(rig.Catalog().Find(sealed::Kind::kRecords, 0, Version{7})->identity));
+    ASSERT_OK(rig.ledger->Feed(rig.engine(), Version{9}));
+    rig.node.runtime().Sleep(seconds(130));
+    EXPECT_EQ(rig.statistics().set_aside, Spans{Span(5, 9)});
+  });
+}
+
 TEST(Ranges, StoresThatCannotOpenLeaveTheirSealedFilesWhoseStartPeersSupply) {
   WithRig([](Rig& rig) {
     ASSERT_OK(rig.Hold(0, 4));

@@ -8,6 +8,7 @@
 #include "disk/files.h"
 #include "engine/history/set_aside.h"
 #include "engine/repair/remake.h"
+#include "engine/repair/sealed_scrub.h"
 #include "engine/sealing/sealed_ledger.h"
 #include "stores/paged/repair/refetch.h"
 
@@ -167,17 +168,41 @@ Result<bool> RangeKeeper::DropIfHeld(const OlderRange& aside) {
       !site_.lost_files.List().empty()) {
     return false;
   }
-  TF_ASSIGN(const Gate::Pass pass, gate_.Enter());
-  if (!pass->Holds(aside.last) || pass->FloorAt(aside.last) > aside.first) return false;
-  TF_ASSIGN(const VersionSummary own, SummaryAt(*pass, aside.last));
-  if (HeaderHash(own.header) != aside.last_header) {
-    differing_.emplace(aside.id, aside.last);
-    return false;
+  std::shared_ptr<const OverallMarker> held;
+  {
+    TF_ASSIGN(const Gate::Pass pass, gate_.Enter());
+    held = pass->marker;
+    if (!pass->Holds(aside.last) || pass->FloorAt(aside.last) > aside.first) return false;
+    TF_ASSIGN(const VersionSummary own, SummaryAt(*pass, aside.last));
+    if (HeaderHash(own.header) != aside.last_header) {
+      differing_.emplace(aside.id, aside.last);
+      return false;
+    }
   }
+  TF_ASSIGN(const bool is_whole, ReadBackCopyOf(aside, *held));
+  if (!is_whole) return false;
   TF_TRY(committer_.Amend([&](OverallMarker& marker) {
-    if (marker.older == pass->marker->older) std::erase(marker.set_aside, aside);
+    if (marker.older == held->older) std::erase(marker.set_aside, aside);
   }));
   return true;
+}
+
+// The state at those versions rests on earlier tables too (H6).
+Result<bool> RangeKeeper::ReadBackCopyOf(const OlderRange& aside, const OverallMarker& marker) {
+  const sealed::Catalog catalog = Current();
+  if (sealed::FirstGap(catalog, marker.floor).first <= aside.last) return false;
+  bool is_whole = true;
+  const auto read = [&]() -> Status {
+    for (const ListedFile& file : catalog.listed()) {
+      const sealed::Description& range = file.description;
+      const bool is_needed = range.last >= aside.first || FormOf(range.kind) == Kind::kTable;
+      if (!is_whole || !is_needed || file.is_set_aside || range.first > aside.last) continue;
+      TF_ASSIGN(is_whole, CheckSealedFile(site_, workshop_, file));
+    }
+    return {};
+  };
+  TF_TRY(run_(read));
+  return is_whole;
 }
 
 Result<bool> RangeKeeper::JoinOne(const OlderRange& aside) {

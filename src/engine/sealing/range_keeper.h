@@ -52,6 +52,8 @@ class RangeKeeper {
   Result<bool> AdoptThrough(const OlderRange& aside, Version last, const Header& anchor,
                             std::span<const Hash> path);
   Result<bool> DropIfHeld(const OlderRange& aside);
+  // Whether the files that are served hold all its versions whole.
+  Result<bool> ReadBackCopyOf(const OlderRange& aside, const OverallMarker& marker);
   // Serves the range from the start of the gap that `last` lies in or ends.
   Status Adopt(const OlderRange& aside, const Header& last, const Header& anchor,
                std::span<const Hash> path);

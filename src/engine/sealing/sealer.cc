@@ -357,6 +357,11 @@ Status Sealer::Seal() {
     pace_.PressUntil(soon);
   }
   if (is_much && !goal_) alone_until_ = soon;
+  // A duplicate that is set aside keeps its space until its versions are sealed again.
+  for (const OlderRange& aside : marker->set_aside) {
+    if (aside.last <= hurried_through_ || aside.last > marker->version()) continue;
+    goal_ = hurried_through_ = marker->version();
+  }
   if (is_much || goal_ || is_due) ChooseWorkers();
   if (is_much || is_due) {
     goal_ = marker->version();

@@ -133,6 +133,7 @@ class Sealer {
   std::optional<Version> goal_;         // Set while it works through what was committed by then.
   std::optional<Version> unsealable_;   // Sealing waits for the floor to pass it.
   std::atomic<bool> has_more_ = false;  // The next round need not wait.
+  Version hurried_through_ = stores_.opened_at().log_floor();
   Time scrub_at_;
   bool is_beside_work_ = false;  // It may be using the workers.
 
