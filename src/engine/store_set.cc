@@ -173,6 +173,7 @@ std::vector<StoreStatistics> StoreSet::Statistics() const {
 StoreSet::LogBytes StoreSet::MeasureLogs() const {
   LogBytes total;
   for (Store* store : stores_) {
+    if (store->commit_log() == nullptr) continue;
     total.written_bytes += store->commit_log()->flushed_position();
     total.kept_bytes += store->commit_log()->disk_bytes();
   }
