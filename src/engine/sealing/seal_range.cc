@@ -98,7 +98,9 @@ class RangeCopy {
       Batch read;
       TF_TRY(TryEach(workshop_.workers, 3, [&](std::size_t stage) {
         if (stage == 0) return Add(to_add);
-        if (stage == 1 && !to_check.versions.empty()) to_check.obstacle = Check(to_check);
+        // A check that failed may have left some shards' readers behind, even below the floor.
+        if (stage == 1 && !to_check.versions.empty() && to_add.obstacle.ok())
+          to_check.obstacle = Check(to_check);
         if (stage == 2 && reads && batch_bytes < memory_bytes_ / 4)
           read.obstacle = Read(last, read);
         return pace_.Yield();
