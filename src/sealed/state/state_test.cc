@@ -196,6 +196,32 @@ TEST_F(StateTest, ForgedMarksAreNeverListedOrBelieved) {
               Code::kCorrupt));
 }
 
+TEST_F(StateTest, WorkersProveEveryFileOfMarks) {
+  Populate(8);
+  List(*Seal(1, 8));
+  WorkerPool workers(*runtime, "sealer", 4);
+  Workshop shared = workshop;
+  shared.workers = &workers;
+  std::vector<Description> wanted;
+  std::vector<MarksPiece> pieces;
+  // The shard is empty before version 1, so its marks start at 2.
+  for (std::uint64_t number = 2; number <= 8; ++number) {
+    wanted.push_back(
+        DescribeMarks(kShard, model.header(Version{number - 1}), model.header(Version{number})));
+    pieces.push_back(MarksIn(model, kShard, number, number));
+  }
+  for (std::uint64_t forged = 1; forged <= 8; ++forged) {
+    const auto fill = [&](const Description& file, MarksWriter& writer) {
+      MarksPiece piece = pieces[Number(file.first) - 2];
+      if (Number(file.first) == forged) piece.marks[0].bytes[0] ^= 1;
+      return writer.Add(piece);
+    };
+    const auto files =
+        WriteMarks(shared, wanted, fill, Version{0}, RootsIn(workshop, catalog), 1 << 30);
+    EXPECT_EQ(files.status().code(), forged == 1 ? Code::kOk : Code::kCorrupt) << forged;
+  }
+}
+
 TEST_F(StateTest, ALeafThatIsClaimedForAnotherShardIsNotBelieved) {
   model.Apply({});
   List(*Seal(1, 1));
