@@ -42,7 +42,7 @@ The changes were timed in three rounds, each on another machine, and **not one a
 | 3 | 80 MiB for the sealer, where round 1 had 48 and the last release about 22 | Ranges of 330,000, and 6.9 to 5.4 µs at the same time for a read. By Zipf's law the smaller cache costs about 3% more reads |
 | 3 | A sealer that is neither pressed nor behind works alone | At the peak, while it seals, the p99 fell from 40 ms on 4.5 cores to 27 to 31 ms on 2.7, but for longer. Over 40 s it fell from 30 to 26 ms |
 
-The sealer is **pressed** while it has much to seal at least four times a minute. A stack of 48 tables, or 256 files of records or marks, merges by the usual rule even then.
+The sealer is **pressed** while it has much to seal at least four times a minute. A stack of 48 tables or [too many for the memory](../bugs/pressed-stacks-ignored-memory.md), or 256 files of records or marks, merges by the usual rule even then.
 
 ## The result
 

@@ -5,6 +5,7 @@
 #include "disk/files.h"
 #include "engine/marker.h"
 #include "engine/sealing/catalog_files.h"
+#include "engine/sealing/horizons.h"
 #include "faults/scenarios.h"
 #include "sealed/table/table.h"
 
@@ -19,6 +20,12 @@ constexpr std::uint32_t kSoon = 5'000;
 constexpr std::uint32_t kNever = UINT32_MAX;
 
 SealedStatistics SealedOf(CrashRig& rig) { return rig.engine().statistics().sealed; }
+
+std::string Noise(std::size_t bytes) {
+  std::string noise(bytes, 0);
+  std::ranges::generate(noise, std::mt19937(1));
+  return noise;
+}
 
 Step SealedAfter(std::size_t versions) {
   return [versions](CrashRig& rig) {
@@ -149,8 +156,7 @@ TEST(Sealing, OldValuesNeedNeitherPagesNorTheShardsLogs) {
 
 TEST(Sealing, AReadNeverHoldsItsNeighboursLargeValue) {
   constexpr std::size_t kLargeBytes = 100'000;
-  std::string noise(kLargeBytes, 0);
-  std::ranges::generate(noise, std::mt19937(1));
+  const std::string noise = Noise(kLargeBytes);
   const std::string key = "small";
   std::string neighbour = "large";
   while (ShardOf(ModelSha256(neighbour)) != ShardOf(ModelSha256(key)) ||
@@ -193,6 +199,47 @@ TEST(Sealing, ABacklogIsSealedInBoundedStepsWhileCommitsGoOn) {
     ASSERT_OK(rig.CommitBlocks(3));
     rig.disk().Release();
     ExpectWhollySealed(rig);
+  });
+}
+
+TEST(Sealing, LongLogsDoNotWaitForAnIntervalAfterAStart) {
+  CrashRig::Run({.sector_bytes = 4096}, [](CrashRig& rig) {
+    rig.engine_options().tuning = {};
+    rig.engine_options().memory_bytes = 1 << 30;
+    ASSERT_OK(rig.Boot());
+    Inject(rig, "fail op=create path=.sealed times=forever");
+    const std::string noise = Noise(2 << 20);
+    TestBlock block;
+    block.AddTransaction({}, noise);
+    while (SealedOf(rig).log_bytes < kLongLogsBytes) {
+      ASSERT_OK(rig.engine().Commit(*rig.engine().Prepare(block.Executed()), ""));
+    }
+    ASSERT_EQ(SealedOf(rig).point, std::nullopt);
+    rig.Stop();
+    ASSERT_OK(rig.Open());
+    const Time opened_at = rig.runtime().Now();
+    while (PathsWith(rig, ".sealed").empty()) rig.runtime().Sleep(1ms);
+    EXPECT_LT(rig.runtime().Now() - opened_at, 5s);
+  });
+}
+
+TEST(Sealing, APressedSealerKeepsAStackWithinItsMemory) {
+  CrashRig::Run({}, [](CrashRig& rig) {
+    rig.engine_options().tuning = {};
+    rig.engine_options().memory_bytes = 32 << 20;
+    ASSERT_OK(rig.Boot());
+    const std::string noise = Noise(200'000);
+    TestBlock block;
+    block.AddTransaction({{"key", noise}});
+    for (int i = 0; i < 40; ++i) ASSERT_OK(rig.Commit(block));
+    rig.runtime().Sleep(10s);
+    ASSERT_GT(SealedOf(rig).point, Version{30});
+    const auto files_of = [&](std::size_t shard) {
+      return PathsWith(rig, ".sealed", PathOf(ShardName(shard))).size();
+    };
+    // The other shard's tables are empty, so their merges still wait.
+    const std::size_t shard = ShardOf(ModelSha256("key"));
+    EXPECT_LT(files_of(shard), files_of(shard ^ 1));
   });
 }
 

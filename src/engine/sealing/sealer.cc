@@ -32,6 +32,7 @@ constexpr std::size_t kBacklogTables = 12;
 constexpr std::int64_t kPressingTimes = 4;
 constexpr std::uint64_t kPressedGrowth = 10;
 constexpr std::size_t kLongStackTables = 48;
+constexpr std::uint64_t kUsualStackBytes = 6 << 20;
 constexpr std::size_t kLongSeriesFiles = 256;
 constexpr std::uint64_t kRecordsBytesPerMarks = 40 << 20;
 
@@ -69,7 +70,9 @@ Sealer::Sealer(StoreSet& stores, Gate& gate, Committer& committer)
                   }),
       workshop_(stores.sealed().WorkshopOn(paced_disk_, &cold_disk_)),
       publisher_(stores, committer, workshop_),
-      seal_at_(site_.runtime.Now() + interval_),
+      // Long logs may be a backlog from before this start.
+      seal_at_(site_.runtime.Now() +
+               (stores.MeasureLogs().kept_bytes < kLongLogsBytes ? interval_ : Duration::zero())),
       logged_when_sealed_(LoggedBytes()),
       has_more_(stores.opened_at().catalog != Hash{}),
       scrub_at_(site_.runtime.Now() + kPauseBetweenScrubs),
@@ -270,7 +273,10 @@ bool Sealer::HasMuchToSeal() const {
 std::uint64_t Sealer::LeastGrowth(std::span<const ListedFile> series) {
   const bool is_stack = series.front().description.kind == Kind::kTable;
   const bool is_long = series.size() >= (is_stack ? kLongStackTables : kLongSeriesFiles);
-  return pace_.IsPressed() && !is_long ? kPressedGrowth : 1;
+  // A snapshot, a proof or a chunk reads all of a stack's tables at once.
+  const bool fits =
+      !is_stack || sealed::MergingBytes(series) <= std::max(memory_bytes_ / 2, kUsualStackBytes);
+  return pace_.IsPressed() && !is_long && fits ? kPressedGrowth : 1;
 }
 
 // One thread costs commits the least, so it works alone for as long as that keeps up.
