@@ -236,7 +236,10 @@ IsDeferred Healer::WhomToSpare(Time now) const {
       waited < LongestSparing(context_.timing) && commits &&
       Number(committer_.chain().base().version) + kWindowVersions < Number(certified_);
   if (!is_early && !is_behind) return {};
-  const bool gathers = voters + 2 < validators && (is_behind || !HaveAllTakenSeats());
+  // Answers from before the others had healed show too few voters, or none.
+  const std::size_t voting = std::max(voters, commits ? context_.genesis.quorum() : 0);
+  const bool gathers = voting + 2 < validators && (is_behind || !HaveAllTakenSeats());
+  if (commits && !gathers && voters == 0) return {};
   return [this, &first, votes, gathers](NodeId validator) {
     if (!rounds_->second()->empty() || voter_.term() >= second_ask_.raise_to) return false;
     const auto answer = first.find(validator);
