@@ -62,3 +62,5 @@ Do these gains survive real processors? Only separate machines can say what thre
 So, with 120 as before: is the p99 at 100,000 tx/s within 500 ms? And when 39 lose power at 80,000 and return, does the median stay under 500 ms while they are away, does the stub take one term, and is the p99 within 1 s?
 
 The last is in doubt. A request whose node dies silently is copied only after about a second, and in a run of 25 s up to 1.3% of all requests are such.
+
+The same machines can settle two things that no run of 120 has. Does 15,000 tx/s keep a p99 within 800 ms at 1% loss? And what does a7d4011 give with the same memory and the same clients?
