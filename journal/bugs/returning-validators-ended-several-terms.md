@@ -12,4 +12,6 @@
 
 **A wrong guess.** A later starter misses earlier seats, which seemed to bring in A12.3. But a healer announces its seat again whenever it adds anyone to its second round, so that fix was dropped.
 
+**What is left.** On [busy real hosts](../decisions/high-rates-and-bare-quorums.md#third-answers) a return still took three to five terms, against five before.
+
 **Tests.** `SharedTerm.*`.

@@ -124,7 +124,17 @@ That rule was in the runs below, but has not been run at 1%. The calls' lane, wh
 
 ## Second answers
 
-[The manual](../../docs/evidence/network-runs.md#120-validators-on-lossy-links) has all fifteen runs of 120, but for a warm-up of 5 s at 50,000 tx/s, whose p99 was 431. They were on other VMs than the first, and the first row had 1 GiB in place of 512 MiB.
+| 120 validators, shortly before af57902, the worst site | Median | p99 |
+|---|---|---|
+| 15,000 tx/s, on ten million accounts | 312; 309; 313 | 370; 344; 344 |
+| 70,000, on two million cached, as are the rest | 357; 349; 354 | 433; 434; 456 |
+| 100,000 | 388; 410; 416 | 529; 565; 571 |
+| 56,000, while 39 lose power for about 5 s | 620; 800; 533 | 2,727; 4,648; 1,587 |
+| 80,000, likewise, which fell to between 65,000 and 77,000 | 2,805; 2,415; 5,215 | 10,156; 8,230; 16,113 |
+
+All 39 served again within 23 s, and the checker found no violation in 17.6 million transactions.
+
+These are all fifteen runs of 120, but for a warm-up of 5 s at 50,000 tx/s, whose p99 was 431. They were on other VMs than the first, and the first row had 1 GiB in place of 512 MiB.
 After the first row they shared one ledger, in the order 100,000, 70,000, 80,000 and 56,000.
 
 At 100,000 tx/s the stub received 16 MB/s to order 16, and a validator used 2.1 cores. The goal of 500 ms is missed there by 30 to 70, and no rate between it and 70,000 was tried.
