@@ -275,3 +275,16 @@ the last run had none beside it. C's bad runs are the worse ones, so changing st
 
 The ordering stub sent 43 to 50 MB/s before compression, where its 11 copies are 23, with 5,500 to 15,000 reminders a run. So the lead is to have late validators
 fetch from each other, and to allow for the second hop before a reminder. That has not been tried.
+
+## Sick machines before 0.4.0, in summary
+
+These are of 15 validators of two cores at 15,000 tx/s, in two or three runs each.
+
+| Fault | Goal | Result |
+|---|---|---|
+| One of three sites is cut off for 150 s | Commits resume within 2 s | 1.2, 1.2 and **2.2 s** |
+| The stub's link is late or thin | Normal within 5 s | 3.5 s at one site, and **6 to 7 s** at three |
+| Both stubs' links allow only 4,900 tx/s | The link's rate | **3,700 to 4,200 tx/s, with pauses of up to 7.5 s** |
+| A distant follower fetches 8 million accounts over 1 Gbit/s | 70% of the link | **17 to 19%**, and **4%** while it catches up |
+| Three disks at one site are held to 500 operations a second | Twice the healthy p99 of 72 to 105 ms | 96 to 120 ms. With four, 92, **278 and 401 ms** |
+| Four validators at one site lose power, and start again | No pause in commits over 500 ms | 75, 118 and 149 ms |
