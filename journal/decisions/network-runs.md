@@ -203,7 +203,7 @@ power 4 s before the next load began, and ten disks were emptied 2 s before the 
 ## Ordinary links and sick machines
 
 Three networks of 15 validators ran side by side on their own machines, so each row's three figures are in the same order of machines.
-[The manual](../../docs/evidence/network-runs.md#ordinary-links-and-sick-machines) has the set-up. Build A is f64d90c, B is a draft of
+[The summary below](#sick-machines-before-040-in-summary) has the set-up. Build A is f64d90c, B is a draft of
 [the stub's handover](stub-handover.md), and C is the handover as it was committed. Times are in milliseconds. Faults began about 5 s into a run.
 
 | Run | Build | tx/s | Median | p99 | Longest wait | Longest pause |
