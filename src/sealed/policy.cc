@@ -130,10 +130,11 @@ Files Expired(Files series, Version floor, std::optional<Version> base) {
 
 std::uint64_t BytesFrom(const Catalog& catalog, Version version, Estimate estimate) {
   double bytes = 0;
-  for (const ListedFile& file : catalog.listed()) {
+  for (const ListedFile& file : catalog.files()) {
     const Description& range = file.description;
-    const bool is_state = file.range == kLiveRange && range.kind == Kind::kSnapshot &&
-                          &file == &catalog.Series(range.kind, range.shard).back();
+    const bool is_state =
+        range.kind == Kind::kSnapshot &&
+        (range.last <= version || &file == &catalog.Series(range.kind, range.shard).back());
     if ((estimate == Estimate::kLeast ? range.first : range.last) < version || is_state) continue;
     const auto count_from = [&](Version first) {
       return static_cast<double>(Number(range.last) - Number(first) + 1);

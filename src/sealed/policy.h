@@ -64,7 +64,8 @@ std::span<const ListedFile> Expired(std::span<const ListedFile> series, Version 
 // The files of an older range's part that no read of these versions can use.
 std::vector<ListedFile> Outside(const Catalog& part, Version first, Version last);
 
-// What the versions from this one on take. A shard's newest snapshot is state, and is left out.
+// What one part's versions from this one on take. A shard's newest snapshot is state, and is left
+// out, and so is the one that those versions start from.
 enum class Estimate : std::uint8_t {
   kLeast,  // A file that starts earlier counts as nothing.
   kEven,   // Its versions count as equal in size.

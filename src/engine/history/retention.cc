@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "engine/gate.h"
 #include "sealed/policy.h"
 
 namespace tallyfold {
@@ -43,13 +44,13 @@ Version Retention::FloorForSize(const OverallMarker& marker, std::uint64_t limit
   }
   measured_at_bytes_ = total_bytes;
   std::uint64_t low = Number(marker.oldest_kept());
-  if (const std::uint64_t held_bytes = HistoryBytesFrom(*catalog, marker.oldest_kept());
+  if (const std::uint64_t held_bytes = HistoryBytesFrom(marker, *catalog, marker.oldest_kept());
       held_bytes > limit_bytes) {
     const std::uint64_t kept_bytes =
         held_bytes - std::min(held_bytes - limit_bytes / 5 * 4, most_pruned_bytes);
     for (std::uint64_t high = Number(marker.version()); low < high;) {
       const std::uint64_t middle = low + (high - low) / 2;
-      if (HistoryBytesFrom(*catalog, Version{middle}) <= kept_bytes) {
+      if (HistoryBytesFrom(marker, *catalog, Version{middle}) <= kept_bytes) {
         high = middle;
       } else {
         low = middle + 1;
@@ -59,11 +60,16 @@ Version Retention::FloorForSize(const OverallMarker& marker, std::uint64_t limit
   return floor_for_size_ = std::max(floor_for_size_, Version{low});
 }
 
-// What cannot be measured counts as nothing, which errs towards keeping history.
-std::uint64_t Retention::HistoryBytesFrom(const sealed::Catalog& catalog, Version version) const {
+// Each version that is served counts once, and nothing that is set aside does, so a discard never
+// raises the floor. What cannot be measured counts as nothing, which errs towards keeping history.
+std::uint64_t Retention::HistoryBytesFrom(const OverallMarker& marker,
+                                          const sealed::Catalog& catalog, Version version) const {
   // Only a full disk is worth a guess.
-  std::uint64_t bytes = sealed::BytesFrom(
-      catalog, version, counts_logs_ ? sealed::Estimate::kEven : sealed::Estimate::kLeast);
+  const auto estimate = counts_logs_ ? sealed::Estimate::kEven : sealed::Estimate::kLeast;
+  std::uint64_t bytes = 0;
+  for (const Part& part : PartsOf(marker)) {
+    bytes += sealed::BytesFrom(catalog.Part(part.id), std::max(version, part.first), estimate);
+  }
   for (Store* store : stores_.stores()) {
     if (!counts_logs_ || store->commit_log() == nullptr) continue;
     if (const Result<std::uint64_t> logged = store->commit_log()->BytesFrom(version); logged.ok()) {

@@ -28,7 +28,8 @@ class Retention {
  private:
   Version FloorForSize(const OverallMarker& marker, std::uint64_t limit_bytes,
                        std::uint64_t most_pruned_bytes);
-  std::uint64_t HistoryBytesFrom(const sealed::Catalog& catalog, Version version) const;
+  std::uint64_t HistoryBytesFrom(const OverallMarker& marker, const sealed::Catalog& catalog,
+                                 Version version) const;
 
   StoreSet& stores_;
   std::uint64_t measured_at_bytes_ = 0;  // What all the files took when history was last measured.
