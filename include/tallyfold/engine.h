@@ -268,12 +268,13 @@ class RepairSource {
   virtual Version newest() const { return Version{0}; }
 };
 
-// What a discard sets aside, and so does not delete.
+// What a discard sets aside, and so does not delete. If anything but the named causes holds a
+// version back, the discard fails, names the versions, and deletes nothing.
 enum class Keeping : std::uint8_t {
   kOlderHistory,     // What lies below the engine's own floor.
-  kWhatCanBeSealed,  // Also the engine's own versions, but for any that damage or a full disk holds
-                     // back.
-  kEveryVersion,     // The same, but it discards nothing unless it can keep them all.
+  kWhatCanBeSealed,  // Also its own versions, but for any that damage or a full disk holds back.
+  kEveryVersion,     // Also its own versions, all of them.
+  kWhatIsWhole,      // Also its own versions, but for any that damage holds back.
 };
 
 class Engine {

@@ -259,8 +259,17 @@ Result<Catalog> Catalog::With(const CatalogChange& change) const {
       next.retired_.push_back(*file);
     }
   }
-  std::set<Identity> moved;
-  for (const ListedFile& file : change.moved) moved.insert(file.identity);
+  std::map<Identity, const ListedFile*> moved;
+  for (const ListedFile& file : change.moved) moved[file.identity] = &file;
+  // A retired file may yet have to stand in for its cover, so it stays in the same range.
+  for (ListedFile& file : next.retired_) {
+    const ListedFile* const cover = CoverOf(file);
+    const auto place = cover == nullptr ? moved.end() : moved.find(cover->identity);
+    if (place == moved.end()) continue;
+    file.range = place->second->range;
+    file.is_set_aside = place->second->is_set_aside;
+    if (file.range != kLiveRange) file.log_span = {};
+  }
   const auto is_moved = [&](const ListedFile& file) { return moved.contains(file.identity); };
   if (std::erase_if(next.listed_, is_moved) != change.moved.size()) {
     return refuse("moved a file that was not listed");

@@ -35,6 +35,7 @@ constexpr std::size_t kLongStackTables = 48;
 constexpr std::uint64_t kUsualStackBytes = 6 << 20;
 constexpr std::size_t kLongSeriesFiles = 256;
 constexpr std::uint64_t kRecordsBytesPerMarks = 40 << 20;
+constexpr std::size_t kLargestNotedCertificateBytes = 4 << 10;
 
 std::vector<std::span<const ListedFile>> AllSeries(const sealed::Catalog& catalog,
                                                    std::initializer_list<Kind> kinds) {
@@ -173,7 +174,14 @@ Status Sealer::SealToStandAlone() {
     const Status sealed = Exhaust({&Sealer::Seal, &Sealer::SealMarks});
     const Status floor_sealed = horizons_.SealFloor();
     TF_TRY(publisher_.Settle());
-    for (const Status& step : {sealed, floor_sealed, ranges_.StandAlone()}) TF_TRY(step);
+    const auto steps = {sealed, floor_sealed, ranges_.StandAlone()};
+    // A discard goes on after damage, which must therefore hide no other error.
+    for (const Status& step : steps) TF_TRY(IsSealedDamage(step) ? Status() : step);
+    for (const Status& step : steps) TF_TRY(step);
+    if (goal_) return Error(Code::kDiskFull, "the disk has no room to seal");
+    if (unsealable_ > marker->floor) {
+      return Error(Code::kMismatch, "the stores disagree on version {}", Number(*unsealable_));
+    }
     TF_TRY(horizons_.ReadBack(marker->log_floor(), marker->version()));
     if (stores_.damaged() || !site_.lost_files.List().empty()) {
       return Error(Code::kNotReady, "damage has yet to be mended");
@@ -392,6 +400,11 @@ Status Sealer::Seal() {
   TF_ASSIGN(SealedRange range, SealRange(gate_, OwnWorkshop(), pace_, gap.first,
                                          gap.last.value_or(marker->version()), range_bytes));
   const Version next = range.files.empty() ? gap.first : Next(range.files[0].description.last);
+  // A backup of these files needs a certificate, even if the stores and the marker are lost.
+  if (const std::string& certificate = marker->committed.certificate;
+      next > marker->version() && certificate.size() <= kLargestNotedCertificateBytes) {
+    range.files[0].certificate = certificate;
+  }
   // A file that was lost leaves a gap in its own series alone.
   std::erase_if(range.files, [&](const ListedFile& file) {
     return catalog.Find(file.description.kind, file.description.shard, gap.first) != nullptr;
@@ -531,6 +544,7 @@ Status Sealer::MergeIn(const Part& part) {
     if (!outputs[index]) continue;
     change.added.emplace_back(*outputs[index]).range = part.id;
     const std::span<const ListedFile> inputs = merges[index];
+    change.added.back().certificate = inputs.back().certificate;
     if (!inputs.front().log_span.empty() &&
         inputs.front().log_span.begin < inputs.back().log_span.end) {
       change.added.back().log_span = {inputs.front().log_span.begin, inputs.back().log_span.end};
