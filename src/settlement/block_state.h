@@ -4,10 +4,10 @@
 
 #include <cstdint>
 #include <deque>
+#include <map>
 #include <span>
 #include <string>
 #include <string_view>
-#include <unordered_map>
 #include <vector>
 
 #include "settlement/execution.h"
@@ -86,7 +86,7 @@ class BlockState {
   const BlockPlan& plan_;
   std::vector<Cell> cells_;
   std::deque<std::string> tails_{1};
-  std::unordered_map<std::string_view, Tail> tail_names_;
+  std::map<std::string_view, Tail> tail_names_;
   std::vector<std::string_view> puts_;
   bool is_tentative_ = false;
   std::vector<SlotCell> replaced_;  // Since Begin.

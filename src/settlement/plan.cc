@@ -1,7 +1,7 @@
 #include <algorithm>
 #include <array>
 #include <numeric>
-#include <unordered_set>
+#include <set>
 
 #include "base/check.h"
 #include "merkle/sha256.h"
@@ -32,7 +32,7 @@ struct HashedPart {
 // What a part leaves for the whole block to deal with.
 struct Deferred {
   std::vector<BlockPlan::CheckedCover> covers;
-  std::unordered_set<std::string_view> prefixes;  // Those whose owners may be asked.
+  std::set<std::string_view> prefixes;  // Those whose owners may be asked.
 };
 
 void AddKey(ByteList& keys, std::string_view prefix, std::string_view name) {
@@ -170,7 +170,7 @@ Result<BlockPlan> PlanBlock(BlockPointer block, const Header& earlier, WorkerPoo
     return Status();
   }));
 
-  std::unordered_set<std::string_view> prefixes;
+  std::set<std::string_view> prefixes;
   for (Deferred& found : deferred) {
     plan.covers.insert(plan.covers.end(), found.covers.begin(), found.covers.end());
     prefixes.merge(found.prefixes);

@@ -8,9 +8,9 @@
 // - Without a registrar nothing is owned, so opens, transfers and writes run as under rules 0.
 
 #include <cstdint>
+#include <map>
 #include <span>
 #include <string_view>
-#include <unordered_map>
 #include <vector>
 
 #include "settlement/block_state.h"
@@ -82,9 +82,9 @@ class Settler {
   const BlockPlan& plan_;
   BlockState& state_;
   const Rules rules_;
-  Slot time_ = 0;                                      // Only if some transaction needs rules.
-  std::unordered_map<std::string_view, Slot> owners_;  // By prefix.
-  std::span<const BlockPlan::CheckedCover> covers_;    // Those still to come.
+  Slot time_ = 0;                                    // Only if some transaction needs rules.
+  std::map<std::string_view, Slot> owners_;          // By prefix.
+  std::span<const BlockPlan::CheckedCover> covers_;  // Those still to come.
 
   // The good cover of the transaction in hand, if it has one.
   std::span<const OwnerKey> signers_;

@@ -1,7 +1,7 @@
 #include "stores/paged/history/history_reads.h"
 
 #include <algorithm>
-#include <unordered_map>
+#include <map>
 #include <vector>
 
 #include "base/check.h"
@@ -21,7 +21,7 @@ bool InFirstTier(const Place& place) { return place.depth == kShardBits + kTierL
 
 Status ScanForTiers(const Log& log, std::uint64_t bound, std::span<const Place> places,
                     const std::function<void(std::size_t, const Record&)>& visit) {
-  std::unordered_map<std::uint64_t, std::size_t> sought;
+  std::map<std::uint64_t, std::size_t> sought;
   for (std::size_t i = 0; i < places.size(); ++i) sought.emplace(OwnerOf(places[i]), i);
   std::size_t left = std::ranges::count_if(places, InFirstTier);
   const auto meet = [&](const Record& record) {

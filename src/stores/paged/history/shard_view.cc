@@ -21,7 +21,7 @@ constexpr std::size_t kScanReadGapBytes = 4 << 10;
 // Rewinding keeps a value up to this size, and leaves a longer one to be read again if it is
 // wanted.
 constexpr std::size_t kKeptValueBytes = 1024;
-constexpr std::size_t kMemoEntryBytes = 80;
+constexpr std::size_t kMemoEntryBytes = 96;
 
 Status WrongValue(const Shard& shard) {
   return Error(Code::kCorrupt, "{} holds a value that does not match its hash", shard.name())

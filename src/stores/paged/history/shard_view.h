@@ -11,12 +11,12 @@
 #include <cstdint>
 #include <deque>
 #include <functional>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <optional>
 #include <span>
 #include <string>
-#include <unordered_map>
 #include <vector>
 
 #include "stores/paged/format/entry.h"
@@ -37,7 +37,7 @@ class TierMemo {
  private:
   const std::size_t limit_;
   mutable std::mutex mutex_;
-  std::unordered_map<std::uint64_t, Subtree> known_;  // Guarded by mutex_. Never iterated.
+  std::map<std::uint64_t, Subtree> known_;  // Guarded by mutex_.
 };
 
 // For one thread. The entries that it returns point into memory that it owns.
