@@ -2,18 +2,40 @@
 
 #include <algorithm>
 #include <functional>
+#include <utility>
 #include <vector>
 
 namespace tallyfold::orderer {
+namespace {
+
+// A clock that is set back is followed after two rounds.
+constexpr Duration kRound = std::chrono::seconds(2);
+constexpr Duration kLongestCountedSilence = std::chrono::milliseconds(250);
+
+}  // namespace
+
+std::uint64_t QuorumClock::Reading::AdvancedTo(Time now) const {
+  return clock_ms + static_cast<std::uint64_t>((now - heard_at) / std::chrono::milliseconds(1));
+}
+
+void QuorumClock::Note(NodeId validator, std::uint64_t clock_ms, Time now) {
+  const Reading reading{clock_ms, now};
+  Reports& reports = reports_.try_emplace(validator, Reports{reading, reading, now}).first->second;
+  reports.round += std::min(now - std::exchange(reports.heard_at, now), kLongestCountedSilence);
+  if (reports.round >= kRound) {
+    reports = {.best = reading, .best_before = reports.best, .heard_at = now};
+  } else if (clock_ms > reports.best.AdvancedTo(now)) {
+    reports.best = reading;
+  }
+}
 
 std::uint64_t QuorumClock::NowMs(Time now) const {
-  if (readings_.size() < quorum_) return 0;
+  if (reports_.size() < quorum_) return 0;
   std::vector<Reading> latest;
-  latest.reserve(readings_.size());
-  for (const auto& [validator, reading] : readings_) {
-    const auto age_ms =
-        static_cast<std::uint64_t>((now - reading.heard_at) / std::chrono::milliseconds(1));
-    latest.push_back({reading.clock_ms + age_ms, reading.heard_at});
+  latest.reserve(reports_.size());
+  for (const auto& [validator, reports] : reports_) {
+    latest.push_back({std::max(reports.best.AdvancedTo(now), reports.best_before.AdvancedTo(now)),
+                      reports.heard_at});
   }
   std::ranges::sort(latest, std::greater(), &Reading::heard_at);
   latest.resize(quorum_);

@@ -11,13 +11,15 @@ namespace tallyfold::orderer {
 
 // The time for ticks: the median of the clocks of the quorum that reported last, each advanced by
 // the stub's monotonic clock. The stub's own wall clock plays no part. For one thread.
+//
+// A report may have waited for any time, on its way or while the stub was paused, so it shows only
+// that the clock is at least that far. A validator's time is therefore the latest that its recent
+// reports give. Reports age only while others arrive, so a silence makes it forget nothing.
 class QuorumClock {
  public:
   explicit QuorumClock(std::size_t quorum) : quorum_(quorum) {}
 
-  void Note(NodeId validator, std::uint64_t clock_ms, Time now) {
-    readings_[validator] = {clock_ms, now};
-  }
+  void Note(NodeId validator, std::uint64_t clock_ms, Time now);
   // Milliseconds since 1970. Until a quorum has reported it is 0, which raises no ledger's time.
   std::uint64_t NowMs(Time now) const;
 
@@ -25,10 +27,19 @@ class QuorumClock {
   struct Reading {
     std::uint64_t clock_ms = 0;
     Time heard_at;
+
+    std::uint64_t AdvancedTo(Time now) const;
+  };
+  // The readings that give the latest time, in the round of reports under way and in the last.
+  struct Reports {
+    Reading best;
+    Reading best_before;
+    Time heard_at;
+    Duration round{};
   };
 
   std::size_t quorum_;
-  std::map<NodeId, Reading> readings_;
+  std::map<NodeId, Reports> reports_;
 };
 
 }  // namespace tallyfold::orderer

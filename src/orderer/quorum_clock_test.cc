@@ -25,5 +25,24 @@ TEST(QuorumClock, TakesTheEarlierOfTwo) {
   EXPECT_EQ(clock.NowMs(At(0)), 1000U);
 }
 
+TEST(QuorumClock, IsNotSetBackByReportsThatWaited) {
+  for (const int pause_ms : {900, 1700, 60'000}) {
+    for (int paused_at = 0; paused_at < 6000; paused_at += 50) {
+      QuorumClock clock(1);
+      for (int ms = 0; ms <= paused_at; ms += 50) clock.Note(NodeId{0}, 5000 + ms, At(ms));
+      const int now = paused_at + pause_ms;
+      for (int sent = 1; sent < 40; ++sent) clock.Note(NodeId{0}, 5000 + paused_at + sent, At(now));
+      ASSERT_EQ(clock.NowMs(At(now)), 5000U + now) << paused_at;
+    }
+  }
+}
+
+TEST(QuorumClock, FollowsAClockThatIsSetBack) {
+  QuorumClock clock(1);
+  clock.Note(NodeId{0}, 9'000'000, At(0));
+  for (int ms = 100; ms <= 4000; ms += 100) clock.Note(NodeId{0}, 5000 + ms, At(ms));
+  EXPECT_EQ(clock.NowMs(At(4000)), 9000U);
+}
+
 }  // namespace
 }  // namespace tallyfold::orderer

@@ -1,0 +1,13 @@
+# A paused stub posted an expired hold
+
+**Found by** an independent model tester of the settlement rules.
+
+**How it showed.** After the stub was paused for 1.7 s, a `post` that was sent over a second after its hold's expiry was paid. Its version was stamped 1.4 s before the request.
+
+**Cause.** The stub took the clock in a ballot as true at the moment when it read the ballot. Ballots that had waited in its sockets set its time back by the pause.
+
+**Fix.** A report shows only that a clock is at least that far, so the stub takes the latest time that a validator's recent reports give. Reports age only while others arrive, so a pause of any length forgets nothing.
+
+**Test.** `QuorumClock.IsNotSetBackByReportsThatWaited` and `QuorumClock.FollowsAClockThatIsSetBack`.
+
+**Cost.** A clock that is set back counts as ahead for up to 4 s more, or for 16 of its reports if they come seldom.
