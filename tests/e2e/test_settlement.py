@@ -364,16 +364,14 @@ def test_an_export_opens_a_ledger_with_the_same_rules_only(banks, keys, make_clu
     new = Ledger(lambda **options: make_cluster(*RULES, **options))
     new.open_with(json.dumps({"account": "a", "balance": 0, "asset": "x" * 65}).encode())
     assert "limit of 64" in new.refusal(INVALID)
-    stray = {"id": "x", "from": "gone", "to": "B/eur"}
     stray_line = '{"hold":"x","from":"gone","to":"B/eur","amount":9,"expires":1}'
     new.open_with(f"{text}{stray_line}\n".encode())
+    assert 'lacks the account "gone"' in new.refusal(INVALID)
+    new.open_with(text.encode())
     new.start()
-    assert new.cluster.run("export").stdout.replace(stray_line + "\n", "") == text
-    ending = [[{"void": HOLD}, {"void": stray}]]
-    assert outcomes(new.cluster.submit(ending, "--client", "B/c", "--sign", keys["B"])) == [
-        "ok",
-        "missing",
-    ]
+    assert new.cluster.run("export").stdout == text
+    ending = [[{"void": HOLD}]]
+    assert outcomes(new.cluster.submit(ending, "--client", "B/c", "--sign", keys["B"])) == ["ok"]
     assert new.cluster.balance("A/eur") == 100
 
 

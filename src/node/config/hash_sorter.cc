@@ -17,6 +17,7 @@ namespace {
 constexpr std::size_t kDealBits = 8;
 constexpr std::size_t kHands = 1 << kDealBits;
 constexpr std::size_t kPieceBytes = 32 << 10;
+constexpr std::size_t kLeastFramingBytes = 6;  // The top of a hash, and two lengths.
 // Only a key that is repeated over and over makes a pile much larger than this.
 constexpr std::size_t kUsualPileBytes = 4 << 20;
 
@@ -70,24 +71,32 @@ Status HashSorter::Finish(WorkerPool& workers) {
 }
 
 Result<EntryList> HashSorter::Read(const Prefix& prefix) const {
-  TF_CHECK(prefix.length == piles_.bits);
   ByteList keys;
   ByteList values;
   std::size_t bytes = 0;
   std::size_t checked_bytes = kUsualPileBytes / 2;
-  const auto add = [&](std::string_view piece) -> Status {
-    for (Reader reader(piece); !reader.done();) {
-      reader.ReadFixed32();
-      keys.Add(reader.ReadBytes());
-      values.Add(reader.ReadBytes());
-    }
-    bytes += piece.size();
+  TF_TRY(Visit(prefix, [&](std::string_view key, std::string_view value) -> Status {
+    keys.Add(key);
+    values.Add(value);
+    bytes += kLeastFramingBytes + key.size() + value.size();
     if (bytes < 2 * checked_bytes) return {};
     checked_bytes = bytes;
     return Sorted(keys, values).status();
-  };
-  TF_TRY(ForEachPiece(piles_.each[prefix.bits.top() >> (64 - piles_.bits)], add));
+  }));
   return Sorted(keys, values);
+}
+
+Status HashSorter::Visit(const Prefix& prefix, const Visitor& visit) const {
+  TF_CHECK(prefix.length == piles_.bits);
+  const auto visit_all = [&](std::string_view piece) -> Status {
+    for (Reader reader(piece); !reader.done();) {
+      reader.ReadFixed32();
+      const std::string_view key = reader.ReadBytes();
+      TF_TRY(visit(key, reader.ReadBytes()));
+    }
+    return {};
+  };
+  return ForEachPiece(piles_.each[prefix.bits.top() >> (64 - piles_.bits)], visit_all);
 }
 
 // The entries belong to piles whose numbers differ only in their last eight bits. They are gathered

@@ -30,6 +30,9 @@ class HashSorter {
   Status Finish(WorkerPool& workers);
   // Any thread may then call this, for a prefix of the sorter's length. A repeated key is kInvalid.
   Result<EntryList> Read(const Prefix& prefix) const;
+  // Or this, which gives the entries in any order, and holds few at a time however many there are.
+  using Visitor = std::function<Status(std::string_view key, std::string_view value)>;
+  Status Visit(const Prefix& prefix, const Visitor& visit) const;
 
  private:
   // Holds the first 32 bits of each entry's hash, its key and its value.

@@ -153,8 +153,8 @@ Result<Genesis> Network::ToGenesis() const {
   return genesis;
 }
 
-Status Network::CheckOpeningState() const {
-  return opening_file ? opening_file->Check() : long_lists.Check(opening);
+Status Network::CheckOpeningState(OpeningFile::Holds holds) const {
+  return opening_file ? opening_file->Check(holds) : long_lists.Check(opening);
 }
 
 Result<Network> LoadNetwork(const Path& genesis, const Path& followers) {

@@ -46,7 +46,7 @@ struct Network {
   // Its validators are the founders.
   Result<Genesis> ToGenesis() const;
   // Finds the mistakes that reading the opening state would.
-  Status CheckOpeningState() const;
+  Status CheckOpeningState(OpeningFile::Holds holds = OpeningFile::Holds::kChecked) const;
 };
 
 // An empty `followers` means that there are none. Any cards in kCardsFile beside the genesis count.

@@ -12,6 +12,7 @@
 #include "base/check.h"
 #include "base/text.h"
 #include "merkle/sha256.h"
+#include "node/config/opening_holds.h"
 #include "settlement/prefix_pass.h"
 #include "settlement/state_lines.h"
 
@@ -111,8 +112,8 @@ void OpeningFile::SortIn(Path directory, std::uint64_t memory_bytes) {
 }
 
 GenesisState OpeningFile::AddTo(GenesisState rest) const {
-  const auto pass = std::make_shared<PrefixPass<HashSorter>>(
-      [file = *this] { return file.Sort(Repeats::kFoundByReads); });
+  const auto pass =
+      std::make_shared<PrefixPass<HashSorter>>([file = *this] { return file.Sort(); });
   const auto read = [pass, rest = std::move(rest)](const Prefix& prefix) -> Result<EntryList> {
     TF_ASSIGN(const std::shared_ptr<HashSorter> sorter, pass->For(prefix));
     TF_ASSIGN(EntryList listed, sorter->Read(prefix));
@@ -127,25 +128,35 @@ GenesisState OpeningFile::AddTo(GenesisState rest) const {
           }};
 }
 
-Status OpeningFile::Check() const {
-  return Sort(Repeats::kFoundNow).status().During(Describe(path_));
+Status OpeningFile::Check(Holds holds) const {
+  const auto check = [&]() -> Status {
+    TF_ASSIGN(const std::shared_ptr<HashSorter> sorter, Sort());
+    const std::unique_ptr<Runtime> runtime = NewRealRuntime();
+    WorkerPool workers(*runtime, "opening", threads_);
+    const std::size_t length = prefix_length();
+    OpeningHolds listed_holds(length, ScratchDirectory());
+    TF_TRY(workers.TryEach(std::size_t{1} << length, [&](std::size_t index) -> Status {
+      TF_ASSIGN(const EntryList entries, sorter->Read(Prefix::Nth(index, length)));
+      return holds == Holds::kChecked ? listed_holds.AddFrom(entries) : Status();
+    }));
+    return listed_holds.CheckAgainst(*sorter, workers);
+  };
+  return check().During(Describe(path_));
 }
 
-Result<std::shared_ptr<HashSorter>> OpeningFile::Sort(Repeats repeats) const {
-  // A node's data directory does not exist before its first start.
+// A node's data directory does not exist before its first start.
+Path OpeningFile::ScratchDirectory() const {
   Path directory = scratch_directory_;
   while (directory.has_relative_path() && !Exists(directory)) directory = directory.parent_path();
+  return directory;
+}
+
+Result<std::shared_ptr<HashSorter>> OpeningFile::Sort() const {
   const std::unique_ptr<Runtime> runtime = NewRealRuntime();
   WorkerPool workers(*runtime, "opening", threads_);
-  const std::size_t length = prefix_length();
-  auto sorter = std::make_shared<HashSorter>(length, directory);
+  auto sorter = std::make_shared<HashSorter>(prefix_length(), ScratchDirectory());
   TF_TRY(ReadInto(*sorter, workers));
   TF_TRY(sorter->Finish(workers));
-  if (repeats == Repeats::kFoundNow) {
-    TF_TRY(workers.TryEach(std::size_t{1} << length, [&](std::size_t index) {
-      return sorter->Read(Prefix::Nth(index, length)).status();
-    }));
-  }
   return sorter;
 }
 

@@ -26,12 +26,14 @@ class OpeningFile {
   // The file's keys beside those of `rest`, which has no key that a line can name, and takes
   // prefixes of any length. A mistake in the file is an error of a read.
   GenesisState AddTo(GenesisState rest) const;
-  // Finds any such mistake now.
-  Status Check() const;
+  // Finds any such mistake now. A ledger that was founded with an unsound hold keeps it, since it
+  // is under the roots, so reads never check those.
+  enum class Holds : std::uint8_t { kChecked, kTakenAsListed };
+  Status Check(Holds holds) const;
 
  private:
-  enum class Repeats : std::uint8_t { kFoundNow, kFoundByReads };
-  Result<std::shared_ptr<HashSorter>> Sort(Repeats repeats) const;
+  Path ScratchDirectory() const;
+  Result<std::shared_ptr<HashSorter>> Sort() const;
   Status ReadInto(HashSorter& sorter, WorkerPool& workers) const;
   std::size_t prefix_length() const;
 

@@ -1,0 +1,76 @@
+#include "node/config/opening_holds.h"
+
+#include <algorithm>
+#include <string_view>
+
+#include "base/check.h"
+#include "base/text.h"
+#include "merkle/sha256.h"
+#include "settlement/state_keys.h"
+
+namespace tallyfold {
+namespace {
+
+constexpr std::size_t kHoldsDealtAtOnce = 256;
+
+Status Unsound(const HoldName& hold, std::string_view why) {
+  return Error(Code::kInvalid,
+               "the hold {} from {} to {} {}: list both accounts in one asset, or delete the hold",
+               Quote(hold.id), Quote(hold.from), Quote(hold.to), why);
+}
+
+Result<std::string_view> AssetOf(std::string_view account, const HoldName& hold,
+                                 const EntryList& listed) {
+  const Hash hash = Sha256(AccountKey(account));
+  const auto found = std::ranges::lower_bound(listed.key_hashes, hash);
+  if (found == listed.key_hashes.end() || *found != hash) {
+    return Unsound(hold, "lacks the account " + Quote(account));
+  }
+  TF_ASSIGN(const AccountValue value,
+            DecodeAccount(listed.values[found - listed.key_hashes.begin()]));
+  return value.asset;
+}
+
+}  // namespace
+
+Status OpeningHolds::AddFrom(const EntryList& entries) {
+  EntryList holds;
+  for (std::size_t i = 0; i < entries.size(); ++i) {
+    if (!entries.keys[i].starts_with(kHoldPrefix)) continue;
+    TF_ASSIGN(const HoldName hold, DecodeHoldKey(entries.keys[i]));
+    holds.Add(Sha256(AccountKey(hold.from)), entries.keys[i], "");
+    has_any_ = true;
+  }
+  return by_payer_.Add(holds);
+}
+
+Status OpeningHolds::CheckAgainst(const HashSorter& state, WorkerPool& workers) {
+  if (!has_any_) return {};
+  const auto for_each_prefix = [&](HashSorter& holds, const auto& check) {
+    TF_TRY(holds.Finish(workers));
+    return workers.TryEach(std::size_t{1} << prefix_length_, [&](std::size_t index) -> Status {
+      const Prefix prefix = Prefix::Nth(index, prefix_length_);
+      TF_ASSIGN(const EntryList listed, state.Read(prefix));
+      return check(prefix, listed);
+    });
+  };
+  TF_TRY(for_each_prefix(by_payer_, [&](const Prefix& prefix, const EntryList& listed) {
+    EntryList holds;
+    TF_TRY(by_payer_.Visit(prefix, [&](std::string_view key, std::string_view) -> Status {
+      TF_ASSIGN(const HoldName hold, DecodeHoldKey(key));
+      TF_ASSIGN(const std::string_view asset, AssetOf(hold.from, hold, listed));
+      holds.Add(Sha256(AccountKey(hold.to)), key, asset);
+      return holds.size() < kHoldsDealtAtOnce ? Status() : by_payee_.Add(std::exchange(holds, {}));
+    }));
+    return by_payee_.Add(holds);
+  }));
+  return for_each_prefix(by_payee_, [&](const Prefix& prefix, const EntryList& listed) {
+    return by_payee_.Visit(prefix, [&](std::string_view key, std::string_view paid_in) -> Status {
+      TF_ASSIGN(const HoldName hold, DecodeHoldKey(key));
+      TF_ASSIGN(const std::string_view asset, AssetOf(hold.to, hold, listed));
+      return asset == paid_in ? Status() : Unsound(hold, "is between two assets");
+    });
+  });
+}
+
+}  // namespace tallyfold
