@@ -67,13 +67,16 @@ TEST(Originals, SoDoesANewOwner) {
   covered.transactions.Add(
       EncodeTransaction({Cover{1, 9000, {OwnerKey{}}, {OwnerSignature{}}}, std::nullopt}));
   covered.transactions.Append(OfferOf({Sender{"A/c", 1}}).transactions);
-  wire::Offer appointment;
-  appointment.transactions.Add(
-      EncodeTransaction({SetOwner{"A", {1, {OwnerKey{}}}}, Sender{"/r", 1}}));
-  Originals originals;
-  Add(originals, covered);
-  Add(originals, appointment);
-  EXPECT_EQ(originals.Find(covered), nullptr);
+  const SetOwner set_owner{"A", {1, {OwnerKey{}}}};
+  const StepGroup group{"", {{Transfer{"a", "b", 1}}, {set_owner}}};
+  for (const auto& operation : std::vector<Transaction::Operation>{set_owner, group}) {
+    wire::Offer appointment;
+    appointment.transactions.Add(EncodeTransaction({operation, Sender{"/r", 1}}));
+    Originals originals;
+    Add(originals, covered);
+    Add(originals, appointment);
+    EXPECT_EQ(originals.Find(covered), nullptr);
+  }
 }
 
 }  // namespace

@@ -213,8 +213,17 @@ std::optional<Sender> SenderOf(std::string_view bytes) {
 
 bool IsTick(std::string_view bytes) { return KindOf(bytes) == Tick::kKind; }
 bool IsCover(std::string_view bytes) { return KindOf(bytes) == Cover::kKind; }
-bool SetsOwner(std::string_view bytes) { return KindOf(bytes) == SetOwner::kKind; }
 bool NeedsRules(std::string_view bytes) { return KindOf(bytes) > ChangeMembers::kKind; }
+
+bool SetsOwner(std::string_view bytes) {
+  if (KindOf(bytes) != StepGroup::kKind) return KindOf(bytes) == SetOwner::kKind;
+  const Result<Transaction> group = DecodeTransaction(bytes);
+  return group.ok() &&
+         std::ranges::any_of(std::get<StepGroup>(group->operation).steps,
+                             [](const Transaction& step) {
+                               return std::holds_alternative<SetOwner>(step.operation);
+                             });
+}
 
 Status CheckPrefix(std::string_view prefix) {
   TF_TRY(CheckName("prefix", prefix));

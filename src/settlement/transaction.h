@@ -41,12 +41,13 @@ std::optional<Sender> SenderOf(std::string_view bytes);
 // These read only the first byte.
 bool IsTick(std::string_view bytes);
 bool IsCover(std::string_view bytes);
-bool SetsOwner(std::string_view bytes);
 // Whether a ledger without settlement rules refuses it.
 bool NeedsRules(std::string_view bytes);
 inline bool NeedsRules(const Transaction& transaction) {
   return transaction.operation.index() >= ChangeMembers::kKind;
 }
+// Itself, or by a step of its group.
+bool SetsOwner(std::string_view bytes);
 
 // Checks the limits, and that names and keys are UTF-8. Returns the bytes that count towards a
 // block's limit. Every transaction passes this before it is ordered.
