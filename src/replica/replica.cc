@@ -190,8 +190,10 @@ class ThreadedReplica final : public Replica {
   }
 
   Result<Acknowledgement> Submit(Submission submission, Duration timeout) override {
+    const Time deadline = DeadlineOf(timeout);
+    if (Refusal().ok()) TF_TRY(context_.rules.CatchUp(*this, submission.transactions, timeout));
     return Await<Result<Acknowledgement>>(context_.runtime, [&](SubmitCallback done) {
-      Submit(std::move(submission), timeout, std::move(done));
+      Submit(std::move(submission), deadline - context_.runtime.Now(), std::move(done));
     });
   }
 

@@ -54,4 +54,15 @@ Result<bool> RulesGate::Pass(const Replica& replica, const ByteList& transaction
   return look.has_rules;
 }
 
+Status RulesGate::CatchUp(Replica& replica, const ByteList& transactions, Duration timeout) {
+  if (CheckWithoutRules(transactions).ok() ||
+      Pass(replica, transactions).status().code() != Code::kInvalid) {
+    return {};
+  }
+  const Status fresh = replica.ReadFresh(timeout).status();
+  if (fresh.ok()) return {};
+  return Error(Code::kNotReady, "this node cannot tell whether the ledger has settlement rules: {}",
+               fresh.message());
+}
+
 }  // namespace tallyfold::replica

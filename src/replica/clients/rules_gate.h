@@ -13,6 +13,9 @@ class RulesGate {
  public:
   // Whether it has them. It fails if the transactions need them, and it has not.
   Result<bool> Pass(const Replica& replica, const ByteList& transactions);
+  // A node that is behind must not call a request invalid by rules that have changed since. So if
+  // Pass would, this waits for a fresh read, and fails with kNotReady if there is none in time.
+  Status CatchUp(Replica& replica, const ByteList& transactions, Duration timeout);
 
  private:
   // Rules change only with the validators, or when a new era gives versions up.
