@@ -9,6 +9,7 @@
 #include "base/check.h"
 #include "base/text.h"
 #include "base/wall_clock.h"
+#include "cli/client/signers.h"
 #include "node/host/console.h"
 #include "protocol/era.h"
 #include "rpc/messages.h"
@@ -37,6 +38,29 @@ bool Follows(std::string_view earlier, std::string_view later) {
 std::uint64_t BatchSize(std::string_view transaction) {
   return IsCover(transaction) ? std::get<Cover>(DecodeTransaction(transaction)->operation).count
                               : 0;
+}
+
+Status MayBeAConflict(const Status& pruned) {
+  return Error(Code::kPruned,
+               "{}. That may be a conflict. If an earlier run printed an outcome other than "
+               "conflict for it, give --resume-after with the number of the last such line that "
+               "it printed",
+               pruned.message());
+}
+
+Status FailureOfCover(v1::Outcome outcome, const Sender& first_unsigned) {
+  const auto because = [&](Code code, std::string_view reason) {
+    return Error(code, "sequence {} of {} is unsigned, since {}. Those with no line were not sent",
+                 first_unsigned.sequence, Quote(first_unsigned.client), reason);
+  };
+  switch (outcome) {
+    case v1::OUTCOME_UNAUTHORIZED:
+      return because(Code::kDenied, "the keys of --sign are no longer its owner's");
+    case v1::OUTCOME_OUT_OF_ORDER:
+      return because(Code::kInvalid, "the number before it is unused");
+    default:
+      return because(Code::kUnavailable, "its cover expired or was overtaken");
+  }
 }
 
 }  // namespace
@@ -97,15 +121,22 @@ std::uint64_t PaymentRun::CostOfSigning(std::string_view transaction) const {
 PaymentRun::Request PaymentRun::Sign(const ByteList& transactions) const {
   if (start_.signers.empty()) return {transactions, std::vector(transactions.size(), true)};
   Request request{.expires = std::max(WallClockMs(), ledger_time_ms_) + kCoverLifeMs};
+  ProvedLedger::UsedNumbers used = used_;  // Once the batches so far have run.
   for (std::size_t index = 0; index < transactions.size();) {
     const std::size_t covered_end = index + 1 + BatchSize(transactions[index]);
     const bool has_cover = IsCover(transactions[index]);
+    const Sender first = NumberOf(transactions[index + (has_cover ? 1 : 0)]);
+    std::uint64_t& last = used[std::string(first.client)];
+    // A cover is good only from the client's next number, so repeated lines get one of their own.
+    const auto goes_on = [&] {
+      return index < transactions.size() && Follows(transactions[index - 1], transactions[index]) &&
+             NumberOf(transactions[index]).sequence != last + 1;
+    };
     ByteList batch;
     do {
       batch.Add(transactions[index++]);
-    } while (has_cover ? index < covered_end
-                       : index < transactions.size() &&
-                             Follows(transactions[index - 1], transactions[index]));
+    } while (has_cover ? index < covered_end : goes_on());
+    if (first.sequence == last + 1) last = NumberOf(transactions[index - 1]).sequence;
     if (!has_cover) request.has_line.push_back(false);
     request.transactions.Append(
         has_cover ? batch : WithCover(start_.ledger, batch, request.expires, start_.signers));
@@ -121,15 +152,33 @@ Status PaymentRun::Finish() {
   Status status;
   for (std::size_t index = 0; index < transactions.size() && status.ok();) {
     if (used[index]) {
-      status = Recall(transactions[index++]);
+      status = IsCover(transactions[index]) ? RecallCover() : Recall(transactions[index]);
+      ++index;
       continue;
     }
+    // The lines before one that cannot be signed go first, since they may set its owner.
     ByteList fresh;
-    while (index < transactions.size() && !used[index]) fresh.Add(transactions[index++]);
-    status = SendNumbered(fresh);
+    while (index < transactions.size() && !used[index]) {
+      status = CheckCanSign(transactions[index]);
+      if (!status.ok()) break;
+      const std::size_t end = index + 1 + BatchSize(transactions[index]);
+      while (index < end) fresh.Add(transactions[index++]);
+    }
+    if (!fresh.empty()) status = SendNumbered(fresh);
   }
   TF_TRY(Print());
   return status;
+}
+
+Status PaymentRun::CheckCanSign(std::string_view transaction) {
+  if (start_.signers.empty() || IsCover(transaction)) return {};
+  const std::string_view client = NumberOf(transaction).client;
+  const std::optional<std::string_view> prefix = PrefixOfName(client);
+  if (prefix && signable_.contains(*prefix)) return {};
+  TF_TRY(CheckSigners(ledger_, client, start_.signers)
+             .During(fmt::format("nothing was sent from transaction {} on", tally_.printed + 1)));
+  if (prefix) signable_.emplace(*prefix);
+  return {};
 }
 
 Result<std::vector<bool>> PaymentRun::AreUsed(const ByteList& transactions) {
@@ -147,7 +196,13 @@ Result<std::vector<bool>> PaymentRun::AreUsed(const ByteList& transactions) {
   std::vector<bool> used(transactions.size());
   for (std::size_t index = 0; index < used.size(); ++index) {
     used[index] = IsUsed(transactions[index]);
-    index += BatchSize(transactions[index]);
+    if (!IsCover(transactions[index])) continue;
+    // No node can answer for a batch that it has pruned.
+    const std::string_view first = transactions[index + 1];
+    used[index] =
+        IsUsed(first) && (tally_.printed + index + 1 < start_.resume_after ||
+                          ledger_.UseOf(NumberOf(first)).status().code() == Code::kPruned);
+    if (!used[index]) index += BatchSize(transactions[index]);
   }
   return used;
 }
@@ -155,6 +210,17 @@ Result<std::vector<bool>> PaymentRun::AreUsed(const ByteList& transactions) {
 bool PaymentRun::IsUsed(std::string_view transaction) const {
   const Sender sender = NumberOf(transaction);
   return sender.sequence > 0 && sender.sequence <= used_.find(sender.client)->second;
+}
+
+Status PaymentRun::RecallCover() {
+  const std::uint64_t first_line = tally_.printed + 2;  // Of its batch.
+  if (first_line > start_.resume_after) {
+    return MayBeAConflict(Error(
+        Code::kPruned, "transaction {} has a number that was already used, and no node shows where",
+        first_line));
+  }
+  ReportWithoutOutcome(/*is_own=*/false);
+  return {};
 }
 
 Status PaymentRun::Recall(std::string_view transaction) {
@@ -180,13 +246,7 @@ Status PaymentRun::Recall(std::string_view transaction) {
   Status error =
       use.status().During(fmt::format("transaction {} has a number that was already used", line));
   if (error.code() != Code::kPruned) return error;
-  if (!is_own && line > start_.resume_after) {
-    return Error(Code::kPruned,
-                 "{}. That may be a conflict. If an earlier run printed an outcome other than "
-                 "conflict for it, give --resume-after with the number of the last such line that "
-                 "it printed",
-                 error.message());
-  }
+  if (!is_own && line > start_.resume_after) return MayBeAConflict(error);
   if (is_own) {
     TF_ASSIGN(first_held_, ledger_.FirstHeld(sender, used()));
   }
@@ -229,7 +289,21 @@ Status PaymentRun::SendNumbered(const ByteList& lines) {
         is_repeat || had_run[index] || receipt.origin() == v1::Receipt::ORIGIN_OTHER_REQUEST;
     Report(checked, OutcomeName(checked.outcome), is_earlier && !LeftItsNumber(receipt));
   }
-  return conflict;
+  TF_TRY(conflict);
+  return CheckOwnCovers(request, reply);
+}
+
+Status PaymentRun::CheckOwnCovers(const Request& request, const v1::SubmitReply& reply) const {
+  for (int cover = 0; cover < reply.receipts_size(); ++cover) {
+    if (request.has_line[cover]) continue;
+    const std::size_t last = cover + BatchSize(request.transactions[cover]);
+    for (std::size_t index = cover + 1; index <= last; ++index) {
+      const std::string_view transaction = request.transactions[index];
+      if (!LeftItsNumber(reply.receipts(static_cast<int>(index))) || IsUsed(transaction)) continue;
+      return FailureOfCover(reply.receipts(cover).outcome(), NumberOf(transaction));
+    }
+  }
+  return {};
 }
 
 // An outage may outlast the covers, or this machine's clock may be behind the ledger's.

@@ -8,14 +8,18 @@
 // - Nor after a line whose own number is used and pruned, which may be a conflict, unless the
 //   caller says that an earlier run got past it.
 // - Nothing is sent after a line could not be printed.
-// - A cover of the file's goes with its whole batch, even if that has run. One that the run makes
-//   itself has no line.
+// - A cover of the file's goes with its whole batch, even if that has run, unless it is pruned or
+//   vouched for.
+// - A cover that the run makes has no line. None is made for a client that the keys cannot sign
+// for,
+//   and nothing is sent after one that left a line unsigned.
 // - One request is in flight at a time, so an error speaks for all that has not been printed.
 
 #include <chrono>
 #include <cstddef>
 #include <cstdint>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -64,6 +68,8 @@ class PaymentRun {
  private:
   Result<std::vector<bool>> AreUsed(const ByteList& transactions);
   Status Recall(std::string_view transaction);
+  Status RecallCover();
+  Status CheckCanSign(std::string_view transaction);
   // What is sent, and which of those have lines.
   struct Request {
     ByteList transactions;
@@ -74,6 +80,7 @@ class PaymentRun {
   std::uint64_t CostOfSigning(std::string_view transaction) const;
   bool IsUsed(std::string_view transaction) const;
   Status SendNumbered(const ByteList& lines);
+  Status CheckOwnCovers(const Request& request, const v1::SubmitReply& reply) const;
   Result<v1::SubmitReply> SendRenewing(const ByteList& lines, Request& request);
   Result<v1::SubmitReply> Send(const ByteList& transactions, bool as_block);
   Status LearnEra();
@@ -96,8 +103,9 @@ class PaymentRun {
   std::string lines_;             // Reported, and not yet printed.
   Tally tally_;
 
-  std::optional<Version> cover_expired_at_;  // By a checked reply to the request in hand.
-  std::uint64_t ledger_time_ms_ = 0;         // When a cover of the run last expired.
+  std::set<std::string, std::less<>> signable_;  // Prefixes whose owners the keys have met.
+  std::optional<Version> cover_expired_at_;      // By a checked reply to the request in hand.
+  std::uint64_t ledger_time_ms_ = 0;             // When a cover of the run last expired.
 };
 
 }  // namespace tallyfold

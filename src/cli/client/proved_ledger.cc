@@ -3,12 +3,15 @@
 #include <algorithm>
 #include <mutex>
 #include <ranges>
+#include <set>
 #include <thread>
 #include <utility>
 
 #include "base/check.h"
 #include "merkle/ledger_leaves.h"
+#include "protocol/era.h"
 #include "rpc/messages.h"
+#include "rpc/submission.h"
 #include "tallyfold/v1/ledger.grpc.pb.h"
 
 namespace tallyfold {
@@ -44,6 +47,11 @@ v1::GetBatchRequest ProofRequest(Version version, const v1::Key& key) {
   return request;
 }
 
+// A later era may have given up the higher versions of an earlier one.
+auto Recency(const v1::GetBatchReply& reply) {
+  return std::pair(EraOf(Term{reply.confirmation().certificate().term()}), reply.version());
+}
+
 // How many receipts from `first` on name consecutive places.
 std::uint32_t RunLength(const v1::SubmitReply& reply, int first) {
   int end = first + 1;
@@ -60,16 +68,21 @@ std::uint32_t RunLength(const v1::SubmitReply& reply, int first) {
 Status CheckUnsigned(std::string_view cover, const v1::SubmitReply& reply, int index) {
   TF_ASSIGN(const Transaction decoded, DecodeTransaction(cover));
   const auto count = static_cast<int>(std::get<Cover>(decoded.operation).count);
-  // Once the first number is used, no copy of the cover can be good again. If one was, all ran.
-  const bool could_run = reply.receipts(index + 1).outcome() == v1::OUTCOME_UNSIGNED;
-  if (!could_run || std::cmp_greater(RunLength(reply, index), count)) return {};
-  return FalseReceipt(reply.receipts(index + 1));
+  const v1::Receipt& place = reply.receipts(index);
+  for (int offset = 1; offset <= count; ++offset) {
+    const v1::Receipt& claimed = reply.receipts(index + offset);
+    const bool in_place =
+        claimed.version() == place.version() && claimed.index() == place.index() + offset;
+    if (claimed.outcome() == v1::OUTCOME_UNSIGNED && !in_place) return FalseReceipt(claimed);
+  }
+  return {};
 }
 
 }  // namespace
 
 ProvedLedger::ProvedLedger(Genesis genesis, const ClientOptions& all, ClientOptions trusted)
-    : verifier_(std::move(genesis), all.book),
+    : book_(all.book),
+      verifier_(std::move(genesis), all.book),
       sequences_(std::move(trusted)),
       receipts_(all),
       leaves_(all),
@@ -78,10 +91,28 @@ ProvedLedger::ProvedLedger(Genesis genesis, const ClientOptions& all, ClientOpti
 
 Result<ProvedLedger::Sequences> ProvedLedger::LastSequences(
     std::span<const std::string_view> clients) {
+  return ReadInParts(clients, /*seconded=*/false);
+}
+
+Result<ProvedLedger::Sequences> ProvedLedger::SecondedSequences(
+    std::span<const std::string_view> clients) {
+  return ReadInParts(clients, /*seconded=*/true);
+}
+
+Status ProvedLedger::JudgeNewest(std::span<const std::string_view> clients,
+                                 const std::function<Status(const Sequences&)>& judge) {
+  TF_ASSIGN(const Sequences first, LastSequences(clients));
+  if (judge(first).ok()) return {};
+  TF_ASSIGN(const Sequences seconded, SecondedSequences(clients));
+  return judge(seconded);
+}
+
+Result<ProvedLedger::Sequences> ProvedLedger::ReadInParts(std::span<const std::string_view> clients,
+                                                          bool seconded) {
   Sequences sequences;
   for (;;) {
     const std::span part = clients.first(std::min(clients.size(), clients_per_read_));
-    const Status status = ReadSequences(part, sequences);
+    const Status status = ReadSequences(part, seconded, sequences);
     if (status.code() == Code::kDenied && !std::exchange(denied_by_trusted_, true)) continue;
     // A proof of absence may hold two large records, and a reply is limited.
     if (status.code() == Code::kInvalid && part.size() > 1) {
@@ -94,29 +125,38 @@ Result<ProvedLedger::Sequences> ProvedLedger::LastSequences(
   }
 }
 
-Status ProvedLedger::ReadSequences(std::span<const std::string_view> clients,
+Status ProvedLedger::ReadSequences(std::span<const std::string_view> clients, bool seconded,
                                    Sequences& sequences) {
   v1::GetBatchRequest request;
   request.set_prove(true);
   for (const std::string_view client : clients)
     request.add_keys()->mutable_client()->assign(client);
+  const auto needs_proof = [&](const v1::GetBatchReply& reply) {
+    const auto is_used = [](const v1::Entry& entry) { return entry.sequence() > 0; };
+    return !spares_opening_ || seconded || book_->epoch() > Epoch{0} || reply.version() > 0 ||
+           reply.entries_size() != request.keys_size() ||
+           std::ranges::any_of(reply.entries(), is_used);
+  };
   const auto check = [&](const v1::GetBatchReply& reply) {
     if (Version{reply.version()} < acknowledged_) {
       return Error(Code::kUnavailable, "a fresh read got the old version {}", reply.version());
     }
-    // A proof of version 0 costs hashing the opening state. A number that is falsely called free
-    // needs none, since the ledger runs nothing under a used one.
-    const auto is_free = [](const v1::Entry& entry) { return entry.sequence() == 0; };
-    const bool needs_no_proof = reply.version() == 0 &&
-                                reply.entries_size() == request.keys_size() &&
-                                std::ranges::all_of(reply.entries(), is_free);
-    return needs_no_proof ? Status() : verifier_.Check(request, reply);
+    return needs_proof(reply) ? verifier_.Check(request, reply) : Status();
   };
   Client& nodes = denied_by_trusted_ ? entries_ : sequences_;
-  TF_ASSIGN(const v1::GetBatchReply reply, nodes.Call(&Ledger::GetBatch, request, check));
+  TF_ASSIGN(v1::GetBatchReply reply, nodes.Call(&Ledger::GetBatch, request, check));
+  if (seconded) {
+    const std::string heard = nodes.current_node().name;
+    Result<v1::GetBatchReply> second = nodes.CallAnother(&Ledger::GetBatch, request, check, heard);
+    if (!second.ok() && second.status().code() != Code::kDenied) {
+      return Error(Code::kUnavailable, "only {} says that version {} is the newest: {}", heard,
+                   reply.version(), second.status().message());
+    }
+    if (second.ok() && Recency(*second) > Recency(reply)) reply = *std::move(second);
+  }
   sequences.version = Version{reply.version()};
   sequences.header_hash.reset();
-  if (reply.version() > 0) {
+  if (needs_proof(reply)) {
     TF_ASSIGN(const Header header, FromMessage(reply.confirmation().header()));
     sequences.header_hash = HeaderHash(header);
   }
@@ -146,7 +186,12 @@ Result<ProvedLedger::Recorded> ProvedLedger::UseOf(const Sender& sender) {
     TF_ASSIGN(found, At(Version{receipt.version()}, receipt.index(), count));
     return Uses(found, sender) ? Status() : FalseReceipt(receipt);
   };
-  TF_TRY(receipts_.Call(&Ledger::GetReceipt, request, check).status());
+  const Status status = receipts_.Call(&Ledger::GetReceipt, request, check).status();
+  // The number is proved used, so a node that finds no use of it shows only that it holds none.
+  if (status.code() == Code::kNotFound) {
+    return Error(Code::kPruned, "sequence {} was used, and no node shows where", sender.sequence);
+  }
+  TF_TRY(status);
   cursor_ = found.receipt.index - page_request_.first_index() + 1;
   return found;
 }
@@ -270,33 +315,37 @@ Status ProvedLedger::CheckNumberedReply(const ByteList& transactions, UsedNumber
     const std::string client(sender.client);
     std::uint64_t& last = shown.try_emplace(client, used[client]).first->second;
     TF_TRY(CheckNumbered(transactions[index], claimed, last));
-    if (claimed.outcome() != v1::OUTCOME_OUT_OF_ORDER && claimed.outcome() != v1::OUTCOME_UNSIGNED)
-      last = std::max(last, sender.sequence);
+    if (!LeftItsNumber(claimed)) last = std::max(last, sender.sequence);
     newest = std::max(newest, Version{claimed.version()});
   }
+  acknowledged_ = newest;
   TF_TRY(CheckStillUnused(transactions, reply));
   for (const auto& [client, last] : shown) used[client] = last;
-  acknowledged_ = newest;
   return {};
 }
 
-// A true record of `unsigned` must not hide a signed copy that ran.
+// A true record of `unsigned` or `out_of_order` must not hide a copy that ran.
 Status ProvedLedger::CheckStillUnused(const ByteList& transactions, const v1::SubmitReply& reply) {
-  std::map<std::string_view, std::uint64_t> lowest;
+  std::set<std::pair<std::string_view, std::uint64_t>> left;
   for (int index = 0; index < reply.receipts_size(); ++index) {
-    if (reply.receipts(index).outcome() == v1::OUTCOME_UNSIGNED) {
-      const Sender sender = SenderOf(transactions[index]).value_or(Sender{});
-      std::uint64_t& known = lowest.try_emplace(sender.client, sender.sequence).first->second;
-      known = std::min(known, sender.sequence);
+    const std::optional<Sender> sender = SenderOf(transactions[index]);
+    if (!sender) continue;
+    if (LeftItsNumber(reply.receipts(index))) {
+      left.emplace(sender->client, sender->sequence);
+    } else {
+      left.erase({sender->client, sender->sequence});  // This later line tells what used it.
     }
   }
-  if (lowest.empty()) return {};
+  if (left.empty()) return {};
+  std::map<std::string_view, std::uint64_t> lowest;
+  for (const auto& [client, sequence] : left) lowest.try_emplace(client, sequence);
   const auto names = std::views::keys(lowest);
-  TF_ASSIGN(const Sequences fresh, LastSequences(std::vector(names.begin(), names.end())));
+  TF_ASSIGN(const Sequences fresh, SecondedSequences(std::vector(names.begin(), names.end())));
   auto last = fresh.last.begin();
   for (const auto& [client, sequence] : lowest) {
     if (sequence > *last++) continue;
-    return Error(Code::kUnavailable, "sequence {} has been used, and is called unsigned", sequence);
+    return Error(Code::kUnavailable, "sequence {} has been used, and is said not to have run",
+                 sequence);
   }
   return {};
 }

@@ -26,11 +26,20 @@ class ProvedLedger {
 
   struct Sequences {
     Version version{};
-    std::optional<Hash> header_hash;  // Of that version. Version 0's is not proved.
+    std::optional<Hash> header_hash;  // Of that version, if it is proved.
     std::vector<std::uint64_t> last;  // For each client. Zero if it has used none.
   };
   // A fresh read.
   Result<Sequences> LastSequences(std::span<const std::string_view> clients);
+  // The newer of two nodes' fresh reads, unless only one node lists this client. A false node can
+  // prove an old version, so this is for concluding that something has not happened.
+  Result<Sequences> SecondedSequences(std::span<const std::string_view> clients);
+  // Gives what `judge` says of a fresh read. It refuses only by a seconded one.
+  Status JudgeNewest(std::span<const std::string_view> clients,
+                     const std::function<Status(const Sequences&)>& judge);
+  // A proof of version 0 costs hashing the opening state. A submitter needs none that a number is
+  // free there, since the ledger runs nothing under a used one.
+  void SpareProofOfOpening() { spares_opening_ = true; }
 
   struct Recorded {
     Receipt receipt;
@@ -70,7 +79,9 @@ class ProvedLedger {
   Result<Recorded> At(Version version, std::uint32_t index, std::uint32_t count);
   Result<Recorded> InPage(std::size_t offset) const;
   Status Fetch(Version version, std::uint32_t first_index, std::uint32_t count);
-  Status ReadSequences(std::span<const std::string_view> clients, Sequences& sequences);
+  Result<Sequences> ReadInParts(std::span<const std::string_view> clients, bool seconded);
+  Status ReadSequences(std::span<const std::string_view> clients, bool seconded,
+                       Sequences& sequences);
   // Prepares to ask that node for the records of these transactions.
   void TurnTo(std::size_t node, const ByteList& transactions);
   Status CheckRecords(const ByteList& transactions, bool as_block, const v1::SubmitReply& reply);
@@ -78,6 +89,7 @@ class ProvedLedger {
   Status CheckNumbered(std::string_view transaction, const v1::Receipt& claimed,
                        std::uint64_t used);
 
+  const std::shared_ptr<CardBook> book_;
   Verifier verifier_;
   // One is used within another's check, so each kind of question has its own.
   Client sequences_;
@@ -86,6 +98,7 @@ class ProvedLedger {
   Client entries_;
   std::vector<Client> side_by_side_;
   bool denied_by_trusted_ = false;
+  bool spares_opening_ = false;
   std::size_t clients_per_read_ = 256;
   Version acknowledged_{};  // The newest that a checked reply has named.
 

@@ -284,11 +284,11 @@ Status ShowReceipt(const ReadArguments& arguments) {
   TF_ASSIGN(Genesis genesis, target.network.ToGenesis());
   ProvedLedger ledger(std::move(genesis), target.client, target.TrustedNodes());
   const Sender sender{arguments.name, arguments.number};
-  TF_ASSIGN(const ProvedLedger::Sequences newest, ledger.LastSequences({&sender.client, 1}));
-  if (sender.sequence == 0 || sender.sequence > newest.last.front()) {
+  TF_TRY(ledger.JudgeNewest({&sender.client, 1}, [&](const ProvedLedger::Sequences& newest) {
+    if (sender.sequence > 0 && sender.sequence <= newest.last.front()) return Status();
     return Error(Code::kNotFound, "{} has not used sequence {} as of version {}",
                  Quote(arguments.name), arguments.number, Number(newest.version));
-  }
+  }));
   TF_ASSIGN(const ProvedLedger::Recorded use, ledger.UseOf(sender));
   const Receipt& receipt = use.receipt;
   if (arguments.json) {

@@ -13,20 +13,8 @@ std::vector<OwnerKey> KeysOf(std::span<const SigningKey> signers) {
   return keys;
 }
 
-}  // namespace
-
-Result<std::vector<SigningKey>> LoadSigners(std::span<const std::string> key_files) {
-  std::vector<SigningKey> signers;
-  for (const std::string& file : key_files) {
-    TF_ASSIGN(const SigningKey key, LoadSigningKey(file));
-    signers.push_back(key);
-  }
-  if (!signers.empty()) TF_TRY(CheckOwnerKeys(KeysOf(signers)));
-  return signers;
-}
-
-Status CheckSigners(ProvedLedger& ledger, Version version, std::string_view client,
-                    std::span<const SigningKey> signers) {
+Status CheckSignersAt(ProvedLedger& ledger, Version version, std::string_view client,
+                      std::span<const SigningKey> signers) {
   const std::optional<std::string_view> prefix = PrefixOfName(client);
   if (!prefix)
     return Error(Code::kInvalid, "--sign needs a --client under an owned prefix, as in A/pay");
@@ -44,6 +32,25 @@ Status CheckSigners(ProvedLedger& ledger, Version version, std::string_view clie
   if (owner.IsMetBy(KeysOf(signers))) return {};
   return Error(Code::kDenied, "the client {} needs {} of its owner's keys, and --sign gives fewer",
                Quote(client), owner.threshold);
+}
+
+}  // namespace
+
+Result<std::vector<SigningKey>> LoadSigners(std::span<const std::string> key_files) {
+  std::vector<SigningKey> signers;
+  for (const std::string& file : key_files) {
+    TF_ASSIGN(const SigningKey key, LoadSigningKey(file));
+    signers.push_back(key);
+  }
+  if (!signers.empty()) TF_TRY(CheckOwnerKeys(KeysOf(signers)));
+  return signers;
+}
+
+Status CheckSigners(ProvedLedger& ledger, std::string_view client,
+                    std::span<const SigningKey> signers) {
+  return ledger.JudgeNewest({}, [&](const ProvedLedger::Sequences& newest) {
+    return CheckSignersAt(ledger, newest.version, client, signers);
+  });
 }
 
 }  // namespace tallyfold

@@ -15,7 +15,7 @@ Result<std::vector<SigningKey>> LoadSigners(std::span<const std::string> key_fil
 
 // kDenied unless the client has an owner whose threshold the keys meet. With no owner a cover would
 // fail, and its batch would use up its numbers as if nobody had signed.
-Status CheckSigners(ProvedLedger& ledger, Version version, std::string_view client,
+Status CheckSigners(ProvedLedger& ledger, std::string_view client,
                     std::span<const SigningKey> signers);
 
 }  // namespace tallyfold

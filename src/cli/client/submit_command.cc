@@ -229,7 +229,7 @@ Exit SubmitNumbered(const SubmitArguments& arguments, BlockSpool& spool, const C
     start.used = *used;
   }
   if (!start.signers.empty() && start.used < *count) {
-    TF_TRY(CheckSigners(ledger, start.version, name, start.signers).During("nothing was sent"));
+    TF_TRY(CheckSigners(ledger, name, start.signers).During("nothing was sent"));
   }
   if (start.used > *count) {
     return NameRefusal(Code::kMismatch, start,
@@ -304,11 +304,12 @@ Status CheckOperations(const SubmitArguments& arguments, BlockSpool& spool, Prov
         Error(Code::kInvalid, "--sign needs settlement rules 1, which this ledger does not have");
   }
   if (without_rules.ok()) return {};
-  TF_ASSIGN(const ProvedLedger::Sequences newest, ledger.LastSequences({}));
   v1::Key key;
   key.set_rules(true);
-  TF_ASSIGN(const ProvedLedger::ProvedEntry rules, ledger.EntryAt(newest.version, key));
-  return rules.entry.found() ? Status() : without_rules;
+  return ledger.JudgeNewest({}, [&](const ProvedLedger::Sequences& newest) -> Status {
+    TF_ASSIGN(const ProvedLedger::ProvedEntry rules, ledger.EntryAt(newest.version, key));
+    return rules.entry.found() ? Status() : without_rules;
+  });
 }
 
 Exit Submit(const SubmitArguments& arguments) {
@@ -332,6 +333,7 @@ Exit Submit(const SubmitArguments& arguments) {
   TF_ASSIGN(Genesis genesis, target.network.ToGenesis());
   start.ledger = genesis.LedgerHash();
   ProvedLedger ledger(std::move(genesis), target.client, target.TrustedNodes());
+  ledger.SpareProofOfOpening();
   TF_TRY(CheckOperations(arguments, spool, ledger));
   const ClientOptions nodes = target.FirstNodes(target.submitting_nodes);
   if (!arguments.as_blocks)

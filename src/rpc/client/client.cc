@@ -108,12 +108,17 @@ Answer AnswerOf(const Endpoint& node, const grpc::Status& reported) {
 // One request's way round the nodes.
 class Client::Tour {
  public:
-  Tour(Client& client, const Errand& errand, Epoch epoch)
+  Tour(Client& client, const Errand& errand, Epoch epoch, Clock::time_point give_up_at)
       : client_(client),
         options_(client.options_),
         errand_(errand),
         epoch_(epoch),
-        channels_(client.channels_) {
+        channels_(client.channels_),
+        give_up_at_(give_up_at) {
+    const auto heard = std::ranges::find(options_.nodes, errand.manner.heard, &Endpoint::name);
+    if (!errand.manner.heard.empty() && heard != options_.nodes.end()) {
+      failures_[heard - options_.nodes.begin()].status = {Code::kDenied, "no other node is known"};
+    }
     BeginRound();
   }
   Tour(const Tour&) = delete;
@@ -145,7 +150,7 @@ class Client::Tour {
     std::erase_if(round_, [this](std::size_t node) {
       const auto failure = failures_.find(node);
       return attempts_.contains(node) ||
-             (failure != failures_.end() && IsOwnRefusal(failure->second.status.code()));
+             (failure != failures_.end() && HasSaidAll(failure->second));
     });
   }
 
@@ -180,7 +185,7 @@ class Client::Tour {
                       if (FailedToConnect(status)) SeekCard(options_.nodes[node]);
                       return status;
                     });
-    if (errand_.hedge) start_at_ = now + Lateness();
+    if (errand_.manner.hedge && options_.hedge) start_at_ = now + Lateness();
   }
 
   void Pause(Clock::time_point now) {
@@ -235,6 +240,16 @@ class Client::Tour {
     return ProspectOf(answer.status.code()) == Prospect::kFinal;
   }
 
+  static bool HasSaidAll(const Answer& answer) {
+    return IsFinal(answer) || IsOwnRefusal(answer.status.code());
+  }
+
+  bool IsRefused() const {
+    const bool one_is_enough =
+        errand_.manner.refusal_is_doubt || Count(HasSaidAll) == options_.nodes.size();
+    return Count(IsFinal) >= (one_is_enough ? 1U : 2U);
+  }
+
   // A few nodes may only be behind, and so is one that lacks what another has pruned.
   bool IsBeyondTheLedger() const {
     const std::size_t willing = options_.nodes.size() - CountOf(Code::kDenied);
@@ -242,7 +257,7 @@ class Client::Tour {
   }
 
   bool IsWorthAnotherRound(Clock::time_point now) const {
-    if (Count(IsFinal) > 0 || IsBeyondTheLedger() || now + pause_ > give_up_at_) return false;
+    if (IsRefused() || IsBeyondTheLedger() || now + pause_ > give_up_at_) return false;
     if (options_.follows_validators && options_.book->epoch() != epoch_) return false;
     const bool all_down = Count([](const Answer& answer) { return answer.connected; }) == 0;
     if (all_down && now - began_ > kRestartAllowance && !options_.outlast_outages) return false;
@@ -309,6 +324,9 @@ class Client::Tour {
                            return std::pair(Weight(each.second), each.second.at);
                          })->second;
     const Code code = most.status.code();
+    if (IsFinal(most) && !IsRefused()) {
+      return Error(Code::kUnavailable, "no second node confirms this: {}", most.status.ToString());
+    }
     const bool is_unfounded = code == Code::kNotYetCommitted
                                   ? !IsBeyondTheLedger()
                                   : IsOwnRefusal(code) && failures_.size() < options_.nodes.size();
@@ -329,7 +347,7 @@ class Client::Tour {
   const Epoch epoch_;  // That of the nodes.
   std::map<std::size_t, Channel>& channels_;
   const Clock::time_point began_ = Clock::now();
-  const Clock::time_point give_up_at_ = began_ + options_.patience;
+  const Clock::time_point give_up_at_;
   Clock::time_point start_at_ = began_;  // Of the next attempt.
   Duration timeout_ = options_.attempt_timeout;
   Duration pause_ = 10ms;
@@ -396,18 +414,21 @@ bool Client::FollowValidators() {
 }
 
 Client::Verdict Client::TourEachEpoch(const Errand& errand) {
+  const Clock::time_point give_up_at = Clock::now() + options_.patience;
   const auto tour = [&](Epoch epoch) {
     errand.prepare(options_.nodes.size());
-    return Tour(*this, errand, epoch).Run();
+    return Tour(*this, errand, epoch, give_up_at).Run();
   };
   if (!options_.follows_validators) return tour({});
   CardBook& book = *options_.book;
   for (bool in_doubt = false;;) {
     const Epoch epoch = book.epoch();
+    // Validators that it learns of only as its time ends still get one attempt.
+    const bool is_last = options_.patience > 0s && Clock::now() > give_up_at;
     FollowValidators();
     Verdict verdict = tour(epoch);
     in_doubt = verdict.in_doubt = verdict.in_doubt || in_doubt;
-    if (IsAboutTheLedger(verdict.status.code())) return verdict;
+    if (is_last || IsAboutTheLedger(verdict.status.code())) return verdict;
     // Validators that have retired may still answer, if only to refuse.
     if (verdict.reached_a_node && book.epoch() == epoch && book.TakeTurnToSeek("")) SeekNews(book);
     if (book.epoch() == epoch && !FollowValidators()) return verdict;

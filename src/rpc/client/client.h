@@ -54,7 +54,8 @@ struct ClientOptions {
 // `after_version`. One thread at a time may call it.
 //
 // One node alone may keep old history, or list this client. So the error is kPruned or kDenied only
-// if every node gave one of those, and until then the others are waited for.
+// if every node gave one of those, and until then the others are waited for. Nor does one node's
+// kNotFound or kInvalid end a read, while another that could contradict it has yet to answer.
 class Client {
  public:
   explicit Client(ClientOptions options);
@@ -69,7 +70,14 @@ class Client {
   template <typename Stub, typename Request, typename Reply>
   Result<Reply> Call(Method<Stub, Request, Reply> method, const Request& request,
                      const Check<Reply>& check = {}) {
-    return Deliver(method, request, check, /*may_hedge=*/true).reply;
+    return Send(method, request, check, {.hedge = true}).reply;
+  }
+
+  // The same, at any node but the one of that name. kDenied if no other lists this client.
+  template <typename Stub, typename Request, typename Reply>
+  Result<Reply> CallAnother(Method<Stub, Request, Reply> method, const Request& request,
+                            const Check<Reply>& check, std::string_view heard) {
+    return Send(method, request, check, {.hedge = true, .heard = heard}).reply;
   }
 
   template <typename Reply>
@@ -82,18 +90,7 @@ class Client {
   template <typename Stub, typename Request, typename Reply>
   Delivery<Reply> Deliver(Method<Stub, Request, Reply> method, const Request& request,
                           const Check<Reply>& check, bool may_hedge) {
-    std::vector<std::optional<Reply>> replies;
-    const Verdict verdict = FailOver(
-        {.prepare = [&](std::size_t nodes) { replies.resize(nodes); },
-         .send =
-             [&](std::size_t node, const Channel& channel, grpc::ClientContext& context) {
-               return (Stub(channel).*method)(&context, request, &replies[node].emplace());
-             },
-         .check = [&](std::size_t node) { return check ? check(*replies[node]) : Status(); },
-         .bytes = request.ByteSizeLong() + expected_reply_bytes_,
-         .hedge = may_hedge && options_.hedge});
-    if (!verdict.status.ok()) return {verdict.status, verdict.in_doubt};
-    return {*std::move(replies[current_]), verdict.in_doubt};
+    return Send(method, request, check, {.hedge = may_hedge, .refusal_is_doubt = true});
   }
 
   // The node that gave the last reply, or whose reply is being checked. It is asked first.
@@ -112,13 +109,19 @@ class Client {
 
  private:
   using Channel = std::shared_ptr<grpc::ChannelInterface>;
+  struct Manner {
+    bool hedge = false;
+    bool refusal_is_doubt =
+        false;               // The caller concludes nothing from it, so one node's is enough.
+    std::string_view heard;  // The name of a node that is not to be asked.
+  };
   struct Errand {
     std::function<void(std::size_t nodes)> prepare;
     // Several threads may call it at once, each for another node.
     std::function<grpc::Status(std::size_t node, const Channel&, grpc::ClientContext&)> send;
     std::function<Status(std::size_t node)> check;
     std::size_t bytes = 0;
-    bool hedge = false;
+    Manner manner;
   };
   struct Verdict {
     Status status;
@@ -126,6 +129,23 @@ class Client {
     bool reached_a_node = false;  // Some node has said why it failed.
   };
   class Tour;
+
+  template <typename Stub, typename Request, typename Reply>
+  Delivery<Reply> Send(Method<Stub, Request, Reply> method, const Request& request,
+                       const Check<Reply>& check, const Manner& manner) {
+    std::vector<std::optional<Reply>> replies;
+    const Verdict verdict = FailOver(
+        {.prepare = [&](std::size_t nodes) { replies.resize(nodes); },
+         .send =
+             [&](std::size_t node, const Channel& channel, grpc::ClientContext& context) {
+               return (Stub(channel).*method)(&context, request, &replies[node].emplace());
+             },
+         .check = [&](std::size_t node) { return check ? check(*replies[node]) : Status(); },
+         .bytes = request.ByteSizeLong() + expected_reply_bytes_,
+         .manner = manner});
+    if (!verdict.status.ok()) return {verdict.status, verdict.in_doubt};
+    return {*std::move(replies[current_]), verdict.in_doubt};
+  }
 
   Verdict FailOver(const Errand& errand);
   Verdict TourEachEpoch(const Errand& errand);

@@ -80,10 +80,11 @@ Status Verifier::CheckSignatures(const Certificate& certificate) {
                    Number(chain_.floor()));
     }
   }
-  if (header == certified_) return {};
+  const std::pair claim(header, certificate.term);
+  if (claim == certified_) return {};
   using Trust = MemberChain::Trust;
   TF_TRY(chain_.Check(certificate, book_ ? Trust::kNewest : Trust::kRetiredToo));
-  certified_ = header;
+  certified_ = claim;
   return {};
 }
 
@@ -98,6 +99,12 @@ Result<Header> Verifier::Check(const v1::Confirmation& confirmation) {
   TF_ASSIGN(const Certificate certificate, FromMessage(confirmation.certificate()));
   TF_TRY(CheckSignatures(certificate));
   if (header == certificate.header) return header;
+  // Otherwise retired keys could speak for any version, by putting it in an accumulator of theirs.
+  if (header.version >= certificate.header.version || chain_.NamedBy(header) == nullptr ||
+      chain_.Voids(header)) {
+    return Error(Code::kCorrupt, "version {} cannot be in the history of the certified version {}",
+                 Number(header.version), Number(certificate.header.version));
+  }
   TF_ASSIGN(const std::vector<Hash> path, FromMessage(confirmation.path()));
   TF_TRY(VerifyInclusion(HeadOf(certificate.header), header.accumulator_size,
                          HeaderLeafHash(header), path));

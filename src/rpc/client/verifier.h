@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "merkle/accumulator.h"
@@ -55,7 +56,7 @@ class Verifier {
   MemberChain chain_;
   std::optional<Hash> unknown_;  // The last validators that no member knew of.
   std::optional<Header> genesis_header_;
-  std::optional<Header> certified_;  // The last one whose signatures were checked.
+  std::optional<std::pair<Header, Term>> certified_;  // The last one whose signatures were checked.
 };
 
 }  // namespace tallyfold

@@ -44,13 +44,17 @@ class VerifierTest : public testing::Test {
     });
   }
 
-  v1::Confirmation Confirm(Version version, const std::vector<int>& signers = {0, 1, 3}) const {
-    Certificate certificate{.header = model_.header(model_.tip()), .term = Term{1}};
+  static void Sign(Certificate& certificate, const std::vector<int>& signers) {
     for (const int signer : signers) {
       const SigningKey key = SigningKey::Insecure(std::to_string(signer));
       certificate.votes.push_back(
           {Genesis::Validator(signer), key.Sign(VoteMessage(certificate.header, Term{1}))});
     }
+  }
+
+  v1::Confirmation Confirm(Version version, const std::vector<int>& signers = {0, 1, 3}) const {
+    Certificate certificate{.header = model_.header(model_.tip()), .term = Term{1}};
+    Sign(certificate, signers);
     v1::Confirmation confirmation;
     ToMessage(model_.header(version), *confirmation.mutable_header());
     ToMessage(certificate, *confirmation.mutable_certificate());
@@ -153,6 +157,29 @@ TEST_F(VerifierTest, ATrueAnswerToAnotherQuestionFails) {
 TEST_F(VerifierTest, OnlyAQuorumOfDifferentValidatorsCertifies) {
   for (const std::vector<int>& signers : {std::vector{0, 1}, {0, 1, 1}, {0, 1, 4}}) {
     EXPECT_TRUE(HasCode(Verifier(genesis_).Check(Confirm(model_.tip(), signers)), Code::kCorrupt));
+  }
+}
+
+TEST_F(VerifierTest, ACertificateSpeaksOnlyForEarlierVersionsOfItsLedgerAndTheirValidators) {
+  const auto check_under_version_2 = [&](Header included) {
+    included.accumulator_size = 0;
+    Certificate certificate{.header = model_.header(Version{2}), .term = Term{1}};
+    certificate.header.accumulator_root = HeaderLeafHash(included);
+    certificate.header.accumulator_size = 1;
+    Sign(certificate, {0, 1, 2});
+    v1::Confirmation confirmation;
+    ToMessage(included, *confirmation.mutable_header());
+    ToMessage(certificate, *confirmation.mutable_certificate());
+    return Verifier(genesis_).Check(confirmation);
+  };
+  EXPECT_OK(check_under_version_2(model_.header(Version{1})));
+  std::vector<Header> impossible(4, model_.header(Version{1}));
+  impossible[0].version = Version{2};
+  impossible[1].version = Version{9};
+  impossible[2].ledger = Hash{};
+  impossible[3].validators = Hash{};
+  for (const Header& header : impossible) {
+    EXPECT_TRUE(HasCode(check_under_version_2(header), Code::kCorrupt));
   }
 }
 
