@@ -67,13 +67,21 @@ func (c *Client) inTurn() []*node {
 	return nodes
 }
 
+// One node's refusal ends a read only if no other can know. A refused submission stays in doubt anyway.
+type purpose int
+
+const (
+	reading purpose = iota
+	submitting
+)
+
 func (c *Client) ask(ctx context.Context, attempt func(context.Context, *node) error) error {
-	return c.askAfter(ctx, new(int), attempt)
+	return c.askAfter(ctx, reading, new(int), attempt)
 }
 
 // askAfter is tryNodes with a limit on each attempt, which doubles whenever a node has used it up.
-func (c *Client) askAfter(ctx context.Context, silences *int, attempt func(context.Context, *node) error) error {
-	return c.tryNodes(ctx, func(ctx context.Context, n *node) error {
+func (c *Client) askAfter(ctx context.Context, p purpose, silences *int, attempt func(context.Context, *node) error) error {
+	return c.tryNodes(ctx, p, func(ctx context.Context, n *node) error {
 		patience := c.AttemptTimeout << min(*silences, 6)
 		deadline := time.Now().Add(patience)
 		ctx, cancel := context.WithDeadline(ctx, deadline)
@@ -87,7 +95,7 @@ func (c *Client) askAfter(ctx context.Context, silences *int, attempt func(conte
 }
 
 // tryNodes goes round the nodes until one succeeds, their refusals are final, or ctx ends.
-func (c *Client) tryNodes(ctx context.Context, attempt func(context.Context, *node) error) error {
+func (c *Client) tryNodes(ctx context.Context, p purpose, attempt func(context.Context, *node) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer context.AfterFunc(c.life, func() { cancel(ErrClosed) })()
@@ -117,7 +125,7 @@ func (c *Client) tryNodes(ctx context.Context, attempt func(context.Context, *no
 				own = append(own, last)
 			}
 		}
-		if len(final) > 0 {
+		if len(final) > 0 && (p == submitting || len(final)+len(own) == len(nodes)) {
 			return final[0]
 		}
 		// Validators that have retired may still answer, if only to refuse.

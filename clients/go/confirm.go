@@ -83,6 +83,9 @@ func (c *Client) confirm(ctx context.Context, m *api.Confirmation, version uint6
 	if err != nil {
 		return header, err
 	}
+	if header != top.header && version >= top.header.Version {
+		return header, fail(ErrVerification, "version %d came with an earlier certificate", version)
+	}
 	if header != top.header && proof.VerifyInclusion(hasher, header.AccumulatorSize,
 		top.header.AccumulatorSize, hasher.HashLeaf(header.leaf()), m.Path,
 		top.header.AccumulatorRoot[:]) != nil {

@@ -3,9 +3,12 @@ package tallyfold
 // Sending again is safe, because the ledger runs each of a sender's numbers once. But a request
 // cannot be called back, and no refusal shows that it will not run. A submission ends only when:
 //
-//   - each of its numbers is proved used, by it or by anything else, such as a write of nothing;
-//   - a later era, whose stubs do not order it, has lost the number before it; or
+//   - each of its numbers is proved used, by it or by anything else, such as a write of nothing; or
 //   - its name has an owner, and no cover that was made for it can be good any more.
+//
+// A gap that going back has left before it shows nothing, since anyone may fill that, and a false
+// node may pass the request on in any era. So the sender uses up the gap too, unless its caller
+// chooses numbers and may need those for its replays.
 
 import (
 	"context"
@@ -13,7 +16,6 @@ import (
 	"crypto/ed25519"
 	"crypto/rand"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -25,16 +27,15 @@ const (
 	blanksPerRequest = 1000 // Within every network's limit on a block.
 )
 
-var errEarly = errors.New("its numbers leave a gap, and an earlier attempt may run once that is filled")
-
 type submission struct {
 	batch    []encoded
 	isReplay bool    // The caller chose its numbers, so an earlier process may have sent some.
 	request  request // The last that was made for it.
 	id       uint64  // Tells its retries from another sender's identical request.
-	era      uint64  // The last in which anything that was sent for it can be ordered.
+	era      uint64  // The one that its requests name.
 	taken    bool    // Some attempt ended with no refusal.
 	refusal  error   // Why it is being given up. It is never sent again.
+	wentBack bool    // That is why, so the gap before it is used up too.
 	ending   *ending
 
 	// These leave each Settle less to do than the last.
@@ -110,21 +111,19 @@ func (s *Sender) deliver(ctx context.Context, sub *submission) (*ending, error) 
 			step = s.sendRest
 		}
 		result, err := step(ctx, sub)
-		if !errors.Is(err, errNotFound) {
+		switch {
+		case errors.Is(err, errGap) && s.hasReplayed:
+			return nil, fail(ErrEarly, "%v", s.wentBack(sub))
+		case errors.Is(err, errGap):
+			sub.refusal, sub.wentBack = s.wentBack(sub), true
+		case errors.Is(err, errNotFound):
+			if err := s.askForEraAfter(ctx, sub.era); err != nil {
+				return nil, err
+			}
+			sub.era = s.toldEra
+		default:
 			return result, err
 		}
-		if err := s.askForEraAfter(ctx, sub.era); err != nil {
-			return nil, err
-		}
-		// A replay looks for a gap itself, and its caller may fill that.
-		if !sub.isReplay || sub.refusal != nil {
-			if cutOff, err := s.isCutOff(ctx, sub); err != nil {
-				return nil, err
-			} else if cutOff {
-				return &ending{err: s.wentBack(sub)}, nil
-			}
-		}
-		sub.era = s.toldEra
 	}
 }
 
@@ -146,25 +145,6 @@ func (s *Sender) askForEraAfter(ctx context.Context, ended uint64) error {
 	})
 }
 
-func (s *Sender) isCutOff(ctx context.Context, sub *submission) (bool, error) {
-	if last, _, err := s.lastSequence(ctx); err != nil || last+1 >= sub.first() {
-		return false, err
-	}
-	// A new stub first orders what it inherited, which may fill the gap and hold the request. The
-	// marker follows all of that, and changes nothing, since it is out of order.
-	marker := s.client.NewSender(fmt.Sprintf("marker-%x", newRequestID()))
-	if _, err := marker.sendBlanks(ctx, 2, 1, s.toldEra, 0); err != nil {
-		return false, err
-	}
-	if last, _, err := s.lastSequence(ctx); err != nil || last+1 >= sub.first() {
-		return false, err
-	}
-	if s.client.knowledge().era <= sub.era {
-		return false, fail(ErrUnavailable, "no certificate shows that the request's era has ended")
-	}
-	return true, nil
-}
-
 // sendNew sends the submission's request, with a new cover if an outage has outlasted the last.
 func (s *Sender) sendNew(ctx context.Context, sub *submission) (*ending, error) {
 	for {
@@ -180,8 +160,8 @@ func (s *Sender) sendNew(ctx context.Context, sub *submission) (*ending, error) 
 				sub.refusal = err
 			}
 			return nil, err
-		case v.gap: // Within one era a gap shows nothing, since anyone may fill it.
-			return nil, s.wentBack(sub)
+		case v.gap:
+			return nil, errGap
 		case v.mayBeSigned && v.time >= sub.request.expires && v.coverExpired:
 			renewed, err := s.newRequest(sub.request.transactions[1:], v.time)
 			if err != nil {
@@ -207,7 +187,7 @@ func (s *Sender) sendRest(ctx context.Context, sub *submission) (*ending, error)
 		return nil, err
 	}
 	if last+1 < sub.first() {
-		return nil, fail(errEarly, "the next sequence of %q is %d", s.name, last+1)
+		return nil, fail(ErrEarly, "the next sequence of %q is %d", s.name, last+1)
 	}
 	sub.era = max(sub.era, era)
 	used := min(last+1, sub.end()) - sub.first()
@@ -243,7 +223,10 @@ func (s *Sender) giveUp(ctx context.Context, sub *submission) (*ending, error) {
 		if err != nil {
 			return nil, err
 		}
-		free := max(last+1, sub.first())
+		free := last + 1
+		if free < sub.first() && (!sub.wentBack || s.hasReplayed) {
+			return nil, errGap
+		}
 		if free >= sub.end() {
 			return s.endGivenUp(ctx, sub, len(sub.batch))
 		}
@@ -251,12 +234,12 @@ func (s *Sender) giveUp(ctx context.Context, sub *submission) (*ending, error) {
 		case err != nil:
 			return nil, err
 		case v.gap:
-			return nil, s.wentBack(sub)
+			return nil, errGap
 		case v.mayBeSigned && !v.coverExpired: // The sender's keys cannot use the numbers up.
 			if sub.isReplay || v.time < sub.request.expires {
 				return nil, ErrUnsigned
 			}
-			return s.endGivenUp(ctx, sub, int(free-sub.first()))
+			return s.endGivenUp(ctx, sub, int(max(free, sub.first())-sub.first()))
 		default:
 			now = max(now, v.time)
 		}
@@ -316,7 +299,7 @@ func (s *Sender) send(ctx context.Context, sub *submission) (v verdict, err erro
 	for _, each := range sub.request.transactions {
 		message.Transactions = append(message.Transactions, each.Transaction)
 	}
-	err = s.client.askAfter(ctx, &sub.silences, func(ctx context.Context, n *node) error {
+	err = s.client.askAfter(ctx, submitting, &sub.silences, func(ctx context.Context, n *node) error {
 		var reply api.SubmitReply
 		err := n.call(ctx, "Submit", message, &reply)
 		sub.taken = sub.taken || !isAny(err, ErrInvalid, ErrDenied, errTurnedAway)

@@ -22,9 +22,12 @@ var (
 	ErrConflict        = errors.New("another transaction or sender used the sequence number")
 	ErrUnsigned        = errors.New("the owner of the sender's name has not signed")
 	ErrBlocked         = errors.New("an earlier submission must be settled first")
+	// ErrEarly is the Cause of an UnsettledError that lasts until the gap is filled.
+	ErrEarly = errors.New("its numbers leave a gap, and an earlier attempt may run once that is filled")
 )
 
 var (
+	errGap        = errors.New("the number before a request is unused")
 	errNotFound   = errors.New("not found")
 	errTurnedAway = errors.New("turned away") // The node did nothing, or was never reached.
 )

@@ -18,6 +18,7 @@ import (
 
 const (
 	service         = "/tallyfold.v1.Ledger/"
+	serverName      = "tallyfold"
 	maxMessageBytes = 256 << 20
 )
 
@@ -31,6 +32,20 @@ type place struct {
 func newPlace(serial uint64, address string, certificate []byte) (place, bool) {
 	roots := x509.NewCertPool()
 	return place{serial, address, roots}, roots.AppendCertsFromPEM(certificate)
+}
+
+// verify is Go's own check, except that the name may be the common name, as it may for the members.
+func (at place) verify(state tls.ConnectionState) error {
+	leaf := state.PeerCertificates[0]
+	options := x509.VerifyOptions{Roots: at.roots, Intermediates: x509.NewCertPool()}
+	if leaf.Subject.CommonName != serverName {
+		options.DNSName = serverName
+	}
+	for _, each := range state.PeerCertificates[1:] {
+		options.Intermediates.AddCert(each)
+	}
+	_, err := leaf.Verify(options)
+	return err
 }
 
 type connection struct {
@@ -107,12 +122,13 @@ func (n *node) connect() (*connection, error) {
 	}
 	if n.connection == nil {
 		at := n.place
-		made, err := grpc.Dial("passthrough:///tallyfold",
+		made, err := grpc.Dial("passthrough:///"+serverName,
 			grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) {
 				return new(net.Dialer).DialContext(ctx, "tcp", at.address)
 			}),
 			grpc.WithTransportCredentials(credentials.NewTLS(&tls.Config{
-				RootCAs: at.roots,
+				InsecureSkipVerify: true, // VerifyConnection does it.
+				VerifyConnection:   at.verify,
 				GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
 					return n.identity, nil
 				},

@@ -6,6 +6,7 @@ import (
 	"errors"
 
 	ics23 "github.com/cosmos/ics23/go"
+	"google.golang.org/protobuf/proto"
 
 	"tallyfold.example/clients/go/api"
 )
@@ -128,6 +129,9 @@ func (c *Client) readFrom(ctx context.Context, n *node, version *uint64, keys []
 	request, reply := &api.GetBatchRequest{Version: version, Prove: true}, &api.GetBatchReply{}
 	for _, key := range keys {
 		request.Keys = append(request.Keys, key.message)
+	}
+	if _, err := proto.Marshal(request); err != nil {
+		return Snapshot{}, fail(ErrInvalid, "%v", err)
 	}
 	if err := n.call(ctx, "GetBatch", request, reply); err != nil {
 		return Snapshot{}, err

@@ -175,6 +175,7 @@ func (c *Client) checkReply(ctx context.Context, n *node, sent []encoded, claims
 	if last >= unused[0].GetSequence() || (v.gap && last+1 >= first) {
 		return v, fail(ErrUnavailable, "it shows another copy of sequence %d", unused[0].GetSequence())
 	}
+	v.gap = last+1 < first // An owned name's transactions are unsigned before they are out of order.
 	v.unsigned, v.mayBeSigned, v.time = !v.gap, !v.gap && last < first, fresh.Values[1].Time
 	return v, nil
 }

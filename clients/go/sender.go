@@ -29,6 +29,9 @@ type Sender struct {
 	used    uint64        // The highest number that a receipt has shown to be used.
 	open    *submission   // In doubt.
 	toldEra uint64        // A node's word, since an idle ledger has no certificate of its era.
+
+	hasReplayed bool  // The caller chooses numbers.
+	untold      error // The ledger went back, but the submission that showed it ran.
 }
 
 // NewSender takes the Ed25519 keys, if any, that sign each of its batches.
@@ -74,6 +77,10 @@ func (s *Sender) Submit(ctx context.Context, operations ...Operation) ([]*Receip
 	defer s.endTurn()
 	if s.open != nil {
 		return nil, ErrBlocked
+	}
+	if err := s.untold; err != nil {
+		s.untold = nil
+		return nil, err
 	}
 	last, era, err := s.lastSequence(ctx)
 	if err != nil {
@@ -150,19 +157,28 @@ func (s *Sender) number(first uint64, operations []Operation) ([]encoded, error)
 func (s *Sender) finish(ctx context.Context, sub *submission) ([]*Receipt, error) {
 	if sub.ending == nil {
 		err := ErrBlocked
+		if sub.isReplay {
+			s.hasReplayed = true
+		}
+		// Its caller may have dropped the error of the one in the way, which keeps its ending.
+		if s.open != nil && s.open != sub {
+			_, _ = s.finish(ctx, s.open)
+		}
 		if s.open == nil || s.open == sub {
 			s.open = sub
-			// An early replay holds up nothing, since its gap must be filled first.
-			if sub.ending, err = s.deliver(ctx, sub); err == nil || errors.Is(err, errEarly) {
+			// An early one holds up nothing, since its gap must be filled first.
+			if sub.ending, err = s.deliver(ctx, sub); err == nil || errors.Is(err, ErrEarly) {
 				s.open = nil
 			}
 		}
 		if err != nil {
-			return nil, &UnsettledError{err, sub.refusal != nil, s, sub}
+			return nil, &UnsettledError{err, sub.refusal != nil && !sub.wentBack, s, sub}
 		}
 		s.next = 0
 		if errors.Is(sub.ending.err, ErrDiverged) {
 			s.used = 0
+		} else if sub.wentBack {
+			s.untold = sub.refusal
 		}
 		for i, receipt := range sub.ending.receipts {
 			if receipt != nil {

@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/transparency-dev/merkle/compact"
@@ -37,7 +38,7 @@ type Transaction struct {
 // They are proved, but nothing proves that none was left out.
 func (c *Client) Stream(ctx context.Context, after Header, prefix string, handle func(Block) error) error {
 	s := stream{client: c, previous: after, prefix: prefix, handle: handle, patience: c.AttemptTimeout}
-	err := c.tryNodes(ctx, func(ctx context.Context, n *node) error {
+	err := c.tryNodes(ctx, reading, func(ctx context.Context, n *node) error {
 		start := s.previous
 		err := s.follow(ctx, n)
 		if s.stopped != nil {
@@ -65,15 +66,16 @@ type stream struct {
 	handle   func(Block) error
 	stopped  error // What handle returned.
 	previous Header
-	frontier [][]byte // Of previous, once a version has been checked.
-	era      uint64   // In which previous was checked.
-	patience time.Duration
+	frontier [][]byte      // Of previous, once a version has been checked.
+	era      uint64        // In which previous was checked.
+	patience time.Duration // For one version.
+	due      uint64        // A version that was proved to exist before it arrived.
 }
 
-// follow reads from one node until it fails. A paused or false node is as silent as an idle ledger,
-// and so is a large part on a thin link, so after a silence the next node gets more time.
-func (s *stream) follow(ctx context.Context, n *node) error {
-	ctx, cancel := context.WithCancelCause(ctx)
+// follow reads from one node until it fails, or takes too long over a version. Parts earn no more
+// time, since nothing proves them until the last.
+func (s *stream) follow(caller context.Context, n *node) error {
+	ctx, cancel := context.WithCancelCause(caller)
 	defer cancel(nil)
 	silence := time.AfterFunc(s.patience, func() { cancel(context.DeadlineExceeded) })
 	defer silence.Stop()
@@ -91,20 +93,36 @@ func (s *stream) follow(ctx context.Context, n *node) error {
 			if err = parts.RecvMsg(&part); err != nil {
 				break
 			}
-			silence.Stop()
 			if received = append(received, part.Transactions...); part.Last {
+				silence.Stop()
 				falsehood, received = s.finish(ctx, &part, received), nil
+				silence.Reset(s.patience)
 			} else if len(part.Transactions) == 0 || len(received) > maxTransactions {
 				falsehood = fail(ErrVerification, "version %d does not end", s.previous.Version+1)
 			}
-			silence.Reset(s.patience)
 		}
 		return true, err
 	})
 	if ctx.Err() != nil {
-		s.patience = min(2*s.patience, 8*s.client.AttemptTimeout)
+		s.waitLonger(caller, n)
 	}
 	return errors.Join(falsehood, err)
+}
+
+// waitLonger gives the next node more time. A paused or false node is as silent as an idle ledger,
+// so that is bounded, unless the version is proved to exist and may be crossing a thin link.
+func (s *stream) waitLonger(ctx context.Context, n *node) {
+	ctx, cancel := context.WithTimeout(ctx, s.client.AttemptTimeout)
+	defer cancel()
+	next := s.previous.Version + 1
+	if s.due != next {
+		if _, err := s.client.readFrom(ctx, n, &next, nil); err == nil {
+			s.due = next
+		}
+	}
+	if s.patience *= 2; s.due != next {
+		s.patience = min(s.patience, 8*s.client.AttemptTimeout)
+	}
 }
 
 // finish checks a whole version, and hands it over.
@@ -133,7 +151,9 @@ func (s *stream) finish(ctx context.Context, last *api.VersionPart, received []*
 			}
 			continue
 		}
-		block.Transactions = append(block.Transactions, Transaction{uint32(tree.End() - first), executed})
+		if s.prefix == "" || isWanted(executed.Transaction, s.prefix) {
+			block.Transactions = append(block.Transactions, Transaction{uint32(tree.End() - first), executed})
+		}
 		leaf, err := transactionLeaf(executed)
 		if err != nil || executed.Piece != nil || tree.Append(hasher.HashLeaf(leaf), nil) != nil {
 			return errors.Join(mismatch, err)
@@ -145,6 +165,29 @@ func (s *stream) finish(ctx context.Context, last *api.VersionPart, received []*
 	s.previous, s.frontier, s.era = header, tree.Hashes(), s.client.knowledge().era
 	s.patience, s.stopped = s.client.AttemptTimeout, s.handle(block)
 	return nil
+}
+
+// isWanted is the nodes' filter, which a false one may not have applied.
+func isWanted(t *api.Transaction, prefix string) bool {
+	return t.GetTick() != nil || namesAccount(t, prefix) || slices.ContainsFunc(t.GetGroup().GetSteps(),
+		func(step *api.Group_Step) bool { return namesAccount(step, prefix) })
+}
+
+// An accountOperation is a transaction, or a step of a group.
+type accountOperation interface {
+	GetOpen() *api.Open
+	GetOpenAsset() *api.OpenAsset
+	GetTransfer() *api.Transfer
+	GetHold() *api.Hold
+	GetPost() *api.Post
+	GetVoid() *api.Void
+}
+
+func namesAccount(o accountOperation, prefix string) bool {
+	accounts := []string{o.GetOpen().GetAccount(), o.GetOpenAsset().GetAccount(),
+		o.GetTransfer().GetFrom(), o.GetTransfer().GetTo(), o.GetHold().GetFrom(), o.GetHold().GetTo(),
+		o.GetPost().GetFrom(), o.GetPost().GetTo(), o.GetVoid().GetFrom(), o.GetVoid().GetTo()}
+	return slices.ContainsFunc(accounts, func(account string) bool { return strings.HasPrefix(account, prefix) })
 }
 
 // areHashes matters because bytes could otherwise be moved from one sibling to the other.

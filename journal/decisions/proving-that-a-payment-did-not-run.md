@@ -33,6 +33,8 @@ and went to a second node. On a busy machine that turned a plain `out_of_order` 
 
 ## Going back
 
+A false node could strip the era, so [a later decision](one-nodes-word.md) replaced the verdict of this section.
+
 The guard cannot live in the ledger, which is what goes back. Eras only rise, so the request names one, and the stub refuses an earlier one. This deleted the void writes,
 the filling of gaps in steps, and the readers' special case for void receipts. It also ends the doubt under a chosen name, which used to last until the gap was filled.
 

@@ -55,6 +55,9 @@ class Go:
         self._tell("expire")
         self._answered.wait(harness.PATIENCE_SECONDS)
 
+    def hurry(self, seconds):
+        self._tell("hurry", count=int(1000 * seconds))
+
     def submit(self, operations, name, first, signers):
         def as_protobuf(fields):
             if "keys" in fields:
@@ -121,6 +124,10 @@ class Python:
 
     def expire(self):
         pass_time(10 * harness.PATIENCE_SECONDS)
+
+    def hurry(self, seconds):
+        hurried = tallyfold.Client(self._network, **PATIENT | {"attempt_seconds": seconds})
+        self._client = self._clients["hurried"] = hurried
 
     def _answer(self, call):
         try:

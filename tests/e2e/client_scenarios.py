@@ -14,9 +14,10 @@ def step(action):
 
 # What the client does. A stream gives the amounts of the next credits.
 submit, settle, balance, stream = map(step, ("submit", "settle", "balance", "stream"))
+hurry = step("hurry")  # Its reads then give each node so many seconds at first.
 # What happens to the network.
 kill, renew, go_back, rival = map(step, ("kill", "renew", "go_back", "rival"))
-add_validator, remove = map(step, ("add_validator", "remove"))
+add_validator, remove, put_back = map(step, ("add_validator", "remove", "put_back"))
 # What the nodes do to the client. `pass_on` gives the ledger each request that they have seen.
 one_node, all_nodes, behave, pass_on = map(step, ("one_node", "all_nodes", "behave", "pass_on"))
 
@@ -42,6 +43,7 @@ OWNER = {"owner": {"prefix": "A", "threshold": 2, "keys": [public_key("A"), publ
 REGISTER = submit([open_account("A/x", 50), OWNER], name="/setup", signers="R", gives=OK * 2)
 SPEND = [transfer("A/x", "bob", 5)]
 SIGNED = {"name": "A/pay", "signers": "AB"}
+MIDWAY = [submit([pay(1)], gives=OK), stream(1, gives=[1]), submit([pay(2)], gives=OK)]
 
 SCENARIOS = {
     "outcomes": [
@@ -184,6 +186,75 @@ SCENARIOS = {
         balance("bob", gives=4),
         stream(1, gives="went back"),
     ],
+    "putting every machine back ends it too": [
+        submit([pay(1)], gives=OK),
+        all_nodes("holds_request"),
+        submit([pay(2)], gives="in doubt"),
+        behave(),
+        put_back(),
+        settle(gives="went back"),
+        submit([pay(4)], gives=OK),
+        pass_on(),
+        balance("bob", gives=4),
+    ],
+    "going back ends a signed doubt whose owner it loses": [
+        REGISTER,
+        submit([pay(1)], **SIGNED, gives=OK),
+        all_nodes("holds_request"),
+        submit([pay(2)], **SIGNED, gives="in doubt"),
+        behave(),
+        go_back(),
+        settle(gives="went back"),
+        pass_on(),
+        balance("bob", gives=0),
+    ],
+    "a caller that chooses numbers keeps its gap, and so its doubt": [
+        submit([pay(1)], first=1, gives=OK),
+        all_nodes("holds_request"),
+        submit([pay(2)], gives="in doubt"),
+        behave(),
+        go_back(),
+        settle(gives="in doubt"),
+        submit([pay(1)], first=1, gives=OK),
+        pass_on(),
+        settle(gives=OK),
+        balance("bob", gives=3),
+    ],
+    "a replay in doubt lets its gap be filled": [
+        submit([pay(1)], first=1, gives=OK),
+        all_nodes("holds_request"),
+        submit([pay(2)], first=2, gives="in doubt"),
+        behave(),
+        go_back(),
+        settle(gives="in doubt"),
+        submit([pay(1)], first=1, gives=OK),
+        settle(gives=OK),
+        balance("bob", gives=3),
+    ],
+    "a replay that is tried again settles": [
+        all_nodes("holds_request"),
+        submit([pay(1)], first=1, gives="in doubt"),
+        submit([pay(1)], first=1, gives="in doubt"),
+        behave(),
+        settle(gives=OK),
+        balance("bob", gives=1),
+    ],
+    "one node's refusal does not end a read": [
+        all_nodes("calls_read_invalid_while_others_are_away"),
+        balance("bob", gives=0),
+    ],
+    "a stream leaves a node that never ends a version": [
+        *MIDWAY,
+        hurry(1),
+        one_node("never_ends_version"),
+        stream(1, gives=[2]),
+    ],
+    "a stream waits for a slow version": [
+        *MIDWAY,
+        hurry(0.2),
+        all_nodes("takes_two_seconds"),
+        stream(1, gives=[2]),
+    ],
     "a doubt that is still in order runs once in the next era": [
         all_nodes("outlasts_call"),
         submit([pay(1)], gives="in doubt"),
@@ -241,5 +312,8 @@ SCENARIOS = {
         submit([pay(1), transfer("alice", "A/x", 3)], gives=OK * 2),
         stream(1, prefix="A/", gives=[2]),
         stream(1, prefix="A/", gives=[3]),
+        submit([pay(1), group(transfer("alice", "A/x", 4))], gives=OK * 2),
+        all_nodes("ignores_prefix"),
+        stream(1, prefix="A/", gives=[4]),
     ],
 }

@@ -1,5 +1,6 @@
 """A stand-in for a node, which passes calls on to a real one and may tamper with its replies."""
 
+from collections.abc import Generator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
@@ -39,10 +40,10 @@ def honest(method, message):
 
 
 class Relay(grpc.GenericRpcHandler):
-    """Set `tamper` to a function of the method's name and the reply. It may change the reply, or
-    raise to lose it. `rewrite` may change each request likewise. `delay` may hold a call up, and
-    gets a function that says whether the caller still waits. It listens at `address`, with `keys`
-    or else the identity's."""
+    """Set `tamper` to a function of the method's name and the reply. It may change the reply,
+    return a generator of others, or raise to lose it. `rewrite` may change each request, or raise.
+    `delay` may hold a call up, and gets a function that says whether the caller still waits. It
+    listens at `address`, with `keys` or else the identity's."""
 
     def __init__(self, endpoint, identity, address="127.0.0.1:0", keys=None):
         self.tamper = self.rewrite = self.delay = honest
@@ -81,8 +82,9 @@ class Relay(grpc.GenericRpcHandler):
                 replies = send(request.SerializeToString(), timeout=context.time_remaining())
                 context.add_callback(replies.cancel)
                 for reply in map(GetMessageClass(method.output_type).FromString, replies):
-                    self.tamper(name, reply)
-                    yield reply.SerializeToString()
+                    instead = self.tamper(name, reply)
+                    for each in instead if isinstance(instead, Generator) else [reply]:
+                        yield each.SerializeToString()
             except grpc.RpcError as error:
                 context.abort(error.code(), error.details())
             except ConnectionError as error:

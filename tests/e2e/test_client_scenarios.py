@@ -1,9 +1,10 @@
 """Runs the table of client_scenarios.py with each client, against real clusters."""
 
+import shutil
 import threading
+import time
 from contextlib import closing
 
-import grpc
 import pytest
 from client_clock import client_clock  # noqa: F401
 from client_drivers import Command, Go, Python
@@ -29,7 +30,7 @@ class Misdeeds:
     """What a node may do to a request or a reply."""
 
     def __init__(self, stage):
-        self._stage = stage
+        self._stage, self._reads = stage, 0
 
     @on(pb.SubmitReply)
     def drops_reply(self, reply):
@@ -114,6 +115,31 @@ class Misdeeds:
     def omits_transaction(self, part):
         del part.transactions[-1:]
 
+    @on(pb.SubscribeRequest)
+    def ignores_prefix(self, request):
+        request.account_prefix = ""
+
+    @on(pb.GetBatchRequest)
+    def calls_read_invalid_while_others_are_away(self, request):
+        """They are back by the second round."""
+        self._reads += 1
+        if self._reads <= 2:
+            raise Refusal("invalid" if self._reads == 1 else "unavailable")
+
+    @on(pb.VersionPart)
+    def never_ends_version(self, part):
+        def dribble():
+            for index in range(part.first_index, 100_000):
+                yield pb.VersionPart(version=part.version, first_index=index, transactions=[{}])
+                time.sleep(0.1)
+
+        return dribble()
+
+    @on(pb.VersionPart)
+    def takes_two_seconds(self, part):
+        time.sleep(2)
+        yield part
+
     @on(pb.VersionPart)
     def breaks_stream(self, part):
         if any(each.transaction.transfer.amount == 3 for each in part.transactions):
@@ -135,6 +161,10 @@ class Stage:
             cluster.submit([accounts], "--node", "v0")
         if "go_back" in needs:
             cluster.run("backup", "create", "--to", self._backups, "--since", 0)
+        if "put_back" in needs:
+            cluster.down()
+            shutil.copytree(cluster.directory, self._backups)
+            cluster.up()
         network, relays = Network.load(cluster.directory), []
         for endpoint in network.endpoints * 2 if "relays" in needs else []:
             relay = cleanup.enter_context(closing(Relay(endpoint, network.identity)))
@@ -150,7 +180,8 @@ class Stage:
             if (misdeed := self._misdeed) and isinstance(message, misdeed.message_type):
                 self._culprits.append(relay)
                 if self._is_everyone or relay is self._culprits[0]:
-                    misdeed(message)
+                    return misdeed(message)
+        return None
 
     def order(self, **request):
         return Connection(self._cluster).call("Submit", **request)
@@ -160,6 +191,9 @@ class Stage:
 
     def settle(self):
         return self.driver.settle()
+
+    def hurry(self, seconds):
+        self.driver.hurry(seconds)
 
     def stream(self, count, **options):
         return self.driver.stream(count, **options)
@@ -179,11 +213,10 @@ class Stage:
             self._misdeed = None
 
     def pass_on(self):
+        """A false node can leave out the era, which nothing signs."""
         for request in self.seen:
-            try:
-                self.order(**{field.name: value for field, value in request.ListFields()})
-            except grpc.RpcError as error:
-                assert error.code() == grpc.StatusCode.NOT_FOUND
+            request.ClearField("era")
+            self.order(**{field.name: value for field, value in request.ListFields()})
 
     def rival(self, operations):
         self._cluster.submit([operations], "--client", "payer")
@@ -214,6 +247,13 @@ class Stage:
         for name in ("stub0", "stub1", "v0"):
             cluster.start(name)
         cluster.wait_until_serving()
+
+    def put_back(self):
+        """Every machine is as it was, so no era begins."""
+        self._cluster.down()
+        shutil.rmtree(self._cluster.directory)
+        self._backups.rename(self._cluster.directory)
+        self._cluster.up()
 
 
 def needs_of(steps):

@@ -439,10 +439,10 @@ def prepare_to_go_back(cluster, image):
 
 
 @pytest.mark.parametrize("name", [None, "payroll"])
-def test_a_gap_within_one_era_leaves_a_payment_in_doubt(relay, tmp_path, name):
+def test_a_gap_in_a_callers_own_numbers_leaves_a_payment_in_doubt(relay, tmp_path, name):
     cluster, go_back = relay.cluster, prepare_to_go_back(relay.cluster, tmp_path / "image")
     client = relay.client(name=name)
-    client.submit([pay("bob")])
+    client.submit([pay("bob")], first_sequence=1)
     hold_back(relay)
     assert isinstance(client.send([pay("carol")]), InDoubt)
     go_back()

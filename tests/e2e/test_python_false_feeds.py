@@ -6,9 +6,10 @@ from contextlib import closing
 from dataclasses import replace
 
 import pytest
-from harness import PATIENCE_SECONDS, wait_for
+from harness import PATIENCE_SECONDS, transfer, wait_for
 from relay import Refusal, Relay, failing, honest
 from tallyfold import Client, Network, Write
+from tallyfold.v1 import ledger_pb2 as pb
 
 
 @pytest.fixture
@@ -52,6 +53,35 @@ def test_a_silent_node_that_calls_an_old_version_fresh_is_left(bank, nodes):
     version = commit(bank, Write())
     keep_behind(false, version)
     assert threads.submit(next, client.blocks(version)).result(PATIENCE_SECONDS).version == version
+
+
+def test_an_old_version_does_not_make_a_used_number_unused(bank, nodes):
+    client, false, _, _ = nodes
+    bank.submit([[transfer("alice", "bob", 1)]], "--client", "teller")
+    false.rewrite = lambda method, request: method == "GetBatch" and setattr(request, "version", 1)
+    assert client.receipt(1, client="teller").ok
+
+
+def test_an_old_version_does_not_pass_for_going_back(bank, nodes):
+    _, false, _, _ = nodes
+    bank.submit([[transfer("alice", "bob", 1)]], "--client", "teller")
+    lies = []
+
+    def call_it_unsigned_once(method, reply):
+        if method == "Submit" and not lies:
+            lies.append(method)
+            reply.receipts[0].outcome = pb.OUTCOME_UNSIGNED
+
+    def explain_by_the_past(method, request):
+        if method == "GetBatch" and lies == ["Submit"]:
+            lies.append(method)
+            request.version = 1
+
+    false.tamper, false.rewrite = call_it_unsigned_once, explain_by_the_past
+    network = replace(Network.load(bank.directory), endpoints=[false.endpoint])
+    with Client(network, name="teller", timeout_seconds=PATIENCE_SECONDS) as teller:
+        assert teller.transfer("alice", "bob", 2).ok and teller.transfer("alice", "bob", 4).ok
+    assert (len(lies), bank.balance("bob")) == (2, 7)
 
 
 def test_an_idle_stream_stays_beside_a_node_that_has_more_but_nothing_fresh(bank, nodes, caplog):

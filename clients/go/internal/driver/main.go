@@ -64,6 +64,10 @@ func main() {
 			cancels[c.ID]()
 			continue
 		}
+		if c.Do == "hurry" {
+			client.AttemptTimeout = time.Duration(c.Count) * time.Millisecond
+			continue
+		}
 		ctx, cancel := context.WithTimeout(context.Background(), 3*time.Minute)
 		cancels[c.ID] = cancel
 		go func() { must(json.NewEncoder(os.Stdout).Encode(actions[c.Do](ctx, c))) }()

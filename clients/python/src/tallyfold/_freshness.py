@@ -77,23 +77,25 @@ class Freshness:
         one that passes under `mark`."""
         known = dict(self._newest)
         acknowledged = known[Mark.ACKNOWLEDGED]
+        # An older answer than the one that a submission was numbered by would look like a gap.
+        floor = max(acknowledged, known[mark]) if mark is Mark.NUMBERED else acknowledged
 
         def check(version: int) -> None:
             # The reply that brought word of a handover may itself be a retired validator's.
             if (change := self._cards.epochs.newest.handed_over) and version < change.version:
                 raise UnavailableError("a fresh read is from before the validators changed")
-            is_stale = version < acknowledged and not self._is_newest_at_a_quorum(version, seconds)
-            is_older = version < acknowledged or (mark is Mark.READ and version < known[mark])
+            is_stale = version < floor and not self._is_newest_at_a_quorum(version, seconds)
+            is_older = version < floor or (mark is Mark.READ and version < known[mark])
             # Unless its reads are verified, the client does not know which era they were of.
             if self._verify and is_older and not is_stale:
                 self._learn_era()
             if any(self._newest[each] < known[each] for each in Mark):
                 raise NotYetCommittedError("the ledger has gone back")
             got = f"a fresh read got version {version}"
-            if is_stale:
+            if is_stale and version < acknowledged:
                 raise VerificationError(f"{got}, from before {acknowledged}")
             # One node may commit a version before a quorum has, so this need not be a lie.
-            if mark is Mark.READ and acknowledged <= version < known[mark]:
+            if is_stale or (mark is Mark.READ and acknowledged <= version < known[mark]):
                 raise NotYetCommittedError(f"{got}, from before {known[mark]}")
             self.note(mark, version)
 

@@ -16,6 +16,7 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import dataclass
 from datetime import UTC, datetime
+from functools import partial
 from typing import Generic, TypeVar
 
 import grpc
@@ -287,7 +288,8 @@ class Doubt:
 class _Failures:
     """What each node last said to one request, and what follows from that."""
 
-    def __init__(self, node_count: int, version: Existence) -> None:
+    def __init__(self, node_count: int, version: Existence, *, is_read: bool) -> None:
+        self._is_read = is_read
         self.by_node: dict[Node, errors.TallyfoldError] = {}
         self._node_count = node_count
         self._version = version
@@ -309,10 +311,17 @@ class _Failures:
             return max(others, key=lambda error: kinds[type(error)])
         return (self._of_kind(errors.PrunedError) or refusals)[0]
 
-    def raise_if_final(self, *, round_is_over: bool) -> None:
+    def _final(self, *, round_is_over: bool) -> errors.TallyfoldError | None:
+        """One node's word ends a read only if no other can know. A refused submission stays in
+        doubt anyway."""
         final = self._of_kind(*_FINAL)
-        if len(final) >= (1 if round_is_over else 2):
-            raise final[0]
+        has_heard_all = len(self._of_kind(*_FINAL, *_OWN_REFUSALS)) == self._node_count
+        one_is_enough = has_heard_all if self._is_read else round_is_over
+        return final[0] if len(final) >= (1 if one_is_enough else 2) else None
+
+    def raise_if_final(self, *, round_is_over: bool) -> None:
+        if final := self._final(round_is_over=round_is_over):
+            raise final
         if self._version is Existence.UNKNOWN and (
             too_new := self._of_kind(errors.NotYetCommittedError)
         ):
@@ -321,8 +330,8 @@ class _Failures:
             raise self._most_telling()
 
     def give_up(self, seconds: float) -> errors.TallyfoldError:
-        if final := self._of_kind(*_FINAL):
-            return final[0]
+        if final := self._final(round_is_over=True):
+            return final
         if 2 * (len(self._refusals()) - len(self._of_kind(*_OWN_REFUSALS))) > self._node_count:
             return self._most_telling()
         # Those that did not refuse are the ones to look into.
@@ -418,7 +427,8 @@ class Nodes:
         for node in self.all:
             node.close()
 
-    def _leave(self, node: Node) -> None:
+    def leave(self, node: Node) -> None:
+        """For a while, it is asked only after the others."""
         self._slow_until[node] = time.monotonic() + _SLOW_FOR_SECONDS
 
     def new_deadline(self) -> float:
@@ -450,7 +460,8 @@ class Nodes:
         tries.attempt_seconds = max(tries.attempt_seconds, self._attempt_seconds + work_seconds)
         pause_seconds = 0.02
         nodes = self.all
-        failures = _Failures(len(nodes), version)
+        no_failures = partial(_Failures, version=version, is_read=doubt is None)
+        failures = no_failures(len(nodes))
         attempts = _Attempts(attempt, on_threads=pace is not None)
         to_ask = self._in_turn()
         while True:
@@ -498,7 +509,7 @@ class Nodes:
                     with _keeping_interrupts():
                         self._cards.seek(node.endpoint, deadline - start_at)
                 if nodes != (nodes := self.all):
-                    failures, to_ask = _Failures(len(nodes), version), []
+                    failures, to_ask = no_failures(len(nodes)), []
                 if node not in nodes:
                     continue
                 # An attempt that the deadline cut short says less than the one before it.
@@ -508,11 +519,11 @@ class Nodes:
                 _log.log(logging.WARNING if lied else logging.INFO, "%s: %s", node.name, error)
                 failures.raise_if_final(round_is_over=False)
                 if not isinstance(error, _FINAL):
-                    self._leave(node)
+                    self.leave(node)
                 continue
             self._current, self._slow_until[node] = node, 0.0
             for outrun in (other for other, at in attempts.began.items() if at < began):
-                self._leave(outrun)
+                self.leave(outrun)
             if pace:
                 pace.note(start_at - began)
             return answer

@@ -10,7 +10,7 @@ from tallyfold._messages import failed_step, from_header, from_outcome, from_rec
 from tallyfold._nodes import Node
 from tallyfold._verifier import Verifier, tree_of
 from tallyfold.accumulator import verify_consistency
-from tallyfold.errors import NotFoundError, NotYetCommittedError, VerificationError
+from tallyfold.errors import NotFoundError, NotYetCommittedError, PrunedError, VerificationError
 from tallyfold.ledger import Account, Header, Held, Owner, Receipt, Rules, VersionAt
 from tallyfold.state_proof import verify_state_proof
 from tallyfold.v1 import ledger_pb2 as pb
@@ -172,7 +172,10 @@ class Reads:
     def receipt(self, node: Node, seconds: float, client: str, sequence: int) -> Receipt:
         """The receipt of a sequence number that is known to be used."""
         request = pb.GetReceiptRequest(client=client, sequence=sequence)
-        reply = node.call("GetReceipt", request, pb.GetReceiptReply, seconds)
+        try:
+            reply = node.call("GetReceipt", request, pb.GetReceiptReply, seconds)
+        except NotFoundError:
+            raise PrunedError(f"sequence {sequence} was used, and it does not show where") from None
         if not reply.HasField("receipt"):
             raise NotYetCommittedError(f"sequence {sequence} of {client!r} is not known here")
         receipt = from_receipt(reply.receipt)

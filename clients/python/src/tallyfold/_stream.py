@@ -34,6 +34,17 @@ def _width(each: pb.ExecutedTransaction) -> int:
     return each.skipped.count or 1
 
 
+def _is_wanted(transaction: pb.Transaction | pb.Group.Step, prefix: str) -> bool:
+    """The nodes' filter, which a false one may not have applied."""
+    if (kind := transaction.WhichOneof("operation")) is None:
+        return False
+    operation = getattr(transaction, kind)
+    if kind == "group":
+        return any(_is_wanted(step, prefix) for step in operation.steps)
+    accounts = (getattr(operation, field, "") for field in ("account", "from", "to"))
+    return kind == "tick" or any(account.startswith(prefix) for account in accounts)
+
+
 def block_of(header: Header, executed: list[pb.ExecutedTransaction]) -> Block:
     indexes = itertools.accumulate(map(_width, executed), initial=0)
     placed = (item for item in zip(indexes, executed, strict=False) if not item[1].skipped.count)
@@ -80,9 +91,16 @@ class Stream:
 
     def read(self) -> WholeVersion:
         """Returns the next version from any node, however long the ledger stays idle."""
+        # Nothing proves a version's parts until the last, so a node gets only so many
+        # subscriptions to finish it in. The next gets twice as many, in case the link is thin.
+        unfinished, allowed = 0, 1
         while True:
             if whole := self._nodes.ask(self._read_unless_silent, version=Existence.CLAIMED):
                 return whole
+            unfinished += self._heard_anything
+            if unfinished >= allowed and self._source is not None:
+                self._nodes.leave(self._source)
+                unfinished, allowed = 0, 2 * allowed
 
     def read_from(self, node: Node, seconds: float) -> WholeVersion:
         if node is not self._source:
@@ -165,8 +183,13 @@ class Stream:
             self._previous = header
             self._received, self._index, self._senders = [], 0, set()
             self._version += 1
-            return header, transactions
+            return header, list(map(self._filtered, transactions))
         raise VerificationError(f"the stream ended before version {self._version}")
+
+    def _filtered(self, each: pb.ExecutedTransaction) -> pb.ExecutedTransaction:
+        if not self._account_prefix or _is_wanted(each.transaction, self._account_prefix):
+            return each
+        return pb.ExecutedTransaction(skipped={"count": _width(each)})
 
     def _check(
         self, last_part: pb.VersionPart, transactions: list[pb.ExecutedTransaction]

@@ -5,25 +5,18 @@ a retry with the original's receipt. Another sender under the same name could ha
 with an identical payment. So each request has a random id, and the node says whose receipt it is.
 Any node can change an id, so that word only marks a receipt as contested, and never withholds it.
 
-A request that was sent cannot be called back, and no refusal shows that it will not run. There are
-two ways to give one up:
-
-- The client uses up its numbers with writes of nothing.
-- Each request names an era, and no stub of a later one orders it. If the ledger has gone back to
-  before its numbers, a later era therefore ends it. Within one era a gap shows nothing, since
-  anyone may fill it.
-
-A submission takes a new era only once it is known to be in order there. A replay counts an earlier
-process's attempt as in doubt.
+A request that was sent cannot be called back, and no refusal shows that it will not run. Nor does a
+gap that going back has left before it, since anyone may fill that, and a false node may pass the
+request on in any era. So the client gives one up by using its numbers, and those of the gap, for
+writes of nothing. A caller that chooses numbers may need the gap for its replays, so there the
+submission stays in doubt. A replay counts an earlier process's attempt as in doubt.
 
 A signed submission keeps its cover until a version is proved in which that has expired with the
 numbers unused. Only then is it signed again, or said not to have run.
 """
 
 import os
-import uuid
 from collections.abc import Sequence
-from contextlib import suppress
 from dataclasses import dataclass, field, replace
 from functools import partial
 
@@ -67,8 +60,7 @@ class Submission:
     request: pb.SubmitRequest
     # The caller chose its numbers, so an earlier process may have sent some of it.
     may_repeat: bool
-    # The last in which anything that was sent for it can be ordered.
-    era: int
+    era: int  # The one that its requests name.
     cosigners: Sequence[Signer] = ()
     cover: pb.Cover | None = None  # The one that may still run.
     # It was given up by its cover's expiry, which uses no numbers.
@@ -80,6 +72,8 @@ class Submission:
     compared_in: int = 0
     # The nodes refused it, so it is never sent again. It has no ending until it is given up.
     refusal: errors.TallyfoldError | None = None
+    # The ledger went back to before it, so it too is never sent again, and must be given up.
+    gap: GapError | None = None
     # It ended as early. It is in doubt, but holds up nothing, since the gap must be filled first.
     is_set_aside: bool = False
     ending: Ran | DidNotRun | None = None
@@ -98,6 +92,10 @@ class Submission:
     def numbers(self) -> range:
         transactions = self.request.transactions
         return range(transactions[0].sequence, transactions[-1].sequence + 1)
+
+    @property
+    def why_given_up(self) -> errors.TallyfoldError | None:
+        return self.gap or self.refusal
 
     @property
     def ran_untold(self) -> bool:
@@ -127,9 +125,10 @@ class Courier:
         self._told_era = 0
         # That of the last sequence that was read.
         self.era = 0
+        self.caller_numbers = False  # Some submission has come with its own numbers.
 
     def last_sequence(self, name: str, deadline: float) -> int:
-        _, last = self._nodes.ask(
+        last = self._nodes.ask(
             partial(self._read_sequence, name),
             version=Existence.KNOWN,
             pace=self._read_pace,
@@ -160,7 +159,7 @@ class Courier:
         if used > 0 and not submission.may_repeat:
             # A cover is good only while its first number is free.
             receipts = self._compare(submission, transactions[:used], deadline)
-            if submission.refusal is None or any(receipts):
+            if submission.why_given_up is None or any(receipts):
                 return Ran([*receipts, *[None] * len(transactions[used:])])
             submission.cover = None
         if submission.cover is not None and submission.cover.expires <= standing.time:
@@ -173,7 +172,9 @@ class Courier:
                 f"{cannot_sign(submission.name)}, but a signed copy may yet run"
             )
         submission.has_lapsed = True
-        return DidNotRun(submission.refusal or errors.DeniedError(cannot_sign(submission.name)))
+        return DidNotRun(
+            submission.why_given_up or errors.DeniedError(cannot_sign(submission.name))
+        )
 
     def _sign(
         self, transactions: Sequence[pb.Transaction], cosigners: Sequence[Signer], deadline: float
@@ -199,8 +200,11 @@ class Courier:
     ) -> Ran | DidNotRun | Refused:
         while True:
             try:
-                if submission.refusal is not None:
-                    return self._give_up(submission, submission.refusal, deadline)
+                if submission.gap is not None:
+                    lost = self.last_sequence(submission.name, deadline) + 1
+                    self._use_up(submission, range(lost, submission.numbers.start), deadline)
+                if (cause := submission.why_given_up) is not None:
+                    return self._give_up(submission, cause, deadline)
                 if submission.may_repeat:
                     return self._deliver_repeat(submission, deadline)
                 return self._deliver_new(submission, submission.request, deadline)
@@ -208,30 +212,12 @@ class Courier:
                 self._told_era = self._nodes.ask(
                     partial(_era_after, submission.era), version=Existence.KNOWN, deadline=deadline
                 )
-            # A replay looks for a gap itself, and its caller may fill that.
-            is_replaying = submission.may_repeat and submission.refusal is None
-            if not is_replaying and self._is_cut_off(submission, deadline):
-                return DidNotRun(_gap_before(submission.request))
-            submission.era = max(self._told_era, self.era)
-
-    def _is_cut_off(self, submission: Submission, deadline: float) -> bool:
-        """Whether a later era has lost the number before it, so that it can never run."""
-
-        def has_gap() -> bool:
-            return self.last_sequence(submission.name, deadline) + 1 < submission.numbers.start
-
-        if not has_gap():
-            return False
-        # A new stub first orders what it inherited, which may fill the gap and hold the request.
-        # This follows all of that, and changes nothing, since it is out of order.
-        marker = pb.Transaction(write=_EMPTY, client=f"marker-{uuid.uuid4()}", sequence=2)
-        with suppress(GapError):
-            self._send(pb.SubmitRequest(transactions=[marker]), self._told_era, Doubt(), deadline)
-        if not has_gap():
-            return False
-        if self._reads.verifier is not None and self._freshness.era <= submission.era:
-            raise errors.UnavailableError("no certificate shows that the request's era has ended")
-        return True
+                submission.era = max(self._told_era, self.era)
+            except GapError as gap:
+                if self.caller_numbers:
+                    raise errors.EarlyError(f"{gap}. It may run once the gap is filled") from None
+                submission.gap = _gap_before(submission.request)
+                self._standing = Standing()  # The name's owner may have been lost too.
 
     def _give_up(
         self, submission: Submission, cause: errors.TallyfoldError, deadline: float
@@ -251,7 +237,7 @@ class Courier:
             return Ran(
                 self._send(request, submission.era, submission.doubt, deadline, submission.cover)
             )
-        except UnsignedError:
+        except (UnsignedError, GapError):
             raise
         except errors.TallyfoldError as error:
             if submission.doubt.attempts == 0:
@@ -266,7 +252,7 @@ class Courier:
         following = self.last_sequence(name, deadline) + 1
         if not 0 < first <= following:
             if doubt.attempts > 0:
-                raise errors.DivergedError(f"the next sequence of {name!r} fell to {following}")
+                raise errors.EarlyError(f"the next sequence of {name!r} fell to {following}")
             refusal = not_next(name, first, following, len(transactions))
             if first == 0:
                 return DidNotRun(refusal)
@@ -288,6 +274,8 @@ class Courier:
                 sent = self._send(request, submission.era, doubt, deadline, submission.cover)
                 return Ran([*receipts, *sent])
             except NoCoverError as error:
+                if self._standing.owner is None:
+                    raise  # It can be signed once the name has an owner.
                 if not receipts:
                     return self._give_up(submission, error, deadline)
                 why = f"the first {len(receipts)} had run, and the rest were not signed: {error}"
@@ -343,7 +331,12 @@ class Courier:
                 for sequence in numbers[:_BLANKS_PER_REQUEST]
             ]
             request = pb.SubmitRequest(transactions=blanks)
-            cover, used = self._sign(blanks, (), deadline), len(blanks)
+            cover, used = None, len(blanks)
+            try:
+                cover = self._sign(blanks, (), deadline)
+            except NoCoverError:
+                if self._standing.owner is not None:
+                    raise
             try:
                 took_all &= None not in self._send(
                     request, submission.era, Doubt(), deadline, cover
@@ -361,11 +354,11 @@ class Courier:
         check(version)
         return as_standing(name, stored)
 
-    def _read_sequence(self, name: str, node: Node, seconds: float) -> tuple[int, int]:
+    def _read_sequence(self, name: str, node: Node, seconds: float) -> int:
         check = self._freshness.expect(Mark.NUMBERED, seconds)
         version, (stored,) = self._reads.values(node, seconds, [pb.Key(client=name)], None)
         check(version)
-        return version, as_number(stored) or 0
+        return as_number(stored) or 0
 
     def _send(
         self,
@@ -450,8 +443,7 @@ class Courier:
     def _check_gap_before(self, first: pb.Transaction, node: Node, seconds: float) -> None:
         """A request follows a number that was proved used, so it is out of order only if the
         ledger has gone back. Otherwise the record is of a copy that a node sent out of turn."""
-        version, last = self._read_sequence(first.client, node, seconds)
-        if version < self._freshness.newest(Mark.NUMBERED) or first.sequence <= last + 1:
+        if first.sequence <= self._read_sequence(first.client, node, seconds) + 1:
             raise errors.VerificationError("a transaction that was in order is called out of order")
 
 

@@ -91,7 +91,8 @@ class Submitter:
         self._next_sequence: int | None = None  # None until the ledger has been asked.
         self._used_through = 0  # The highest number that a receipt has shown to be used.
         self._open: Submission | None = None  # Under way, or in doubt.
-        self._caller_numbers = False  # Some submission has come with its own numbers.
+        self._courier.caller_numbers = False
+        self._untold_gap: GapError | None = None  # It was filled, but the submission after it ran.
         self._left_name: str | None = None
         self._refused: list[Submission] = []  # Those that may yet run or ran untold, oldest first.
         # Replays that got no turn, oldest first. They are in doubt, and their numbers are not free.
@@ -100,7 +101,7 @@ class Submitter:
     @property
     def _keeps_name(self) -> bool:
         """A caller's numbers would run again under another name."""
-        return self._chosen_name is not None or self._caller_numbers
+        return self._chosen_name is not None or self._courier.caller_numbers
 
     def _first_doubt(self) -> Submission | None:
         """Only between turns does an open submission mean a doubt."""
@@ -251,18 +252,18 @@ class Submitter:
         return submission, self._finish(submission, deadline)
 
     def _give_up_refused(self, count: int, deadline: float) -> None:
-        """Raises unless none of them has run, and none can."""
+        """Raises unless none of them has run, and none can before its gap is filled."""
         for refused in list(self._refused):
             ending = self._finish(refused, deadline)
             if refused.ran_untold:
                 self._caller.move_on()
                 message = "nothing was sent: a refused submission ran: see this error's settle()"
                 raise errors.BlockedError(message, partial(self._settle, refused))
-            if isinstance(ending, InDoubt | DidNotRun) and isinstance(ending.cause, GapError):
+            if isinstance(ending, DidNotRun) and isinstance(ending.cause, GapError):
                 raise GapError(f"nothing was sent: {ending.cause}", [None] * count)
-            if isinstance(ending, InDoubt):
+            if isinstance(ending, InDoubt) and not refused.is_set_aside:
                 raise ending.cause
-        self._refused = []
+        self._refused = [each for each in self._refused if each.is_set_aside]
 
     def _prepare(
         self,
@@ -284,7 +285,7 @@ class Submitter:
                 "first_sequence to a client with a chosen name"
             )
         else:
-            self._caller_numbers = True
+            self._courier.caller_numbers = True
             check_unsigned(first_sequence)
             check_unsigned(first_sequence + len(operations) - 1)
         for sequence, transaction in enumerate(request.transactions, first_sequence):
@@ -297,6 +298,9 @@ class Submitter:
 
     def _choose_sequence(self, count: int, deadline: float) -> int:
         """Others may know a name that the caller chose, so the ledger is asked each time."""
+        if (gap := self._untold_gap) is not None:
+            self._number_afresh()
+            raise GapError(f"nothing was sent: {gap}", [None] * count)
         expected = following = self._next_sequence
         if following is None or self._keeps_name:
             following = self._courier.last_sequence(self.name, deadline) + 1
@@ -311,7 +315,7 @@ class Submitter:
 
     def _number_afresh(self) -> None:
         """The caller is told that the ledger has gone back, or that it has another sender."""
-        self._next_sequence, self._used_through = None, 0
+        self._next_sequence, self._used_through, self._untold_gap = None, 0, None
         if not self._keeps_name:
             self._left_name, self.name = self.name, _random_name()
 
@@ -349,6 +353,7 @@ class Submitter:
     def _number_after(self, submission: Submission, ending: Ran | DidNotRun) -> None:
         """Only what tells the caller of a surprise may make the client forget its numbers."""
         last = submission.numbers[-1]
+        self._untold_gap = self._untold_gap or submission.gap
         if isinstance(ending, DidNotRun) and isinstance(ending.cause, GapError):
             self._number_afresh()
         elif isinstance(ending, Ran) and all(r and not r.contested for r in ending.receipts):

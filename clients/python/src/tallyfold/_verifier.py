@@ -56,6 +56,8 @@ class Verifier:
         epoch = self._epochs.newest
         certified = self._check_once(certificate.SerializeToString(), epoch.number)
         if header != certified:
+            if version >= certified.version:
+                raise VerificationError(f"version {version} came with an earlier certificate")
             leaf = header_leaf(header)
             verify_inclusion(tree_of(certified), header.accumulator_size, leaf, confirmation.path)
         # Retired keys could sign the handover's header again, in any era.

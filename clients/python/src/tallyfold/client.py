@@ -45,6 +45,7 @@ from tallyfold.errors import (
     NotYetCommittedError,
     PrunedError,
     TallyfoldError,
+    VerificationError,
 )
 from tallyfold.ledger import (
     Account,
@@ -333,7 +334,10 @@ class Client:
         """Where a client, by default this one, used a sequence number. None if it has not."""
         check_unsigned(sequence)
         client = self.name if client is None else client
-        if not 0 < sequence <= self.last_sequence(client):
+        key = pb.Key(client=check_name(client))
+        try:
+            self._nodes.ask(partial(self._require_used, key, sequence), version=Existence.KNOWN)
+        except NotFoundError:
             return None
         return self._nodes.ask(
             lambda node, seconds: self._reads.receipt(node, seconds, client, sequence),
@@ -377,6 +381,17 @@ class Client:
     def status(self) -> list[NodeStatus]:
         """Asks every node how it is."""
         return ask_each(self._status_of, self._nodes.all)
+
+    def _require_used(self, client: pb.Key, sequence: int, node: Node, seconds: float) -> None:
+        """A false node can prove an old version, and NotFoundError needs a second node's word."""
+        check = self._freshness.expect(Mark.READ, seconds)
+        try:
+            version, (last,) = self._reads.values(node, seconds, [client], None)
+        except NotFoundError:
+            raise VerificationError("it gives no proof of the client's last sequence") from None
+        check(version)
+        if not 0 < sequence <= (as_number(last) or 0):
+            raise NotFoundError(f"sequence {sequence} is unused at version {version}")
 
     def _ask_at(self, version: int | None, attempt: Callable[[Node, float], T]) -> T:
         check_version(version)
