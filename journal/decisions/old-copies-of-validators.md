@@ -27,7 +27,7 @@ which held the later versions and answered a second late: a quorum's rounds end 
 
 | Option | Result |
 |---|---|
-| Write it before each acknowledgement | It would close the last second, and add a sync on another volume to every commit. Not built |
+| Write it before each acknowledgement | It would close the last second, and add a sync on another volume to every commit. Left out at first, and [built once that lost a payment](../bugs/a-pin-lacked-an-acknowledged-payment.md) |
 | Compare versions, and have `permit` and `restore --go-back` rewrite it | Two writers for one file, since `permit` runs beside the node. A copy of a longer history that was given up would pass (`kPinComparesEras`), and a crash just after a permit would need another |
 | **Compare eras first, and let only the healed node write** | Chosen. Permits and going back begin an era, so they override the pin with no write at all |
 | Only make the disk blank | The first design. It forks in the model (`heal-up-to-pin`): with one whole image and one validator that lagged, a blank disk heals from those two, below its own pin |

@@ -36,7 +36,7 @@ constexpr int kLongestBareQuorum = 60;
 // Most of a small block's cost is fixed, so it gathers transactions while the last is under way.
 // That keeps weak machines from filling their cores with blocks, and costs fast ones little.
 constexpr std::size_t kSmallBlockTransactions = 1000;
-constexpr Duration kLongestGathering = milliseconds(25);
+constexpr Duration kLongestGathering = milliseconds(28);
 
 // It falls faster than it rises, so that one slow spell is soon forgotten.
 void Smooth(Duration& average, Duration sample, Duration longest) {
@@ -387,9 +387,10 @@ Time Sequencer::NextCut() const {
 Duration Sequencer::BlockInterval() const {
   const Duration least = context_.options.block_interval.value_or(
       std::max<Duration>(milliseconds(4), microseconds(200) * context_.genesis.validators.size()));
-  // A bare quorum waits twice for whoever has lost a packet or stalled. Larger blocks would only
+  // A bare quorum waits twice for whoever has lost a packet or stalled, and more briefly for its
+  // pin. Larger blocks would only
   // lengthen that, and so grow again.
-  const Duration chance = std::min(2 * wait_for_stragglers_, time_to_acknowledge_ / 2);
+  const Duration chance = std::min(5 * wait_for_stragglers_ / 2, time_to_acknowledge_ / 2);
   return std::max(least, (time_to_acknowledge_ - chance) / kBlocksUnderWay);
 }
 

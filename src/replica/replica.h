@@ -27,11 +27,17 @@
 
 namespace tallyfold {
 
+namespace replica {
+class PinWriter;
+}  // namespace replica
+
 struct ReplicaOptions {
   Genesis genesis;
   NodeId self{};
   std::optional<SigningKey> key;  // A validator's, or that of a follower which may become one.
   std::string pin;  // The path of a validator's pin, outside its data directory. See pin.h.
+  // A process that keeps this can destroy the replica while a write of the pin hangs.
+  std::shared_ptr<replica::PinWriter> pin_writer;
   // The replica sets `ledger`, `validators` and `await_repair`. It keeps its vote log and its halt
   // record in `directory` too, and its own queues within a share of `memory_bytes`.
   EngineOptions engine;
@@ -56,6 +62,8 @@ struct ReplicaOptions {
   // What a validator reports to the stub, for its ticks. Execution and voting never read it.
   std::function<std::uint64_t()> wall_clock_ms = WallClockMs;
   EpochHost epochs;
+  // How long after its start the process may first hear from a member that it does not know of.
+  Duration calling_time{};
 };
 
 struct Submission {

@@ -21,6 +21,7 @@ struct Pin {
   std::uint8_t era = 0;
   std::uint8_t version = 0;
   std::uint8_t damage = 0;
+  std::uint8_t commit = 0;  // Stands for the hash of its block.
 
   friend bool operator==(const Pin&, const Pin&) = default;
 };
@@ -92,6 +93,7 @@ class CopySearch {
 
   bool IsBehind(const Directory& disk, const Pin& pin) const {
     const std::pair pinned(pin.era, pin.version);
+    if (disk.era == pin.era && disk.commit < pin.commit && Has(kRivalIsBehind)) return true;
     if (disk.era <= pin.era) return std::pair(disk.era, disk.version) < pinned;
     return Has(kEraNamesPin) && std::pair(disk.known.era, disk.known.version) < pinned;
   }
@@ -141,8 +143,17 @@ class CopySearch {
       if (world.pin.era < disk.era && !Has(kPinBeforeVotes)) frontier_.Add(world);
       World pinned = world;
       pinned.disk.known = pinned.pin = {disk.era, disk.version};
+      if (disk.version > 0) pinned.pin.commit = disk.commit;
       frontier_.Add(pinned);
+      if (world.commits < kMostCommits) CommitWithoutPin(pinned);
     }
+  }
+
+  // The count of commits is of those that were acknowledged.
+  void CommitWithoutPin(World world) {
+    if (++world.disk.version > kMostCommits) return;
+    if (!Has(kPinBeforeReport)) world.disk.commit = ++world.commits;
+    frontier_.Add(world);
   }
 
   const std::optional<CopyClause> without_;

@@ -17,6 +17,8 @@ enum class CopyClause : std::uint8_t {
   kGoingBackNamesPin,  // No permit follows a restore's fence that voids a pin which it did not see.
   kEraNamesPin,        // A later era overrides only a pin that its vote log knew of.
   kPinBeforeVotes,     // The pin holds an era before anything is committed in it.
+  kPinBeforeReport,    // It holds a commit before that is acknowledged.
+  kRivalIsBehind,      // A disk with another block at the pin's version is behind it.
   kStampDamage,        // A command makes a damaged pin unlike any other before it overrides it.
 };
 

@@ -14,8 +14,9 @@ TEST(CopyModel, NoOldCopyGivesUpACommitUnasked) {
 }
 
 TEST(CopyModel, EachClauseIsNeeded) {
-  for (const CopyClause clause : {kPermitNamesPin, kDamageOutdates, kGoingBackNamesPin,
-                                  kEraNamesPin, kPinBeforeVotes, kStampDamage}) {
+  for (const CopyClause clause :
+       {kPermitNamesPin, kDamageOutdates, kGoingBackNamesPin, kEraNamesPin, kPinBeforeVotes,
+        kPinBeforeReport, kRivalIsBehind, kStampDamage}) {
     EXPECT_TRUE(SearchCopies(clause).gives_up_unasked) << static_cast<int>(clause);
   }
 }

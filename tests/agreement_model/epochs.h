@@ -9,6 +9,7 @@
 // - Terms are numbered in the order of M4, and a validator enters an epoch below all of its terms.
 // - A newcomer holds nothing until it enters, and a removed validator never has to stop.
 // - Nobody has to enter, so any validator, stub or reader may sleep through every change.
+// - Anyone may get a handover at any time, so it makes no difference whether it was asked for.
 
 #include <algorithm>
 #include <cstdint>

@@ -13,7 +13,9 @@
 // - Boot ids are not stored: a restart voids the first-round answers that carried the old one. So a
 //   run may have any number of restarts and lost disks.
 // - An old image is any well-formed disk, which includes every earlier durable state.
-// - A pin is written with each commit of a healed validator, so the last second is left out.
+// - A pin is written with each commit of a healed validator, as the node writes it before it
+// reports
+//   the commit. The model of copies has the moment in between.
 // - One validator's key may be started again elsewhere, while its old process runs on as one more
 //   validator. The two count as lost until every other validator has stored the new one's seat.
 //   Hearing of a seat and storing it are one step.

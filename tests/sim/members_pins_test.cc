@@ -74,11 +74,12 @@ TEST(Members, AChangeIsRefusedIfTooFewCouldCloseTheEpoch) {
   RunWithNewcomers(0, [](Scenario& s) {
     s.Bring({kA, kB, kC, kStub});
     s.disk(kC).Inject({.path = "/keys", .times = Fault::kForever});
-    s.Pay(kA);
+    s.PayLater(kA);
     s.Await([&] { return s.StatusOf(kC).pin_failing; });
     const Result<Acknowledgement> answer = s.replica(kA)->Submit(s.ChangeTo({kA, kB}), 5s);
     EXPECT_TRUE(HasCode(answer, Code::kInvalid));
     EXPECT_THAT(answer.status().message(), HasSubstr("only 2 of the present validators"));
+    s.disk(kC).ClearFaults();
     s.Pay(kA);
   });
 }

@@ -325,7 +325,7 @@ TEST(Members, NoClosingIsSentThatThePinDoesNotHold) {
     s.Pay(kA);
     const Fault unwritable{.path = "/keys", .times = Fault::kForever};
     s.disk(kC).Inject(unwritable);
-    s.Pay(kA);
+    s.PayLater(kA);
     s.Await([&] { return s.StatusOf(kC).pin_failing; });
     EXPECT_THAT(RefusalOf(s, s.ChangeTo({kA, kC})), HasSubstr("cannot write its pin"));
     s.disk(kC).ClearFaults();

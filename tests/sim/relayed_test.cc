@@ -131,6 +131,7 @@ TEST_F(Relayed, ADamagedBlockCostsARetry) {
     s.Await([&] { return !damaged.empty(); });
     s.network().Inject(kItsStub, relay, std::make_shared<std::string>(damaged));
     s.AwaitServing(s.replicas(), next);
+    s.Await([&] { return s.StatusOf(kA).pending_submissions == 0; });
     EXPECT_EQ(s.StatusOf(relay).counters.messages_dropped, 1);
   });
 }

@@ -10,6 +10,7 @@
 #include "base/check.h"
 #include "base/text.h"
 #include "node/config/card_files.h"
+#include "node/config/pin_place.h"
 #include "node/config/toml_file.h"
 #include "node/host/process.h"
 
@@ -291,7 +292,9 @@ Result<NodeConfig> LoadNodeConfig(const Path& path) {
   keys.Read("signing_key", config.signing_key);
   keys.Read("pin", config.pin);
   if (config.pin.empty() && !config.signing_key.empty()) {
-    config.pin = config.signing_key.string() + ".pin";
+    Path key_as_written;
+    keys.ReadUnresolved("signing_key", key_as_written);
+    PlacePin(key_as_written, config);
   }
   // A file that is no pin would be taken for a damaged one, and replaced.
   if (!config.pin.empty() && config.pin.extension() != ".pin") {

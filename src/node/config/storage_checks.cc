@@ -1,6 +1,7 @@
 #include "node/config/storage_checks.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -17,6 +18,29 @@ namespace {
 
 bool IsWithin(const Path& path, const Path& directory) {
   return std::ranges::mismatch(directory, path).in1 == directory.end();
+}
+
+bool ShareVolume(const Path& one, const Path& other) {
+  struct stat first{}, second{};
+  return stat(one.c_str(), &first) == 0 && stat(other.c_str(), &second) == 0 &&
+         first.st_dev == second.st_dev;
+}
+
+// Permissions say nothing of space, inodes or quotas.
+Status TryWritingBesidePin(const NodeConfig& config) {
+  const Path folder = config.pin.parent_path();
+  if (faccessat(AT_FDCWD, folder.c_str(), R_OK | W_OK | X_OK, AT_EACCESS) != 0) {
+    const Code code = errno == ENOENT ? Code::kNotFound : Code::kDenied;
+    return {code, SystemError("write", folder).message()};
+  }
+  const Path trial = folder / fmt::format("{}.trial.{}", config.name, getpid());
+  unlink(trial.c_str());
+  const Status written = WriteNewFile(trial, config.name);
+  unlink(trial.c_str());
+  // A node must start in order to free its own volume.
+  const bool is_own_to_free =
+      written.code() == Code::kDiskFull && ShareVolume(folder, config.data_dir);
+  return is_own_to_free ? Status() : written;
 }
 
 Status CheckVolume(const NodeConfig& config) {
@@ -92,11 +116,8 @@ Status CheckPin(const NodeConfig& config, const Network& network) {
     return Error(Code::kInvalid, "the pin {} must be outside data_dir, which may be put back",
                  config.pin.string());
   }
-  const Path folder = config.pin.parent_path();
-  if (faccessat(AT_FDCWD, folder.c_str(), R_OK | W_OK | X_OK, AT_EACCESS) != 0) {
-    const Code code = errno == ENOENT ? Code::kNotFound : Code::kDenied;
-    const Status cause = SystemError("write", folder);
-    return Error(code,
+  if (const Status cause = TryWritingBesidePin(config); !cause.ok()) {
+    return Error(cause.code(),
                  "the validator cannot keep its pin ({}): let it write in that folder, or set "
                  "keys.pin to a file in one where it can, outside data_dir",
                  cause.message());

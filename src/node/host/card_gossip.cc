@@ -10,6 +10,7 @@ namespace tallyfold {
 namespace {
 
 constexpr Duration kRound = std::chrono::seconds(1);
+constexpr Duration kCallInterval = kCallingTime / 5;
 constexpr std::uint64_t kRoundsBetweenIdleQuestions = 5;
 // Each question costs both ends a handshake. These bound one round's.
 constexpr std::size_t kAskedAtStart = 3;
@@ -18,6 +19,11 @@ constexpr std::size_t kMostUnlinked = 1;
 // A member that fails to reach over a third of the others is likely to be the one that is not
 // known.
 constexpr std::size_t kMostUnlinkedOfAnOutsider = 16;
+constexpr std::size_t kCalledBetweenRounds = 2;
+
+bool HasFailed(NodeId member, const std::vector<PeerTraffic>& traffic) {
+  return Number(member) < traffic.size() && !traffic[Number(member)].problem.empty();
+}
 
 }  // namespace
 
@@ -26,7 +32,7 @@ CardGossip::CardGossip(CardBook& book, NodeId self, Runtime& runtime)
       self_(self),
       runtime_(runtime),
       changed_(runtime.NewCondition()),
-      courier_(runtime) {}
+      courier_(runtime, Courier::Of::kMember) {}
 
 void CardGossip::Start(LiveMembers& members, PeerTransport& transport) {
   thread_ = runtime_.Spawn("cards", [this, &members, &transport] { Run(members, transport); });
@@ -81,9 +87,10 @@ void CardGossip::Run(LiveMembers& members, PeerTransport& transport) {
   std::get<0>(told) = members.own_serial_saved();
   Time round_at = runtime_.Now();
   Time tell_at = round_at;
+  Time call_at = round_at;
   for (;;) {
     std::unique_lock lock(mutex_);
-    changed_->WaitUntil(lock, round_at, [this] { return woken_; });
+    changed_->WaitUntil(lock, call_at, [this] { return woken_; });
     if (stopping_) return;
     woken_ = false;
     const std::set<std::string> refused = std::exchange(refused_, {});
@@ -97,7 +104,11 @@ void CardGossip::Run(LiveMembers& members, PeerTransport& transport) {
     if (now >= round_at) {
       asked = ChooseForRound(known, transport.Traffic());
       round_at = now + kRound;
+    } else if (now >= call_at) {
+      asked = ChooseBetweenRounds(known, transport.Traffic());
     }
+    if (now >= call_at)
+      call_at = book_.epoch() == Epoch{0} ? round_at : std::min(round_at, now + kCallInterval);
     // Without the pause, two processes with one key and different followers would spin.
     if (now >= tell_at && own_serials() != told) {
       told = own_serials();
@@ -123,13 +134,26 @@ std::vector<NodeId> CardGossip::Others(const std::vector<Member>& members) const
   return others;
 }
 
+std::vector<NodeId> CardGossip::ChooseBetweenRounds(const std::vector<Member>& members,
+                                                    const std::vector<PeerTraffic>& traffic) {
+  std::vector<NodeId> unlinked = Others(members), chosen;
+  std::erase_if(unlinked, [&](NodeId other) {
+    return !members[Number(other)].endpoint.validates || !HasFailed(other, traffic);
+  });
+  const MemberChain chain = book_.chain();
+  if (unlinked.size() + chain.newest().quorum() <= chain.newest().validators.size()) return {};
+  std::ranges::sample(unlinked, std::back_inserter(chosen), kCalledBetweenRounds,
+                      std::mt19937_64(runtime_.Random()));
+  return chosen;
+}
+
 std::vector<NodeId> CardGossip::ChooseForRound(const std::vector<Member>& members,
                                                const std::vector<PeerTraffic>& traffic) {
   std::vector<NodeId> reached, unlinked, untold;
   const std::lock_guard lock(mutex_);
   for (const NodeId other : Others(members)) {
     const std::uint32_t index = Number(other);
-    const bool has_failed = index < traffic.size() && !traffic[index].problem.empty();
+    const bool has_failed = HasFailed(other, traffic);
     // A follower need not be reachable.
     if (has_failed || members[index].role != Role::kFollower) {
       (has_failed ? unlinked : reached).push_back(other);

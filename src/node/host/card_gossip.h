@@ -9,6 +9,9 @@
 //   one at random, now and then                        nothing stays unknown
 //
 // Each question offers the asker's own cards, and its answer brings any that the asker lacks.
+// One who answers from an earlier epoch is given the handovers. It may have been put back to before
+// the asker joined, and would then never ask. So after a change, a member that lacks a quorum of
+// links calls more often, and a validator that starts listens for kCallingTime before it votes.
 
 #include <memory>
 #include <mutex>
@@ -20,6 +23,8 @@
 #include "rpc/cards/courier.h"
 
 namespace tallyfold {
+
+inline constexpr Duration kCallingTime = std::chrono::seconds(1);
 
 // One thread starts and stops it. Any thread may call the rest.
 class CardGossip final : public Reception {
@@ -40,6 +45,8 @@ class CardGossip final : public Reception {
   void Run(LiveMembers& members, PeerTransport& transport);
   std::vector<NodeId> ChooseForRound(const std::vector<Member>& members,
                                      const std::vector<PeerTraffic>& traffic);
+  std::vector<NodeId> ChooseBetweenRounds(const std::vector<Member>& members,
+                                          const std::vector<PeerTraffic>& traffic);
   std::vector<NodeId> Others(const std::vector<Member>& members) const;
   void Ask(NodeId member, const Endpoint& endpoint, const std::vector<Card>& offered);
   void WakeIfChanged(std::uint64_t changes_before);

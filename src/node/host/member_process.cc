@@ -14,12 +14,14 @@
 #include "disk/batch_reader.h"
 #include "engine/cold/cold_volume.h"
 #include "node/config/member_setup.h"
+#include "node/config/pin_place.h"
 #include "node/config/storage_checks.h"
 #include "node/host/card_gossip.h"
 #include "node/host/control_group.h"
 #include "node/host/fault_seams.h"
 #include "node/host/log_writer.h"
 #include "node/host/process.h"
+#include "replica/voting/pin_writer.h"
 #include "rpc/client/grpc_library.h"
 #include "rpc/services/node_status.h"
 #include "rpc/services/services.h"
@@ -167,13 +169,18 @@ class MemberProcess {
     server_.Stop();
   }
 
-  // Stops, and closes its files. False if a call to the cold volume hangs, which destroying the
-  // member would wait for.
+  // Stops, and closes its files. False if a call to the cold volume or the pin's hangs, which
+  // destroying the member would wait for.
   bool Close() {
     Stop();
     monitor_.reset();
     replica_.reset();
-    return cold_ == nullptr || cold_->Drain();
+    const bool cold_hangs = cold_ != nullptr && !cold_->Drain();
+    const bool pin_hangs = pin_writer_ != nullptr && !pin_writer_->idle();
+    if (cold_hangs)
+      runtime_.Log(Severity::kWarning, "leaving a call that hangs on the cold volume");
+    if (pin_hangs) runtime_.Log(Severity::kWarning, "leaving a write of the pin that hangs");
+    return !cold_hangs && !pin_hangs;
   }
 
  private:
@@ -202,7 +209,9 @@ class MemberProcess {
     options.key = setup_.signing_key;
     options.epochs = Epochs();
     if (setup_.member().role == Role::kValidator) TF_TRY(CheckPin(config, setup_.network));
+    options.calling_time = kCallingTime;
     options.pin = config.pin;
+    options.pin_writer = pin_writer_ = std::make_shared<replica::PinWriter>(disk(), runtime_);
     TF_ASSIGN(options.engine, EngineOptionsOf(config));
     TF_ASSIGN(options.engine.memory_bytes, EngineMemoryOf(setup_));
     options.engine.open_state =
@@ -304,6 +313,7 @@ class MemberProcess {
   LiveMembers members_;
   std::optional<FaultSeams> faults_;
   std::shared_ptr<ColdVolume> cold_;
+  std::shared_ptr<replica::PinWriter> pin_writer_;
   // One of these two is set.
   std::unique_ptr<Replica> replica_;
   std::unique_ptr<Orderer> orderer_;
@@ -331,6 +341,7 @@ Status RunUntilSignalled(MemberProcess& process, const sigset_t& signals, Runtim
 Status RunMemberProcess(const MemberProcessOptions& options) {
   const sigset_t signals = BlockSignals();
   TF_ASSIGN(MemberSetup setup, LoadMemberSetup(options.config));
+  TF_TRY(MovePin(setup.config));
   if (options.memory_bytes != 0) setup.config.memory_bytes = options.memory_bytes;
   TF_TRY(CheckControlGroup(setup.config.memory_bytes));
   setup.server.memory_bytes = setup.config.memory_bytes;
@@ -344,7 +355,6 @@ Status RunMemberProcess(const MemberProcessOptions& options) {
   MemberProcess process(std::move(setup), options, *runtime);
   Status ended = RunUntilSignalled(process, signals, *runtime);
   const bool has_closed = process.Close();
-  if (!has_closed) runtime->Log(Severity::kWarning, "leaving a call that hangs on the cold volume");
   if (ended.ok()) runtime->Log(Severity::kInfo, "stopped cleanly");
   if (has_closed) return ended;
   // Only the end of the process ends such a call.

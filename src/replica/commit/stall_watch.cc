@@ -69,9 +69,9 @@ Stall StallWatch::Diagnose(Time now, bool hears_stub, bool awaits_placement) con
   };
   if (answering < genesis.quorum()) return too_few(answering, "can be reached from this node");
   if (!voter_.takes_part()) return {Stall::Cause::kNoCommits, voter_.DescribeAbsence()};
-  if (voter_.pin_failing() && voter_.ReportAwaitsPin()) {
+  if (voter_.pin_failing()) {
     return {Stall::Cause::kNoCommits,
-            "it cannot write its pin, which must hold the first commit after permits"};
+            "it cannot write its pin, which must hold a commit before that is acknowledged"};
   }
   if (serving < genesis.quorum()) return too_few(serving, "are serving");
   if (!hears_stub) {

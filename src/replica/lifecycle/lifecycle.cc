@@ -317,8 +317,7 @@ Status Lifecycle::OpenFiles(Found& found, bool halted, bool reads_votes) {
   TF_ASSIGN(found.ended.request, SideFiles(context_.disk, directory).Resync());
   TF_TRY(storage_.Open());
   if (!reads_votes) return {};
-  const std::optional<Committed> marked = storage_.engine()->committed();
-  TF_ASSIGN(found.votes, voter_.Recover(marked ? marked->header.version : CommitPoint()));
+  TF_ASSIGN(found.votes, voter_.Recover(*storage_.engine()));
   return {};
 }
 

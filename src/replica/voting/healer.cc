@@ -35,6 +35,7 @@ Healer::Healer(Context& context, const Committer& committer, Voter& voter, Commi
       committer_(committer),
       voter_(voter),
       target_(target),
+      strangers_due_at_(context.runtime.Now() + context.options.calling_time),
       weighed_others_(occasion == Occasion::kCrossing) {
   Begin();
 }
@@ -308,8 +309,9 @@ bool Healer::HasHeardEveryValidator() const {
 
 bool Healer::AwaitsOthers(Time now) const {
   const auto is_unheard = [this](NodeId follower) { return !followers_.contains(follower); };
-  return !weighed_others_ && !IsLedgerGoingOn() &&
-         (std::ranges::any_of(context_.genesis.ListedFollowers(), is_unheard) ||
+  if (weighed_others_ || IsLedgerGoingOn()) return false;
+  if (now < strangers_due_at_) return true;
+  return (std::ranges::any_of(context_.genesis.ListedFollowers(), is_unheard) ||
           !HasHeardEveryValidator()) &&
          (!others_due_at_ || now < *others_due_at_);
 }

@@ -79,6 +79,7 @@ class Healer {
   const Committer& committer_;
   Voter& voter_;
   CommitTarget& target_;
+  const Time strangers_due_at_;  // Any member of an epoch that it has forgotten has called by then.
 
   Step step_ = Step::kRounds;
   wire::BootId boot_{};  // The one that the rounds began under.

@@ -73,7 +73,12 @@ Status WritePin(Disk& disk, const std::string& path, const Genesis& genesis, con
     }
     PutVarint(contents, pin.damage_stamp);
   }
-  return WriteCheckedFile(disk, path, contents + pin.later_fields);
+  contents += pin.later_fields;
+  Status replaced = WriteCheckedFile(disk, path, contents);
+  if (replaced.code() != Code::kDiskFull) return replaced;
+  // The stores may still have room of their own, and free space only as commits go on.
+  const Result<std::unique_ptr<File>> file = disk.Open(path, OpenMode::kWrite);
+  return file.ok() ? OverwriteCheckedFile(**file, contents) : replaced;
 }
 
 Result<std::uint64_t> MarkOfPin(Disk& disk, const std::string& path) {

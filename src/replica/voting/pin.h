@@ -51,7 +51,8 @@ struct Pin {
 // of another ledger or validator is kMismatch.
 Result<Pin> ReadPin(Disk& disk, const std::string& path, const Genesis& genesis,
                     const PublicKey& key);
-// Durable on return. A crash or an error leaves the old pin or the new one.
+// Durable on return. A crash or an error leaves the old pin or the new one. On a full disk it
+// writes in place, and may then leave a damaged one.
 Status WritePin(Disk& disk, const std::string& path, const Genesis& genesis, const PublicKey& key,
                 const Pin& pin);
 

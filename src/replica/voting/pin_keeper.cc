@@ -9,16 +9,32 @@
 namespace tallyfold::replica {
 namespace {
 
-constexpr Duration kWriteInterval = std::chrono::seconds(1);
+constexpr Duration kRetryInterval = std::chrono::seconds(1);
+
+// A commit that was never acknowledged may have been set aside, and its version used again.
+bool HoldsRival(const Engine& stores, const Pin& pin) {
+  if (pin.version == Version{0}) return false;
+  const std::optional<Committed> marked = stores.committed();
+  if (!marked) return false;
+  if (marked->header.version == pin.version) return marked->header.block != pin.block;
+  const Result<Header> header = stores.HeaderAt(pin.version);
+  return header.ok() && header->block != pin.block;
+}
 
 }  // namespace
 
+PinKeeper::PinKeeper(Context& context)
+    : context_(context),
+      writer_(context.options.pin_writer != nullptr
+                  ? context.options.pin_writer
+                  : std::make_shared<PinWriter>(context.disk, context.runtime)) {}
+
 void PinKeeper::Stop() {
   if (pin_ != saved_) Save();
-  writer_.Stop();
+  writer_->Finish();
 }
 
-Status PinKeeper::Load(CommitPoint marked, VoteRecord& votes) {
+Status PinKeeper::Load(const Engine& stores, VoteRecord& votes) {
   const ReplicaOptions& options = context_.options;
   const Result<Pin> found =
       ReadPin(context_.disk, options.pin, options.genesis, options.key->public_key());
@@ -36,7 +52,8 @@ Status PinKeeper::Load(CommitPoint marked, VoteRecord& votes) {
   TF_ASSIGN(loaded_, found);
 
   // A resync or a restore leaves the commit point in the vote log.
-  Version held = marked.value_or(Version{0});
+  const std::optional<Committed> marked = stores.committed();
+  Version held = marked ? marked->header.version : Version{0};
   if (votes.committed) held = std::max(held, votes.committed->header.version);
   // A disk of a later era may have been set aside while another one moved the pin on.
   const bool is_of_later_era = EraOf(votes.term) > EraOf(loaded_.term);
@@ -44,7 +61,7 @@ Status PinKeeper::Load(CommitPoint marked, VoteRecord& votes) {
                                    : loaded_.IsAheadOf(votes.term, held);
   if (votes.epoch != loaded_.epoch)
     is_behind = votes.epoch < loaded_.epoch || held < loaded_.version;
-  if (!is_behind) return {};
+  if (!is_behind && (is_of_later_era || !HoldsRival(stores, loaded_))) return {};
   if (!std::exchange(votes.blank, true)) {
     context_.Log(Severity::kWarning,
                  "its disk, at version {}, is older than its pin, at version {}, so it is blank "
@@ -57,6 +74,7 @@ Status PinKeeper::Load(CommitPoint marked, VoteRecord& votes) {
 // The last write may be only in the cache, so it writes again whatever that may have added.
 void PinKeeper::Open() {
   pin_ = saved_ = loaded_;
+  saved_.version = Version{0};
   saved_.closing.reset();
   if (saved_.first_open_epoch() > saved_.epoch) saved_.handover.reset();
 }
@@ -96,46 +114,59 @@ void PinKeeper::SetHandover(const Handover& handover) {
   if (pin_.closing && pin_.closing->record.epoch <= opened) pin_.closing.reset();
 }
 
-bool PinKeeper::IsToNoteCommit(Version version, Term certified_in) const {
+// A pin of an earlier era's commit may be of a longer history, which was given up.
+CommitPoint PinKeeper::Covered(Version version, Term certified_in) const {
   const EpochView& view = *context_.view;
-  return version > view.floor() &&
-         saved_.EraOfCommit(view.epoch(), view.floor()) < EraOf(certified_in);
+  if (version > view.floor() &&
+      saved_.EraOfCommit(view.epoch(), view.floor()) < EraOf(certified_in))
+    return std::nullopt;
+  return std::min(version, saved_.version);
 }
 
 void PinKeeper::Drive(Time now) {
-  if (write_at_ == Time::max()) return;
-  const auto epochs_of = [](const Pin& pin) {
-    return std::pair(pin.first_open_epoch(), pin.closing.has_value());
-  };
-  const bool is_awaited = IsToNoteEra(pin_.term) ||
-                          IsToNoteCommit(pin_.version, pin_.certified_in) ||
-                          epochs_of(pin_) != epochs_of(saved_);
-  if ((now >= write_at_ || (is_awaited && !failing_)) && pin_ != saved_) Save();
+  if (!writing_since_) {
+    if (now >= retry_at_ && (failing_ || pin_ != saved_)) Save();
+  } else if (!failing_ && now >= *writing_since_ + kLongestPinWrite) {
+    NoteOutcome(
+        Error(Code::kUnavailable, "the volume of {} does not answer", context_.options.pin));
+  }
 }
 
 bool PinKeeper::Probe() {
-  const bool has_tried = started_;
-  if (write_at_ != Time::max()) Save();
-  return has_tried && !failing_;
+  const bool had_tried = has_tried_;
+  if (writing_since_) {
+    Drive(context_.runtime.Now());
+  } else {
+    Save();
+  }
+  return had_tried && !failing_;
 }
 
 void PinKeeper::Save() {
-  if (!std::exchange(started_, true)) writer_.Start("pin");
-  write_at_ = Time::max();
-  writer_.Post([this, pin = pin_, next_at = context_.runtime.Now() + kWriteInterval] {
-    const ReplicaOptions& options = context_.options;
-    const Status status =
-        WritePin(context_.disk, options.pin, options.genesis, options.key->public_key(), pin);
-    if (!failing_.exchange(!status.ok()) && !status.ok()) {
-      context_.Log(Severity::kError,
-                   "it cannot write its pin, so an old copy of its data may go unnoticed: {}",
-                   status.message());
-    }
-    context_.loop.Post([this, pin, next_at, written = status.ok()] {
-      write_at_ = next_at;
-      if (written) saved_ = pin;
-    });
-  });
+  has_tried_ = true;
+  writing_since_ = context_.runtime.Now();
+  const ReplicaOptions& options = context_.options;
+  writer_->Post(
+      [path = options.pin, ledger_id = options.genesis.ledger_id, key = options.key->public_key(),
+       pin = pin_](Disk& disk) { return WritePin(disk, path, {.ledger_id = ledger_id}, key, pin); },
+      [this, pin = pin_](const Status& outcome) {
+        context_.loop.Post([this, pin, outcome] {
+          if (outcome.ok()) {
+            saved_ = pin;
+          } else {
+            retry_at_ = *writing_since_ + kRetryInterval;
+          }
+          writing_since_.reset();
+          NoteOutcome(outcome);
+        });
+      });
+}
+
+void PinKeeper::NoteOutcome(const Status& outcome) {
+  if (std::exchange(failing_, !outcome.ok()) == !outcome.ok()) return;
+  if (outcome.ok()) return context_.Log(Severity::kInfo, "it can write its pin again");
+  context_.Log(Severity::kError, "it cannot write its pin, so it helps to acknowledge nothing: {}",
+               outcome.message());
 }
 
 }  // namespace tallyfold::replica

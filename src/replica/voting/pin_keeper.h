@@ -1,12 +1,14 @@
 #pragma once
 
 // Compares a validator's disk with its pin at a start, and keeps the pin up to date (A13). It
-// writes once a second, at a new era and at a stop, and only what is durable already.
+// writes only what is durable already, and commits that come during one write share the next.
 
-#include <atomic>
+#include <memory>
+#include <optional>
 
 #include "replica/context.h"
 #include "replica/voting/pin.h"
+#include "replica/voting/pin_writer.h"
 #include "replica/voting/vote_log.h"
 
 namespace tallyfold::replica {
@@ -14,13 +16,13 @@ namespace tallyfold::replica {
 // Runs on the replica's loop, and has a thread of its own once there is something to write.
 class PinKeeper {
  public:
-  explicit PinKeeper(Context& context) : context_(context), writer_(context.runtime) {}
-  // After the loop has stopped. Writes what is still unwritten.
+  explicit PinKeeper(Context& context);
+  // After the loop has stopped. Writes what is still unwritten, unless the volume hangs.
   void Stop();
 
   // Blocks, and may run on any thread. If the disk is behind the pin, or the pin is damaged, it
   // marks `votes` as blank. Open then takes what it has read.
-  Status Load(CommitPoint marked, VoteRecord& votes);
+  Status Load(const Engine& stores, VoteRecord& votes);
   void Open();
 
   // Only for a validator that has healed, and so may lower its pin. Both values are durable.
@@ -37,8 +39,8 @@ class PinKeeper {
     return std::pair(saved_.epoch, EraOf(saved_.term)) < std::pair(context_.epoch(), EraOf(term)) &&
            !failing_;
   }
-  // Whether the report of a commit must wait, as the first of its era does even then (M3.2).
-  bool IsToNoteCommit(Version version, Term certified_in) const;
+  // How much of a commit point the durable pin covers, which is all that may be reported.
+  CommitPoint Covered(Version version, Term certified_in) const;
   bool failing() const { return failing_; }
   // Writes the pin as it is, and says whether it had tried before and has not failed.
   bool Probe();
@@ -46,15 +48,17 @@ class PinKeeper {
  private:
   Status RemoveOutdatedPermit();
   void Save();
+  void NoteOutcome(const Status& outcome);
 
   Context& context_;
   Pin loaded_;  // Only Load and Open use it.
   Pin pin_;
   Pin saved_;
-  bool started_ = false;
-  std::atomic<bool> failing_ = false;  // The last write failed.
-  Time write_at_ = Time::min();        // Never, while it writes.
-  EventLoop writer_;
+  bool has_tried_ = false;
+  bool failing_ = false;  // The last write failed, or the present one hangs.
+  std::optional<Time> writing_since_;
+  Time retry_at_ = Time::min();
+  const std::shared_ptr<PinWriter> writer_;
 };
 
 }  // namespace tallyfold::replica

@@ -26,16 +26,16 @@ Voter::Voter(Context& context, const Committer& committer, FenceKeeper& fences)
   if (context.has_key()) writer_.Start("vote-log");
 }
 
-Result<VoteRecord> Voter::Recover(CommitPoint marked) {
+Result<VoteRecord> Voter::Recover(const Engine& stores) {
   TF_TRY(fences_.Load());
   VoteRecord recovered;
   TF_TRY(handovers_.Load());
   if (context_.has_key()) {
-    TF_ASSIGN(recovered, log_.Recover(marked));
+    TF_ASSIGN(recovered, log_.Recover(VersionOf(stores.committed())));
     const PublicKey key = context_.options.key->public_key();
     if (std::exchange(recovered.owner, key) != key && recovered.epoch > Epoch{0})
       recovered.blank = true;
-    TF_TRY(pin_.Load(marked, recovered));
+    TF_TRY(pin_.Load(stores, recovered));
   }
   TF_TRY(permit_.Load());
   return recovered;
@@ -269,16 +269,12 @@ CommitPoint Voter::Report() const {
   if (!healed() || heard_term_ != record_.term) return std::nullopt;
   // What is acknowledged in a new era must not be open to the return of an old one.
   if (!fences_.durable()) return std::nullopt;
-  return ReportAwaitsPin() ? std::nullopt : VersionOf(committer_.committed());
-}
-
-bool Voter::ReportAwaitsPin() const {
   const std::optional<Committed>& committed = committer_.committed();
-  if (!healed() || !committed) return false;
+  if (!committed) return std::nullopt;
   // Two eras may have certified it, and the pin takes the vote log's certificate.
   const bool is_logged = record_.committed && record_.committed->header == committed->header;
   const Term certified_in = TermOf(is_logged ? *record_.committed : *committed);
-  return pin_.IsToNoteCommit(committed->header.version, certified_in);
+  return pin_.Covered(committed->header.version, certified_in);
 }
 
 std::vector<wire::Ballot::Signed> Voter::SignVotes() {

@@ -14,7 +14,8 @@
 //   (A12).
 // - Once it has committed a change it takes no further part in the epoch (M3), and in the next only
 //   once the handover is durable (M5). voter_epochs.cc has those rules.
-// - It votes in an era only once its pin holds that era, or cannot be written (A13).
+// - It votes in an era only once its pin holds that era, or cannot be written. It reports no
+//   commit that its pin lacks (A13).
 //
 // On a follower it keeps the term in memory, and reads the fence, and does nothing else.
 
@@ -41,7 +42,7 @@ class Voter {
   Voter(Context& context, const Committer& committer, FenceKeeper& fences);
 
   // Blocks, and may run on any thread. Open then takes what it gives.
-  Result<VoteRecord> Recover(CommitPoint marked);
+  Result<VoteRecord> Recover(const Engine& stores);
   void Open(VoteRecord recovered);
   bool open() const { return open_; }
   void Stop();
@@ -68,7 +69,6 @@ class Voter {
   const Status& permit_failure() const { return permit_.failure(); }
   const Pin& pin() const { return pin_.pin(); }
   bool pin_failing() const { return pin_.failing(); }
-  bool ReportAwaitsPin() const;
   // A follower has had no need to, so it tries, and knows when it is next asked.
   bool CanWritePin();
   // What was given up earlier, while a permit goes back. Its own fence may lie beyond that.

@@ -13,8 +13,18 @@ namespace {
 constexpr std::size_t kMostOffered = 2;
 // A question is one frame, and so are an answer's cards.
 constexpr std::size_t kMostBytes = 30 << 10;
-// Stands where a card has its kind.
+// These stand where a card has its kind.
 constexpr char kHandoverKind = 2;
+constexpr char kEpochKind = 3;
+// Stands where a question has its count of cards.
+constexpr char kNoticeMark = 0x7f;
+
+std::string EpochItem(Epoch epoch) {
+  std::string item(1, kEpochKind), out;
+  PutVarint(item, Number(epoch));
+  PutBytes(out, item);
+  return out;
+}
 
 bool MaySign(const Member& member, Card::Kind kind) {
   return member.key && member.signs_cards &&
@@ -194,6 +204,15 @@ std::string CardBook::Question(std::span<const Card> offered, std::string_view f
 }
 
 Result<std::string> CardBook::Answer(std::string_view question) {
+  if (question.starts_with(kNoticeMark)) {
+    // A stranger may send it, so the first handover that is of no use ends it.
+    Reader reader(question.substr(1));
+    for (bool is_new = true; is_new;) {
+      const std::string_view item = reader.ReadBytes();
+      is_new = item.starts_with(kHandoverKind) && LearnHandover(item.substr(1));
+    }
+    return EpochItem(epoch());
+  }
   Reader reader(question);
   const std::size_t offered = reader.ReadCount();
   if (offered > kMostOffered) reader.Fail();
@@ -214,24 +233,39 @@ Result<std::string> CardBook::Answer(std::string_view question) {
     }
   }
   TF_TRY(reader.Finish("a question about cards"));
-  std::string handovers;
-  for (; known && *known < chain_.epoch() && handovers.size() < kMostBytes; known = Next(*known)) {
-    PutBytes(handovers, kHandoverKind + EncodeHandover(chain_.HandoverInto(Next(*known))));
-  }
-  return handovers + answer;
+  if (!known) return answer;
+  return (*known > chain_.epoch() ? EpochItem(chain_.epoch()) : HandoversAfterLocked(*known)) +
+         answer;
 }
 
-void CardBook::TakeAnswer(std::string_view answer) {
+std::string CardBook::Notice(Epoch known) const {
+  const std::lock_guard lock(mutex_);
+  return kNoticeMark + HandoversAfterLocked(known);
+}
+
+std::string CardBook::HandoversAfterLocked(Epoch known) const {
+  std::string handovers;
+  for (; known < chain_.epoch() && handovers.size() < kMostBytes; known = Next(known)) {
+    PutBytes(handovers, kHandoverKind + EncodeHandover(chain_.HandoverInto(Next(known))));
+  }
+  return handovers;
+}
+
+std::optional<Epoch> CardBook::TakeAnswer(std::string_view answer) {
+  std::optional<Epoch> answerers;
   News news;
   for (Reader reader(answer); !reader.done();) {
     const std::string_view item = reader.ReadBytes();
     if (item.starts_with(kHandoverKind)) {
       news.handovers.emplace_back(item.substr(1));
+    } else if (item.starts_with(kEpochKind)) {
+      answerers = Epoch{Reader(item.substr(1)).ReadVarint()};
     } else if (Result<Card> card = Card::Decode(item); card.ok()) {
       news.cards.push_back(*std::move(card));
     }
   }
   Learn(news);
+  return answerers;
 }
 
 CardBook::Label CardBook::LabelOf(const PublicKey& key, Card::Kind kind) {

@@ -62,7 +62,11 @@ class CardBook {
   // answer has newer ones, as far as they fit, beginning with the card of the member named `first`.
   std::string Question(std::span<const Card> offered, std::string_view first) const;
   Result<std::string> Answer(std::string_view question);
-  void TakeAnswer(std::string_view answer);
+  // Gives the answerer's epoch, if that was earlier than the question's.
+  std::optional<Epoch> TakeAnswer(std::string_view answer);
+  // Goes in place of a question, to a member that is only in that epoch, and so may know nobody who
+  // is in a later one. It has the next handovers, and is answered with the epoch that they led to.
+  std::string Notice(Epoch known) const;
 
  private:
   // A card's kind, and enough of its key to ask for it by.
@@ -70,6 +74,7 @@ class CardBook {
   static Label LabelOf(const PublicKey& key, Card::Kind kind);
 
   bool LearnHandover(std::string_view encoded);
+  std::string HandoversAfterLocked(Epoch known) const;
   void CallRollLocked();
   const Card* FindLocked(const PublicKey& key, Card::Kind kind) const;
   void ApplyLocked(const Member& member, Endpoint& endpoint) const;

@@ -24,7 +24,14 @@ constexpr std::size_t kAskedAtOnce = 4;
 constexpr Duration kGrace = 100ms;
 // For news that a client cannot do without.
 constexpr Duration kLongPatience = 10s;
-constexpr std::size_t kMostAnswerBytes = kMaxHandoverBytes + 2 * links::kMaxPieceBytes;
+constexpr std::size_t kMostBytes = kMaxHandoverBytes + 2 * links::kMaxPieceBytes;
+
+void SendInPieces(Strand& strand, std::string_view bytes, FrameKind last) {
+  for (; bytes.size() > links::kMaxPieceBytes; bytes.remove_prefix(links::kMaxPieceBytes)) {
+    strand.Send(FrameKind::kPiece, bytes.substr(0, links::kMaxPieceBytes));
+  }
+  strand.Send(last, bytes);
+}
 
 class Answerer final : public Strand::Owner {
  public:
@@ -32,19 +39,20 @@ class Answerer final : public Strand::Owner {
       : answer_(std::move(answer)) {}
 
   Status OnSecured(Strand& /*strand*/) override { return {}; }
-  Status OnFrame(Strand& strand, FrameKind /*kind*/, std::string_view body) override {
+  Status OnFrame(Strand& strand, FrameKind kind, std::string_view body) override {
     if (!answer_) return Error(Code::kInvalid, "a connection carries one question");
-    TF_ASSIGN(const std::string answer, std::exchange(answer_, nullptr)(body));
-    std::string_view rest = answer;
-    for (; rest.size() > links::kMaxPieceBytes; rest.remove_prefix(links::kMaxPieceBytes)) {
-      strand.Send(FrameKind::kPiece, rest.substr(0, links::kMaxPieceBytes));
-    }
-    strand.Send(FrameKind::kWelcome, rest);
+    if (question_.append(body).size() > kMostBytes)
+      return Error(Code::kInvalid, "the question is too long");
+    if (kind == FrameKind::kPiece) return {};
+    TF_ASSIGN(const std::string answer,
+              std::exchange(answer_, nullptr)(std::exchange(question_, {})));
+    SendInPieces(strand, answer, FrameKind::kWelcome);
     return {};
   }
 
  private:
   std::function<Result<std::string>(std::string_view)> answer_;
+  std::string question_;
 };
 
 // Owns a strand to each of a host's addresses, and takes the first answer.
@@ -57,12 +65,12 @@ class Asker final : public Strand::Owner {
     if (strand.socket().protocol() != kCardProtocol) {
       return Error(Code::kUnavailable, "it knows nothing of cards");
     }
-    strand.Send(FrameKind::kHello, question_);
+    SendInPieces(strand, question_, FrameKind::kHello);
     return {};
   }
   Status OnFrame(Strand& strand, FrameKind kind, std::string_view body) override {
     std::string& answer = answers_[&strand].append(body);
-    if (answer.size() > kMostAnswerBytes) return Error(Code::kCorrupt, "the answer is too long");
+    if (answer.size() > kMostBytes) return Error(Code::kCorrupt, "the answer is too long");
     if (kind == FrameKind::kPiece) return {};
     if (done_) std::exchange(done_, nullptr)(std::move(answer));
     return Error(Code::kCancelled, "the question has been answered");
@@ -131,8 +139,10 @@ std::shared_ptr<Strand::Owner> NewCardAnswerer(
   return std::make_shared<Answerer>(std::move(answer));
 }
 
-Courier::Courier(Runtime& runtime)
-    : tls_(TlsContext::Side::kDialling, {}, std::array{kCardProtocol}), loop_("courier", runtime) {}
+Courier::Courier(Runtime& runtime, Of whom)
+    : whom_(whom),
+      tls_(TlsContext::Side::kDialling, {}, std::array{kCardProtocol}),
+      loop_("courier", runtime) {}
 
 void Courier::Ask(const std::string& address, std::string question, Done done) {
   loop_.Post(
@@ -157,9 +167,25 @@ void Courier::Consult(const std::string& address, CardBook& book, const std::vec
                       const std::string& first, const std::function<void(bool)>& done) {
   const Epoch known = book.epoch();
   Ask(address, book.Question(offered, first), [=, this, &book](const Result<std::string>& answer) {
-    if (answer.ok()) book.TakeAnswer(*answer);
-    if (!answer.ok() || book.epoch() == known) return done(answer.ok());
-    Consult(address, book, offered, first, done);
+    if (!answer.ok()) return done(false);
+    const std::optional<Epoch> theirs = book.TakeAnswer(*answer);
+    if (book.epoch() != known) return Consult(address, book, offered, first, done);
+    if (whom_ == Of::kClient || !theirs || *theirs >= known) return done(true);
+    // Only with the handovers can it take the card of a validator that joined by them.
+    Tell(address, book, *theirs, [=, this, &book](bool is_level) {
+      if (!is_level) return done(false);
+      Ask(address, book.Question(offered, first),
+          [done](const Result<std::string>& taken) { done(taken.ok()); });
+    });
+  });
+}
+
+void Courier::Tell(const std::string& address, CardBook& book, Epoch known,
+                   const std::function<void(bool)>& done) {
+  Ask(address, book.Notice(known), [=, this, &book](const Result<std::string>& answer) {
+    const std::optional<Epoch> reached = answer.ok() ? book.TakeAnswer(*answer) : std::nullopt;
+    if (!reached || *reached <= known) return done(false);
+    *reached < book.epoch() ? Tell(address, book, *reached, done) : done(true);
   });
 }
 

@@ -24,7 +24,10 @@ class Courier {
  public:
   using Done = std::function<void(const Result<std::string>& answer)>;
 
-  explicit Courier(Runtime& runtime);
+  // A member gives its handovers to anyone that it finds to lack them. A client only listens.
+  enum class Of : std::uint8_t { kClient, kMember };
+
+  explicit Courier(Runtime& runtime, Of whom = Of::kClient);
 
   // It waits only for a name server. `done` runs once on the courier's thread, within two seconds,
   // unless the courier is destroyed first.
@@ -35,6 +38,11 @@ class Courier {
                const std::string& first, const std::function<void(bool answered)>& done);
 
  private:
+  // Sends notices for as long as each leads on, and then says whether the member has caught up.
+  void Tell(const std::string& address, CardBook& book, Epoch known,
+            const std::function<void(bool is_level)>& done);
+
+  const Of whom_;
   const TlsContext tls_;
   IoLoop loop_;
 };

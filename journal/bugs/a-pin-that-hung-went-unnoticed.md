@@ -1,0 +1,13 @@
+# A pin that hung went unnoticed
+
+**Found by** an independent model tester of hosts, who froze the pin's volume.
+
+**How it showed.** The pin stayed 200 versions behind for 45 s, with no metric and no line in the log. SIGTERM did not stop the node.
+
+**Cause.** A write counted as failing only once it had returned, and a stop waited for it.
+
+**Fix.** A write counts as failing after 5 s, and the validator [reports nothing that its pin lacks](a-pin-lacked-an-acknowledged-payment.md). The writer outlives the replica, so a stop closes the stores and leaves the write behind.
+
+**Cost.** While the pins of a third or more fail, nothing is acknowledged.
+
+**Tests.** `Pins.OneThatFailsOrHangsHelpsToAcknowledgeNothing` and `test_a_write_that_hangs_is_reported`.

@@ -1,0 +1,33 @@
+#include "replica/voting/pin_writer.h"
+
+#include <utility>
+
+namespace tallyfold::replica {
+
+void PinWriter::Post(std::function<Status(Disk&)> write, std::function<void(const Status&)> done) {
+  if (!std::exchange(started_, true)) thread_.Start("pin");
+  {
+    const std::lock_guard lock(mutex_);
+    ++unfinished_;
+  }
+  thread_.Post([this, write = std::move(write), done = std::move(done)] {
+    const Status status = write(disk_);
+    const std::lock_guard lock(mutex_);
+    if (!finished_) done(status);
+    --unfinished_;
+    ended_->NotifyAll();
+  });
+}
+
+void PinWriter::Finish() {
+  std::unique_lock lock(mutex_);
+  ended_->WaitUntil(lock, runtime_.Now() + kLongestPinWrite, [this] { return unfinished_ == 0; });
+  finished_ = true;
+}
+
+bool PinWriter::idle() {
+  const std::lock_guard lock(mutex_);
+  return unfinished_ == 0;
+}
+
+}  // namespace tallyfold::replica
