@@ -5,7 +5,7 @@
 #include "base/check.h"
 #include "engine/directory/restore_record.h"
 #include "engine/history/opening_proof.h"
-#include "engine/history/set_aside.h"
+#include "engine/history/range_starts.h"
 #include "engine/history/space_margin.h"
 #include "engine/lifecycle.h"
 #include "engine/repair/remake.h"

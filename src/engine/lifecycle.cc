@@ -9,7 +9,9 @@
 #include "engine/directory/restore_record.h"
 #include "engine/history/archive.h"
 #include "engine/history/at_stake.h"
+#include "engine/history/range_starts.h"
 #include "engine/history/set_aside.h"
+#include "engine/history/set_aside_view.h"
 #include "engine/repair/frame_source.h"
 #include "engine/sealing/sealed_ledger.h"
 
@@ -20,6 +22,16 @@ namespace {
 std::uint64_t CatalogRoom(StoreSet& stores) {
   constexpr std::uint64_t kBytesPerFile = 4 * (sealed::kDescriptionBytes + 32);
   return kBytesPerFile * stores.sealed().catalog().Pin()->listed().size();
+}
+
+// The first of the versions that a discard would now delete, or leave with no state to start from.
+// The genesis, or a range that ends at the floor, gives that state again.
+Version FirstAtRisk(const OverallMarker& marker, const sealed::Catalog& catalog) {
+  const Version unsealed = sealed::FirstGap(catalog, marker.floor).first;
+  const bool has_start =
+      marker.floor == Version{0} || marker.held().back().first < marker.floor ||
+      ShardsWithNoStart(catalog, {sealed::kLiveRange, marker.floor, Previous(unsealed)}).empty();
+  return has_start ? unsealed : marker.floor;
 }
 
 }  // namespace
@@ -51,13 +63,14 @@ Status Lifecycle::Open() {
 }
 
 Status Lifecycle::OpenReadOnly(const OverallMarker& marker, bool marker_copy_lost) {
-  TF_ASSIGN(Survey survey, marker.phase == Phase::kLive
-                               ? OpenCommitted(*site_, marker)
-                               : SurveyStores(*site_, marker, Access::kReadOnly));
+  const CommitPoint aside = site_->options.set_aside_through;
+  const OverallMarker opened = aside ? WithNoCommitPoint(marker) : marker;
+  TF_ASSIGN(Survey survey, opened.phase == Phase::kLive
+                               ? OpenCommitted(*site_, opened)
+                               : SurveyStores(*site_, opened, Access::kReadOnly));
   session_ = std::make_unique<Session>(Session{.stores = std::move(survey.stores)});
   report_ = std::move(survey.plan.report);
   report_.marker_copy_lost = marker_copy_lost;
-  const CommitPoint aside = site_->options.set_aside_through;
   TF_ASSIGN(OverallMarker shown, aside ? MarkerOfSetAside(*session_->stores, *aside) : marker);
   gate_->Publish(std::move(shown));
   gate_->Open(*session_->stores);
@@ -102,12 +115,78 @@ Status Lifecycle::Repair(RepairSource* peers) {
 Status Lifecycle::Discard(Keeping keeping) {
   TF_TRY(CheckWritable());
   const std::lock_guard restart_lock(restart_mutex_);
-  if (keeping != Keeping::kOlderHistory && gate_->marker()->commit_point() > Version{0}) {
-    const Status sealed = WithSealer(&Sealer::SealToStandAlone).During("setting history aside");
-    if (keeping == Keeping::kEveryVersion || sealed.code() == Code::kCancelled) TF_TRY(sealed);
-    if (!sealed.ok()) site_->runtime.Log(Severity::kWarning, sealed.ToString());
-  }
+  TF_TRY(SealToKeep(keeping));
   return Restart({.discard = true, .keeping = keeping});
+}
+
+Status Lifecycle::DiscardUnopened(Keeping keeping) {
+  TF_ASSIGN(directory_lock_, site_->disk.Hold(site_->options.directory));
+  TF_ASSIGN(const MarkerFiles files, MarkerFiles::Read(site_->disk, site_->options.directory));
+  const std::lock_guard restart_lock(restart_mutex_);
+  if (files.found() && files.found()->identity == site_->identity()) {
+    gate_->Publish(*files.found());
+    TF_TRY(SealToKeep(keeping));
+    EndSession();
+  }
+  const RecoveryRequest request{.discard = true, .keeping = keeping};
+  return RecoverAndClose(*site_, request);
+}
+
+// One failure says nothing of the history: even a proof fails if a write was lost.
+Status Lifecycle::SealToKeep(Keeping keeping) {
+  if (keeping == Keeping::kOlderHistory || gate_->marker()->commit_point() <= Version{0}) return {};
+  if (keeping == Keeping::kEveryVersion) {
+    return WithSealer(&Sealer::SealToStandAlone).During("setting history aside");
+  }
+  constexpr int kTries = 3;
+  Status sealed;
+  for (int tries = 0; tries < kTries; ++tries) {
+    sealed = SealAfresh(sealed);
+    if (sealed.ok() || sealed.code() == Code::kCancelled) return sealed;
+  }
+  return JudgeUnsealed(keeping, sealed);
+}
+
+Status Lifecycle::SealAfresh(const Status& last_try) {
+  const bool is_sound = session_ != nullptr && session_->committer->error().ok();
+  if (!is_sound || !last_try.ok()) TF_TRY(Restart({}));
+  // Its marker has gone with all its data, or its state is of a kind that is never sealed.
+  if (session_->sealer == nullptr) return {};
+  if (last_try.code() == Code::kDiskFull) {
+    TF_TRY(reserve_.Release());
+    for (bool got_further = true; got_further;) {
+      TF_ASSIGN(got_further, session_->sealer->SealForRoom());
+      TF_TRY(session_->upkeep->AwaitHorizons());
+    }
+  }
+  TF_TRY(WithSealer(&Sealer::SealToStandAlone));
+  const std::shared_ptr<const OverallMarker> marker = gate_->marker();
+  const Version first = FirstAtRisk(*marker, *session_->stores->sealed().catalog().Pin());
+  return first > marker->version() ? Status() : Error(Code::kNotReady, "sealing was interrupted");
+}
+
+Status Lifecycle::JudgeUnsealed(Keeping keeping, const Status& obstacle) {
+  const std::shared_ptr<const OverallMarker> marker = gate_->marker();
+  if (!marker->commit_point()) return obstacle;
+  TF_ASSIGN(const sealed::Catalog catalog, FindCatalog(*site_, *marker));
+  const Version first = FirstAtRisk(*marker, catalog);
+  if (first > marker->version()) {
+    site_->runtime.Log(Severity::kWarning, obstacle.During("setting history aside").ToString());
+    return {};
+  }
+  // A new file that does not read back is no damage to what it was made from.
+  const std::string file = obstacle.location().file;
+  const bool is_damage = IsSealedDamage(obstacle) && WithoutDraftSuffix(file) == file;
+  const bool is_full = obstacle.code() == Code::kDiskFull;
+  const std::string versions =
+      fmt::format("versions {} to {}", Number(first), Number(marker->version()));
+  if (is_damage || (is_full && keeping == Keeping::kWhatCanBeSealed)) {
+    site_->runtime.Log(Severity::kWarning,
+                       obstacle.During("discarding without " + versions).ToString());
+    return {};
+  }
+  return Error(IsSealedDamage(obstacle) ? Code::kIo : obstacle.code(),
+               "{} cannot be set aside, so nothing is discarded: {}", versions, obstacle.message());
 }
 
 Status Lifecycle::Compact() {
@@ -133,18 +212,16 @@ Status Lifecycle::WithSealer(const std::function<Status(Sealer&)>& call) {
 }
 
 Status Lifecycle::DropOlder(Version below) {
+  TF_TRY(CheckWritable());
   const std::lock_guard restart_lock(restart_mutex_);
+  // No sealer is there to delete the files, and a restore may have failed for want of their room.
+  if (!gate_->marker()->commit_point()) return Restart({.give_up = GiveUpAll});
   TF_ASSIGN(Session* const session, Writable(phase()));
   TF_TRY(session->committer->Amend([&](OverallMarker& marker) {
     const auto is_below = [&](const OlderRange& range) { return range.last < below; };
     std::erase_if(marker.older, is_below);
     marker.set_aside.clear();
-    if (marker.phase == Phase::kLive) return;
-    marker.SetCatalog({});
-    marker.cold = {};
   }));
-  // No sealer is there to delete the files, and a restore may be waiting for their room.
-  if (phase() != Phase::kLive) return Restart({});
   // An operator's drop, unlike retention, waits for no lease.
   gate_->EndLeasesBelow(gate_->marker()->oldest());
   if (session->upkeep != nullptr) session->upkeep->Wake();

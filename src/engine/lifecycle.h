@@ -37,6 +37,8 @@ class Lifecycle {
   // One of these comes first.
   Status Open();
   Status OpenReadOnly(const OverallMarker& marker, bool marker_copy_lost);
+  // For DiscardDirectory. No other call may follow.
+  Status DiscardUnopened(Keeping keeping);
 
   Status Abort(const RecoveryRequest& request);
   Status Repair(RepairSource* peers);
@@ -76,6 +78,9 @@ class Lifecycle {
   std::unique_ptr<State::Memory> EndSession(bool keeps_cache = false);
   Status BeginSession(const RecoveryRequest& request,
                       std::unique_ptr<State::Memory> kept = nullptr);
+  Status SealToKeep(Keeping keeping);
+  Status SealAfresh(const Status& last_try);
+  Status JudgeUnsealed(Keeping keeping, const Status& obstacle);
   Status CheckSameDirectory() const;
   Room SealForRoom();
   Status KeepMakingRoom();

@@ -7,9 +7,13 @@
 #include "base/text.h"
 #include "disk/files.h"
 #include "engine/directory/folders.h"
+#include "engine/directory/reserve.h"
+#include "engine/history/certificates.h"
+#include "engine/history/lost_marker.h"
 #include "engine/history/opening_proof.h"
 #include "engine/history/set_aside.h"
 #include "engine/repair/repair.h"
+#include "engine/sealing/catalog_files.h"
 
 namespace tallyfold {
 namespace {
@@ -21,9 +25,9 @@ OverallMarker EmptyMarker(const Site& site) {
   return {.identity = site.identity(), .store_directories = site.options.store_directories};
 }
 
-// A stamp that finds no room must not stop the steps that free some.
-Status UnlessFull(const Status& stamped) {
-  return stamped.code() == Code::kDiskFull ? Status() : stamped;
+// A stamp or a certificate that finds no room must not stop the steps that free some.
+Status UnlessFull(const Status& written) {
+  return written.code() == Code::kDiskFull ? Status() : written;
 }
 
 // Runs one recovery. Each method is a step of Run.
@@ -48,8 +52,9 @@ class Recovery {
     TF_ASSIGN(result_.folder_locks, HoldPlacedFolders(site_.options, site_.disk, judged, use));
     if (request_.discard) {
       // Data with no marker is what a discard is for. Anything else in the way stops it too.
-      const Status adopted = AdoptMarker(site_, result_.marker_files).status();
-      if (adopted.code() != Code::kCorrupt) TF_TRY(adopted);
+      if (code != Code::kCorrupt) TF_TRY(chosen.status());
+      marker() = judged.value_or(EmptyMarker(site_));
+      if (!judged) TF_TRY(FindUnmarkedHistory(site_, marker()));
       TF_TRY(DiscardEverything());
     } else {
       TF_ASSIGN(marker(), chosen);
@@ -91,16 +96,48 @@ class Recovery {
       return Error(Code::kMismatch, "{} holds history of another ledger", site_.options.directory);
     }
     TF_TRY(Plan());
-    TF_TRY(WriteMarker());
+    TF_TRY(SettleSetAside());
     // An empty engine may be given another ledger, once nothing is left of the first.
     if (marker().identity != site_.identity()) return StartOver();
-    if (marker().set_aside.empty()) TF_TRY(RemoveSealedFiles(site_.options, site_.disk));
     TF_TRY(CutStores());
     if (marker().phase == Phase::kEmpty) return {};
     Result<std::vector<Prefix>> chunks = result_.stores->state().BeginLoad(marker().version());
     if (chunks.status().code() == Code::kCorrupt) return StartOver();
     TF_ASSIGN(result_.loaded_chunks, std::move(chunks));
     return {};
+  }
+
+  // Writes the marker without the history that the caller or the window gives up, and then deletes
+  // that. A sync may have no other way to get room.
+  Status SettleSetAside() {
+    const OverallMarker before = marker();
+    if (request_.give_up) TF_TRY(request_.give_up(site_, marker()));
+    if (const auto window = site_.options.retained_versions;
+        window && before.phase == Phase::kRestoring) {
+      const std::uint64_t end = Number(before.version()) + 1;
+      marker().KeepFrom(Version{end - std::min(end, *window)});
+    }
+    const bool has_changed = marker().set_aside != before.set_aside;
+    const Result<sealed::Catalog> catalog = FindCatalog(site_, before);
+    if (has_changed) TF_TRY(catalog.status());
+    TF_TRY(WriteMarker());
+    if (catalog.ok()) TF_TRY(RemoveSealed(*catalog));
+    return has_changed || marker().catalog != before.catalog ? Plan() : Status();
+  }
+
+  // The catalog goes last, and stays for as long as it names a cold file.
+  Status RemoveSealed(const sealed::Catalog& catalog) {
+    TF_TRY(RemoveGivenUp(site_, marker(), catalog));
+    const bool has_cold_files =
+        std::ranges::any_of(catalog.listed(), &sealed::ListedFile::is_cold) ||
+        std::ranges::any_of(catalog.retired(), &sealed::ListedFile::is_cold);
+    if (!marker().set_aside.empty() || has_cold_files) return {};
+    if (marker().catalog != Hash{}) {
+      marker().SetCatalog({});
+      marker().cold = {};
+      TF_TRY(WriteMarker());
+    }
+    return RemoveOtherCatalogs(site_.disk, site_.options.directory, {});
   }
 
   Status RecoverLive() {
@@ -291,22 +328,28 @@ class Recovery {
   // a crash here still knows them for its own.
   Status DiscardEverything() {
     result_.stores.reset();
-    const std::optional<OverallMarker>& found = result_.marker_files.found();
-    OverallMarker empty = EmptyMarker(site_);
-    std::vector<std::string> sealed_paths;
-    if (found && found->identity == empty.identity) {
-      TF_ASSIGN(sealed_paths, CarryHistory(site_, *found, request_.keeping, empty));
-    }
-    marker() = empty;
-    if (found) marker().identity = found->identity;
+    const OverallMarker before = std::exchange(marker(), EmptyMarker(site_));
+    const bool is_own = before.identity == site_.identity();
+    TF_ASSIGN(const sealed::Catalog found, FindCatalog(site_, before));
+    TF_TRY(CarryHistory(before, found, request_.keeping, marker()));
+    TF_ASSIGN(const sealed::Catalog catalog, Corrected(found, marker()));
+    marker().identity = before.identity;
+    if (!is_own) marker().set_aside.clear();
+    const auto keep_certificates = [&]() -> Status {
+      const Hash last = HeaderHash(before.committed.header);
+      if (std::ranges::count(marker().set_aside, last, &OlderRange::last_header) > 0)
+        TF_TRY(KeepCertificate(site_, last, before.committed.certificate));
+      return KeepCertificates(site_, marker(), catalog);
+    };
+    const Status kept = keep_certificates();
+    TF_TRY(UnlessFull(kept));
     TF_TRY(MakeFolders());
-    TF_TRY(result_.stamper->Release(empty.set_aside.empty() ||
-                                    request_.keeping == Keeping::kWhatCanBeSealed));
+    TF_TRY(result_.stamper->Release(request_.keeping != Keeping::kEveryVersion));
     TF_TRY(WriteMarker());
-    for (const std::string& path : sealed_paths) TF_TRY(RemoveFile(site_.disk, path));
-    TF_TRY(empty.set_aside.empty() ? RemoveStoreFiles(site_.options, site_.watched_disk)
-                                   : RemoveUnsealedFiles(site_.options, site_.watched_disk));
-    marker() = empty;
+    TF_TRY(RemoveGivenUp(site_, marker(), catalog));
+    TF_TRY(RemoveUnsealedFiles(site_.options, site_.watched_disk));
+    if (!kept.ok()) TF_TRY(UnlessFull(keep_certificates()));
+    if (!is_own) marker() = EmptyMarker(site_);
     site_.damage.Clear();
     return {};
   }
@@ -384,6 +427,16 @@ Result<Recovered> Recover(const Site& site, const RecoveryRequest& request,
   if (kept == nullptr) site.watched_disk.ForgetAll();
   TF_ASSIGN(MarkerFiles files, MarkerFiles::Read(site.watched_disk, site.options.directory));
   return Recovery(site, request, std::move(files), std::move(kept)).Run();
+}
+
+Status RecoverAndClose(const Site& site, const RecoveryRequest& request) {
+  Status recovered = Recover(site, request).status();
+  if (recovered.code() == Code::kDiskFull) {
+    TF_TRY(Reserve(site).Release());
+    recovered = Recover(site, request).status();
+  }
+  TF_TRY(site.disk.Check());
+  return recovered;
 }
 
 Result<Survey> OpenCommitted(const Site& site, const OverallMarker& marker) {

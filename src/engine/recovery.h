@@ -29,6 +29,7 @@
 #include <vector>
 
 #include "engine/directory/stamper.h"
+#include "engine/history/giving_up.h"
 #include "engine/store_set.h"
 
 namespace tallyfold {
@@ -62,6 +63,7 @@ Result<OverallMarker> AdoptMarker(const Site& site, const MarkerFiles& files);
 struct RecoveryRequest {
   bool discard = false;  // Empty the stores first, even with no valid marker.
   Keeping keeping = Keeping::kOlderHistory;
+  GiveUp give_up;
   bool repair = false;  // Also mend the damage that the site has noted.
   RepairSource* peers = nullptr;
   Version floor{};  // A repair raises a lower floor to this, if the peers have that version.
@@ -89,6 +91,9 @@ struct Recovered {
 // `kept` is what their state bequeathed, if they met no error. A repair drops it.
 Result<Recovered> Recover(const Site& site, const RecoveryRequest& request,
                           std::unique_ptr<State::Memory> kept = nullptr);
+
+// The same where no engine is to run. It gives the reserve up if it needs the room.
+Status RecoverAndClose(const Site& site, const RecoveryRequest& request);
 
 // Opens the stores at a live marker for reading, and writes nothing. Fails if any needs repair.
 Result<Survey> OpenCommitted(const Site& site, const OverallMarker& marker);

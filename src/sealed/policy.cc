@@ -189,15 +189,19 @@ std::vector<ListedFile> NextColdOfOlder(const Catalog& part, Version old_through
   return files;
 }
 
+bool IsOutside(const Catalog& part, const ListedFile& file, Version first, Version last) {
+  const Description& held = file.description;
+  if (held.first > last) return true;
+  if (FormOf(held.kind) != Kind::kTable) return held.last < first;
+  const ListedFile* const start = part.SnapshotAt(held.shard, first);
+  // A statement of the first version reads the table that holds it.
+  return start != nullptr && start->identity != file.identity && held.last < first &&
+         held.last <= start->description.last;
+}
+
 std::vector<ListedFile> Outside(const Catalog& part, Version first, Version last) {
   const auto is_outside = [&](const ListedFile& file) {
-    const Description& held = file.description;
-    if (held.first > last) return true;
-    if (FormOf(held.kind) != Kind::kTable) return held.last < first;
-    const ListedFile* const start = part.SnapshotAt(held.shard, first);
-    // A statement of the first version reads the table that holds it.
-    return start != nullptr && start != &file && held.last < first &&
-           held.last <= start->description.last;
+    return IsOutside(part, file, first, last);
   };
   std::vector<ListedFile> files;
   std::ranges::copy_if(part.files(), std::back_inserter(files), is_outside);

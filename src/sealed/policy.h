@@ -63,6 +63,7 @@ std::span<const ListedFile> Expired(std::span<const ListedFile> series, Version 
 
 // The files of an older range's part that no read of these versions can use.
 std::vector<ListedFile> Outside(const Catalog& part, Version first, Version last);
+bool IsOutside(const Catalog& part, const ListedFile& file, Version first, Version last);
 
 // What one part's versions from this one on take. A shard's newest snapshot is state, and is left
 // out, and so is the one that those versions start from.

@@ -12,6 +12,9 @@
 #include "cli/operator/outlook.h"
 #include "cli/program.h"
 #include "disk/guarded_disk.h"
+#include "engine/directory/restore_record.h"
+#include "engine/directory/visit.h"
+#include "engine/history/giving_up.h"
 #include "node/config/storage_checks.h"
 #include "node/host/fault_seams.h"
 #include "replica/lifecycle/second_halt_record.h"
@@ -102,6 +105,8 @@ class AdministeredNode {
 
   // Gives the node's description of what it deletes.
   Result<std::string> DropHistory(const v1::DropHistoryRequest& request) const {
+    if (stopped_ && CheckNoUnfinishedRestore({data_dir_}, *disk_).code() == Code::kNotReady)
+      return DropBesideRestore(request);
     if (stopped_) {
       return Error(Code::kUnavailable, "{} is not running: start it, even if its disk is full",
                    name());
@@ -146,6 +151,32 @@ class AdministeredNode {
     if (!found.ok()) return CheckPeersHold(target_, {Stake::Kind::kUnknown});
     const Stake stake = StakeOf(found->floor_on_disk, found->committed);
     return CheckPeersHold(target_, stake);
+  }
+
+  // No node starts on an unfinished restore, which may need the room of what it has set aside.
+  Result<std::string> DropBesideRestore(const v1::DropHistoryRequest& request) const {
+    TF_TRY(CheckStorage(config_, network()));
+    const std::unique_ptr<Runtime> runtime = NewRealRuntime();
+    TF_ASSIGN(const Visit visit, VisitDirectory({data_dir_}, *disk_, *runtime));
+    const Result<RestoreRecord> record = ReadRestoreRecord(*disk_, data_dir_);
+    const bool holds_old_ledger = visit.marker.commit_point() && !(record.ok() && record->target);
+    if (visit.marker.set_aside.empty() || holds_old_ledger) {
+      return Error(Code::kNotFound, "the unfinished restore in {} has set no history aside",
+                   data_dir_);
+    }
+    std::vector<std::string> ranges;
+    ranges.reserve(visit.marker.set_aside.size());
+    for (const OlderRange& range : visit.marker.set_aside)
+      ranges.push_back(RangeText({range.first, range.last}));
+    std::string description = fmt::format("{}", fmt::join(ranges, " and "));
+    if (!request.last_copy()) {
+      return Error(Code::kDenied,
+                   "{} cannot ask its peers about {} during a restore, so this takes --last-copy",
+                   name(), description);
+    }
+    if (!request.dry_run())
+      TF_TRY(GiveUpInDirectory(visit.site->options, *disk_, *runtime, GiveUpAll));
+    return description;
   }
 
   // The lock refuses a node that runs but does not answer. The volumes are checked again, since
@@ -246,10 +277,12 @@ Status Resync(const AdminArguments& arguments) {
     return Error(Code::kInvalid, "{} is the only node, so it has nobody to sync from", node.name());
   }
   const std::string consequence = fmt::format(
-      "This deletes all state and history that {} holds in {}{}, and any halt record. It keeps its "
-      "keys, its vote log and its older history, and serves nothing until it has synced from its "
-      "peers.",
-      node.name(), node.where(), arguments.last_copy ? ", even if no peer has a copy" : "");
+      "This deletes the state that {} holds in {}, and any halt record. It keeps its keys and its "
+      "vote log, sets its history aside{}, and serves nothing until it has synced from its peers.",
+      node.name(), node.where(),
+      arguments.last_copy ? " but for versions that damage keeps it from sealing, which go even if "
+                            "no peer has a copy"
+                          : "");
   std::string pause;
   if (const std::optional<std::string> why =
           WhyCommitsStop(SurveyNetwork(node.target()), node.member())) {

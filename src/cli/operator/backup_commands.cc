@@ -185,6 +185,11 @@ class BackupCommand {
     EngineOptions data = ForThisProcess({.directory = arguments_.data});
     if (arguments_.set_aside) data.set_aside_through = Version{*arguments_.set_aside};
     TF_ASSIGN(const auto engine, Engine::OpenReadOnly(data, *disk_, *runtime_));
+    if (data.set_aside_through > Version{0} && engine->committed()->certificate.empty()) {
+      runtime_->Log(Severity::kWarning,
+                    "the node kept no certificate of that version, so this backup verifies and "
+                    "restores only with no genesis. The end of a later range may have one");
+    }
     members_.LearnFrom(*disk_, arguments_.data);
     context_.sync.pool.patience = Duration::zero();
     const ReplyRoom room(arguments_.memory_bytes);

@@ -7,11 +7,11 @@
 #include "disk/files.h"
 #include "engine/directory/folders.h"
 #include "engine/directory/placed_folders.h"
-#include "engine/directory/reserve.h"
 #include "engine/directory/restore_record.h"
 #include "engine/directory/visit.h"
 #include "engine/history/archive.h"
 #include "engine/history/at_stake.h"
+#include "engine/lifecycle.h"
 #include "engine/recovery.h"
 #include "engine/sealing/sealed_ledger.h"
 #include "engine/sealing/verify_sealed.h"
@@ -224,16 +224,10 @@ Result<Verification> VerifyDirectory(const EngineOptions& options, Disk& disk, R
 Status DiscardDirectory(const EngineOptions& options, Disk& disk, Runtime& runtime,
                         Keeping keeping) {
   TF_TRY(CheckOptions(options));
-  const Site site(options, disk, runtime);
-  TF_ASSIGN(const std::unique_ptr<DirectoryLock> lock, site.disk.Hold(options.directory));
-  Status discarded = Recover(site, {.discard = true, .keeping = keeping}).status();
-  if (discarded.code() == Code::kDiskFull) {
-    TF_TRY(Reserve(site).Release());
-    discarded = Recover(site, {.discard = true, .keeping = keeping}).status();
-  }
-  TF_TRY(site.disk.Check());
-  TF_TRY(discarded);
-  return options.within_restore ? Status() : RemoveRestoreRecord(site.disk, options.directory);
+  Lifecycle lifecycle(std::make_unique<Site>(options, disk, runtime), Access::kWritable);
+  TF_TRY(lifecycle.DiscardUnopened(keeping));
+  if (options.within_restore) return {};
+  return RemoveRestoreRecord(lifecycle.site().disk, options.directory);
 }
 
 }  // namespace tallyfold

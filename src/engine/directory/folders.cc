@@ -4,6 +4,7 @@
 #include "base/text.h"
 #include "disk/files.h"
 #include "engine/directory/reserve.h"
+#include "engine/history/certificates.h"
 #include "engine/history/opening_proof.h"
 #include "engine/sealing/catalog_files.h"
 #include "log/log_files.h"
@@ -24,7 +25,7 @@ bool IsStoreOrSealedFileName(std::string_view name) {
 
 bool IsTopFileName(std::string_view name) {
   return IsMarkerFileName(name) || name == kReserveName || name == kOpeningProofName ||
-         IsCatalogFileName(name);
+         IsCatalogFileName(name) || IsCertificateFileName(name);
 }
 
 // A link that leads nowhere is not a directory.
@@ -179,36 +180,15 @@ Status EmptyStoreFiles(const EngineOptions& options, Disk& disk) {
   return {};
 }
 
-Status RemoveSealedFiles(const EngineOptions& options, Disk& disk) {
-  const auto remove = [&](const std::string& folder, const NameTest& is_own) -> Status {
-    TF_ASSIGN(const bool exists, IsDirectory(disk, folder));
-    if (!exists) return {};
-    TF_ASSIGN(const std::vector<std::string> files, ListOwnFiles(disk, folder, is_own));
-    return files.empty() ? Status() : RemoveOwnFiles(disk, folder, is_own);
-  };
-  for (const std::string& name : StoreNames()) {
-    TF_TRY(remove(StoreFolderOf(options, name), IsSealedFileName));
-  }
-  return remove(options.directory, IsCatalogFileName);
-}
-
-Status RemoveStoreFiles(const EngineOptions& options, Disk& disk) {
-  TF_TRY(RemoveSealedFiles(options, disk));
-  for (const std::string& name : StoreNames()) {
-    TF_TRY(RemoveStoreFilesIn(disk, StoreFolderOf(options, name)));
-  }
-  return {};
-}
-
 Status RemoveUnsealedFiles(const EngineOptions& options, Disk& disk) {
   for (const std::string& name : StoreNames()) {
-    TF_TRY(RemoveWithReserve(disk, StoreFolderOf(options, name), IsStoreFileName));
+    TF_TRY(RemoveUnsealedFilesIn(disk, StoreFolderOf(options, name)));
   }
   return {};
 }
 
-Status RemoveStoreFilesIn(Disk& disk, const std::string& folder) {
-  return RemoveWithReserve(disk, folder, IsStoreOrSealedFileName);
+Status RemoveUnsealedFilesIn(Disk& disk, const std::string& folder) {
+  return RemoveWithReserve(disk, folder, IsStoreFileName);
 }
 
 // The marker is the first file of an archive to be written, and the last to go. So whatever a crash
@@ -225,8 +205,9 @@ Status RemoveArchive(const EngineOptions& options, Disk& disk, const Identity& o
   if (files.found() && files.found()->identity != own) return {};
 
   TF_TRY(RemoveArchive(archive, disk, own));
-  TF_TRY(RemoveStoreFiles(archive, disk));
+  TF_TRY(RemoveOtherCatalogs(disk, archive.directory, {}));
   for (const std::string& name : StoreNames()) {
+    TF_TRY(RemoveWithReserve(disk, StoreFolderOf(archive, name), IsStoreOrSealedFileName));
     TF_TRY(RemoveIfEmpty(disk, StoreFolderOf(archive, name)));
   }
   TF_TRY(RemoveFile(disk, JoinPath(archive.directory, kReserveName)));

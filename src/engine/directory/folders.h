@@ -5,7 +5,7 @@
 // The folders belong to the operator, who may have mounted or linked any of them, and may keep
 // other things in them. The engine knows its files by their exact names, and removes only those.
 //
-//   DIR/marker.0, DIR/marker.1, DIR/reserve, DIR/opening-proof, DIR/catalog-*
+//   DIR/marker.0, DIR/marker.1, DIR/reserve, DIR/opening-proof, DIR/catalog-*, DIR/certificate-*
 //   DIR/STORE/, or another directory's STORE/    log segments, the state's files, and sealed files
 //   DIR/archive/                                 all of these again
 
@@ -46,11 +46,8 @@ Status EmptyStoreFiles(const EngineOptions& options, Disk& disk);
 
 // These are durable on return, and may be repeated.
 
-// For a directory with no commit point. Their catalog goes too.
-Status RemoveSealedFiles(const EngineOptions& options, Disk& disk);
-Status RemoveStoreFiles(const EngineOptions& options, Disk& disk);
 Status RemoveUnsealedFiles(const EngineOptions& options, Disk& disk);
-Status RemoveStoreFilesIn(Disk& disk, const std::string& folder);
+Status RemoveUnsealedFilesIn(Disk& disk, const std::string& folder);
 // Removes the archive's files, and the folders that this leaves empty. It spares an archive whose
 // marker names another ledger or validator set.
 Status RemoveArchive(const EngineOptions& options, Disk& disk, const Identity& own);

@@ -65,11 +65,14 @@ Result<Stamper> Stamper::Begin(const Site& site, FolderLocks& locks) {
 Status Stamper::Release(bool may_empty) {
   Status released = WriteAll(Stamp::Kind::kReleased, nullptr);
   if (released.code() != Code::kDiskFull || !may_empty) return released;
+  bool any_has_data = false;
   for (const Held& held : held_) {
     if (held.files.stamp() == held.stamp) continue;
-    TF_TRY(RemoveStoreFilesIn(site_->watched_disk, held.folder.path));
+    TF_TRY(RemoveUnsealedFilesIn(site_->watched_disk, held.folder.path));
+    TF_ASSIGN(const bool has_data, HoldsStoreFiles(site_->disk, held.folder.path));
+    any_has_data = any_has_data || has_data;
   }
-  return {};
+  return any_has_data ? WriteAll(Stamp::Kind::kReleased, nullptr) : Status();
 }
 
 Status Stamper::Raise(const OverallMarker& marker) {

@@ -24,8 +24,9 @@ class Stamper {
   // Makes and holds the configured folders that are missing. The others have been checked.
   static Result<Stamper> Begin(const Site& site, FolderLocks& locks);
 
-  // Durable on return. A folder that has no room for it is emptied instead, since its data would
-  // lock out a directory that has given its commit point up. If that may not be, it is kDiskFull.
+  // Durable on return. Without it, data would lock out a directory that has given its commit point
+  // up. So a folder that has no room for it loses its unsealed files, if it may. It is kDiskFull if
+  // one then still has data and no room.
   Status Release(bool may_empty);
   // Durable on return, and may be tried again after kDiskFull.
   Status Raise(const OverallMarker& marker);

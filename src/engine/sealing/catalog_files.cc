@@ -1,5 +1,7 @@
 #include "engine/sealing/catalog_files.h"
 
+#include <algorithm>
+
 #include "base/check.h"
 #include "base/text.h"
 #include "disk/files.h"
@@ -43,6 +45,20 @@ Result<sealed::Catalog> ReadCatalog(Disk& disk, const std::string& directory, co
     if (failure.ok() || failure.code() == Code::kCorrupt) failure = bytes.status();
   }
   return failure;
+}
+
+Result<sealed::Catalog> ReadNewestCatalog(Disk& disk, const std::string& directory) {
+  TF_ASSIGN(const std::vector<std::string> paths, ListOwnFiles(disk, directory, IsCatalogFileName));
+  sealed::Catalog newest;
+  for (const std::string& path : paths) {
+    const Result<std::string> bytes = ReadCheckedFile(disk, path);
+    if (bytes.status().code() == Code::kCorrupt) continue;
+    TF_TRY(bytes.status());
+    if (std::ranges::count(PathsOf(directory, Sha256(*bytes)), path) == 0) continue;
+    TF_ASSIGN(sealed::Catalog catalog, sealed::Catalog::Decode(*bytes));
+    if (catalog.sequence() > newest.sequence()) newest = std::move(catalog);
+  }
+  return newest;
 }
 
 Result<Hash> WriteCatalog(Disk& disk, const std::string& directory,

@@ -16,6 +16,8 @@ bool IsCatalogFileName(std::string_view name);
 
 // From either copy. kCorrupt means that both are missing or wrong, and any other error may pass.
 Result<sealed::Catalog> ReadCatalog(Disk& disk, const std::string& directory, const Hash& hash);
+// For a directory with no marker: the latest that is whole, or else an empty one.
+Result<sealed::Catalog> ReadNewestCatalog(Disk& disk, const std::string& directory);
 // Makes both copies durable, and gives the hash for the marker.
 Result<Hash> WriteCatalog(Disk& disk, const std::string& directory, const sealed::Catalog& catalog);
 // Writes again any copy that does not hold the catalog.

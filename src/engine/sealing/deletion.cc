@@ -4,11 +4,19 @@
 
 #include "base/check.h"
 #include "disk/files.h"
+#include "sealed/policy.h"
 
 namespace tallyfold {
 namespace {
 
 using sealed::ListedFile;
+
+bool LiesOutside(const OverallMarker& marker, const sealed::Catalog& catalog,
+                 const ListedFile& file) {
+  const auto range = std::ranges::find(marker.set_aside, file.range, &OlderRange::id);
+  return range != marker.set_aside.end() &&
+         sealed::IsOutside(catalog.Part(file.range), file, range->first, range->last);
+}
 
 bool MayDelete(const OverallMarker* durable, const sealed::Catalog& catalog,
                const std::string& path) {
@@ -17,7 +25,8 @@ bool MayDelete(const OverallMarker* durable, const sealed::Catalog& catalog,
   if (!identity) return false;
   const auto listed = std::ranges::find(catalog.listed(), *identity, &ListedFile::identity);
   if (listed != catalog.listed().end()) {
-    return durable != nullptr && !listed->is_cold() && !MayNeed(*durable, *listed);
+    return durable != nullptr && !listed->is_cold() &&
+           (!MayNeed(*durable, *listed) || LiesOutside(*durable, catalog, *listed));
   }
   return WithoutDraftSuffix(path) != path ||
          std::ranges::count(catalog.retired(), *identity, &ListedFile::identity) > 0;

@@ -6,9 +6,11 @@
 
 #include "base/check.h"
 #include "engine/cold/cold_folder.h"
+#include "engine/history/range_starts.h"
 #include "engine/repair/frame_source.h"
 #include "engine/sealing/lost_range.h"
 #include "sealed/policy.h"
+#include "sealed/state/subtree_hasher.h"
 
 namespace tallyfold {
 namespace {
@@ -19,6 +21,27 @@ using sealed::ListedFile;
 // A file is fetched whole or not at all, so a long gap becomes several.
 constexpr std::uint64_t kMostVersionsInMissingFile = 1 << 14;
 
+Status Search(const sealed::Workshop& workshop, const Hash& ledger, const std::string& folder,
+              bool is_cold, std::vector<ListedFile>& found) {
+  Disk& disk = is_cold ? *workshop.cold_disk : workshop.disk;
+  const Result<std::vector<std::string>> names = disk.List(folder);
+  if (names.status().code() == Code::kNotFound) return {};
+  TF_TRY(names.status());
+  for (const std::string& name : *names) {
+    const std::optional<sealed::Identity> identity = sealed::IdentityOf(name);
+    if (!identity || name != NameOf(*identity)) continue;
+    const auto sectors = sealed::SectorReader::Open(disk, {folder, *identity});
+    if (IsSealedDamage(sectors.status())) continue;
+    TF_TRY(sectors.status());
+    ListedFile file{*identity, (*sectors)->description(), (*sectors)->file_bytes()};
+    if (is_cold) file.cold_folder = folder;
+    if (file.description.ledger == ledger && workshop.AddressOf(file).folder == folder) {
+      found.push_back(file);
+    }
+  }
+  return {};
+}
+
 class CatalogRebuilder {
  public:
   CatalogRebuilder(StoreSet& stores, RepairSource* peers) : stores_(stores), peers_(peers) {
@@ -26,10 +49,11 @@ class CatalogRebuilder {
   }
 
   Status TakeFiles() {
-    TF_TRY(Search(workshop_.records_folder));
-    for (const std::string& folder : workshop_.table_folders) TF_TRY(Search(folder));
+    TF_ASSIGN(found_, FindHotFiles(stores_.site(), marker_.identity.ledger));
     TF_ASSIGN(cold_, FindColdFolder(*workshop_.cold_disk, options_, marker_.cold));
-    if (cold_.moves > 0) TF_TRY(Search(cold_.path, /*is_cold=*/true));
+    if (cold_.moves > 0) {
+      TF_TRY(Search(workshop_, marker_.identity.ledger, cold_.path, /*is_cold=*/true, found_));
+    }
     TakeRanges();
     std::map<std::pair<Kind, std::size_t>, std::vector<ListedFile>> live;
     for (const ListedFile& file : found_) {
@@ -105,35 +129,63 @@ class CatalogRebuilder {
     const auto rest = std::ranges::stable_partition(found_, is_usable);
     const std::vector<ListedFile> of_next(rest.begin(), rest.end());
     found_.erase(rest.begin(), rest.end());
-    auto taken = TakeFilesOf(range, marker_.identity.ledger, found_, workshop_.runtime);
-    found_.insert(found_.end(), of_next.begin(), of_next.end());
+    const std::vector<ListedFile> all = found_;
+    auto taken = TakeFilesOf(range, marker_.identity.ledger, {}, found_, workshop_.runtime);
     // Whatever it cannot find is fetched.
-    std::ignore = FindStart(range.first, taken);
+    if (const auto starts = FindStarts(range, taken, all); starts.ok() && !starts->empty()) {
+      found_ = all;
+      taken = TakeFilesOf(range, marker_.identity.ledger, *starts, found_, workshop_.runtime);
+    }
+    found_.insert(found_.end(), of_next.begin(), of_next.end());
     return taken;
   }
 
-  // If no file ends at a range's first version, only its records can vouch for its snapshots.
-  Status FindStart(Version first, std::vector<ListedFile>& files) {
-    const auto holder = std::ranges::find_if(files, [&](const ListedFile& file) {
-      return file.description.kind == Kind::kRecords && file.description.Holds(first);
-    });
-    if (holder == files.end()) return {};
-    TF_ASSIGN(const auto records, workshop_.Open<sealed::Records>(*holder));
-    TF_ASSIGN(const auto summary, sealed::RecordsCursor(*records).Summarise(first));
-    const Hash header = HeaderHash(summary.end.header);
-    for (ListedFile& missing : files) {
+  // No header vouches for a snapshot from within a file, or from before the records that are left.
+  // It starts the range if the tables lead from it to the root of the range's first version.
+  Result<std::vector<ListedFile>> FindStarts(const OlderRange& range,
+                                             const std::vector<ListedFile>& taken,
+                                             const std::vector<ListedFile>& all) const {
+    std::vector<ListedFile> starts;
+    for (const ListedFile& missing : taken) {
       if (missing.description.kind != Kind::kSnapshot || missing.file_bytes > 0) continue;
-      const auto start = std::ranges::find_if(found_, [&](const ListedFile& file) {
+      for (const ListedFile& file : found_) {
         const sealed::Description& held = file.description;
-        return held.kind == Kind::kSnapshot && held.shard == missing.description.shard &&
-               held.last_header == header;
-      });
-      if (start == found_.end()) continue;
-      start->range = missing.range;
-      missing = *start;
-      found_.erase(start);
+        if (held.kind != Kind::kSnapshot || held.shard != missing.description.shard ||
+            held.last > range.first)
+          continue;
+        const Status proved = ProveStart(range, file, all);
+        if (IsSealedDamage(proved) || proved.code() == Code::kInvalid) continue;
+        TF_TRY(proved);
+        starts.push_back(file);
+        break;
+      }
     }
-    return {};
+    return starts;
+  }
+
+  Status ProveStart(const OlderRange& range, const ListedFile& start,
+                    std::vector<ListedFile> files) const {
+    const std::uint8_t shard = start.description.shard;
+    TF_ASSIGN(
+        const sealed::Catalog catalog,
+        sealed::Catalog().With({.added = TakeFilesOf(range, marker_.identity.ledger, {&start, 1},
+                                                     files, workshop_.runtime)}));
+    const sealed::Catalog& part = catalog.Part(range.id);
+    TF_ASSIGN(const sealed::Boundary first, BoundaryIn(workshop_, part, range.first));
+    if (start.description.last_header == HeaderHash(first.header)) return {};
+    Status other = Error(Code::kMismatch, "the snapshot is another range's");
+    const sealed::StackFiles above = sealed::StackAt(part, shard, range.first);
+    if (above.snapshot == nullptr) return other;
+    TF_ASSIGN(const sealed::Stack stack,
+              sealed::OpenStack(
+                  above, std::bind_front(&sealed::Workshop::Open<sealed::Table>, &workshop_)));
+    const Prefix prefix = Prefix::Nth(shard, kShardBits);
+    sealed::SubtreeHasher hasher(prefix);
+    TF_TRY(sealed::ScanShard(&stack, nullptr, prefix, range.first, [&](const sealed::Entry& entry) {
+      hasher.Add(entry.position.key_hash, *entry.value);
+      return true;
+    }));
+    return hasher.Finish().hash == first.shard_roots[shard].hash ? Status() : other;
   }
 
   Status ListGapsIn(const sealed::Catalog& found, Kind kind, std::uint8_t shard) {
@@ -159,27 +211,6 @@ class CatalogRebuilder {
       }
       taken_.push_back({sealed::Identity::Random(workshop_.runtime), range});
     }
-  }
-
-  Status Search(const std::string& folder, bool is_cold = false) {
-    Disk& disk = is_cold ? *workshop_.cold_disk : workshop_.disk;
-    const Result<std::vector<std::string>> names = disk.List(folder);
-    if (names.status().code() == Code::kNotFound) return {};
-    TF_TRY(names.status());
-    for (const std::string& name : *names) {
-      const std::optional<sealed::Identity> identity = sealed::IdentityOf(name);
-      if (!identity || name != NameOf(*identity)) continue;
-      const auto sectors = sealed::SectorReader::Open(disk, {folder, *identity});
-      if (IsSealedDamage(sectors.status())) continue;
-      TF_TRY(sectors.status());
-      ListedFile file{*identity, (*sectors)->description(), (*sectors)->file_bytes()};
-      if (is_cold) file.cold_folder = folder;
-      if (file.description.ledger == marker_.identity.ledger &&
-          workshop_.AddressOf(file).folder == folder) {
-        found_.push_back(file);
-      }
-    }
-    return {};
   }
 
   // From the records that have been taken, or else from peers.
@@ -271,6 +302,17 @@ class CatalogRebuilder {
 };
 
 }  // namespace
+
+Result<std::vector<ListedFile>> FindHotFiles(const Site& site, const Hash& ledger) {
+  SealedFiles files(site);
+  const sealed::Workshop workshop = files.WorkshopOn(site.disk);
+  std::vector<ListedFile> found;
+  TF_TRY(Search(workshop, ledger, workshop.records_folder, /*is_cold=*/false, found));
+  for (const std::string& folder : workshop.table_folders) {
+    TF_TRY(Search(workshop, ledger, folder, /*is_cold=*/false, found));
+  }
+  return found;
+}
 
 Result<sealed::Catalog> RebuildCatalog(StoreSet& stores) {
   CatalogRebuilder rebuilder(stores, nullptr);

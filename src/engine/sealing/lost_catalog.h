@@ -8,6 +8,9 @@
 
 namespace tallyfold {
 
+// This ledger's files in the stores' folders, as their own first sectors describe them.
+Result<std::vector<sealed::ListedFile>> FindHotFiles(const Site& site, const Hash& ledger);
+
 // Writes nothing. The stores have been examined. Files that are not needed are left as strays.
 Result<sealed::Catalog> RebuildCatalog(StoreSet& stores);
 // The same when files are gone too. Each gap from the floor to the horizon is listed as a file that

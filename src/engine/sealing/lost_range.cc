@@ -36,7 +36,9 @@ class RangeRebuilder {
     }
   }
 
-  std::vector<ListedFile> Run() && {
+  std::vector<ListedFile> Run(std::span<const ListedFile> starts) && {
+    for (const ListedFile& file : starts)
+      own_[{Kind::kSnapshot, file.description.shard}].push_back(file);
     TakeSeries(Kind::kRecords, 0, range_.first);
     for (std::uint8_t shard = 0; shard < std::uint8_t{kShardCount}; ++shard) {
       TakeSeries(Kind::kTable, shard, TakeSnapshots(shard));
@@ -115,8 +117,9 @@ class RangeRebuilder {
 }  // namespace
 
 std::vector<ListedFile> TakeFilesOf(const OlderRange& range, const Hash& ledger,
+                                    std::span<const ListedFile> starts,
                                     std::vector<ListedFile>& found, Runtime& runtime) {
-  std::vector<ListedFile> taken = RangeRebuilder(range, ledger, found, runtime).Run();
+  std::vector<ListedFile> taken = RangeRebuilder(range, ledger, found, runtime).Run(starts);
   std::set<sealed::Identity> identities;
   for (const ListedFile& file : taken) identities.insert(file.identity);
   std::erase_if(found, [&](const ListedFile& file) { return identities.contains(file.identity); });

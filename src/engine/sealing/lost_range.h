@@ -9,8 +9,10 @@ namespace tallyfold {
 
 // An older range's part of a catalog that was lost. It takes out of `found` the files that lead to
 // the range's last header, each by the next one's parent. Whatever else the range needs is listed
-// under a new identity, and so is missing, and is then made again as any lost file is.
+// under a new identity, and so is missing, and is then made again as any lost file is. `starts` are
+// snapshots that count as the range's though no header says so.
 std::vector<sealed::ListedFile> TakeFilesOf(const OlderRange& range, const Hash& ledger,
+                                            std::span<const sealed::ListedFile> starts,
                                             std::vector<sealed::ListedFile>& found,
                                             Runtime& runtime);
 

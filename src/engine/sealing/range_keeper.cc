@@ -6,6 +6,8 @@
 
 #include "base/check.h"
 #include "disk/files.h"
+#include "engine/history/certificates.h"
+#include "engine/history/range_starts.h"
 #include "engine/history/set_aside.h"
 #include "engine/repair/remake.h"
 #include "engine/repair/sealed_scrub.h"
@@ -100,13 +102,24 @@ Status RangeKeeper::Add(OlderBatch batch) {
   return Publish(change.files, before, {.set_aside = before.set_aside, .older = change.ranges});
 }
 
+Result<sealed::Boundary> RangeKeeper::FirstReadable() {
+  const std::shared_ptr<const OverallMarker> marker = gate_.marker();
+  const sealed::Catalog catalog = Current();
+  for (Version version = marker->floor;; version = Next(version)) {
+    TF_TRY(pace_.Yield());
+    TF_ASSIGN(const Gate::Pass pass, gate_.EnterAt(version));
+    Result<sealed::Boundary> end = SealedLedger(*pass).EndOf(version);
+    const ListedFile* const next = catalog.Find(Kind::kRecords, 0, Next(version));
+    if (!IsSealedDamage(end.status()) || next == nullptr) return end;
+    if (IsSealedDamage(stores_.sealed().Open<sealed::Records>(*next).status()))
+      version = Previous(next->description.last);
+  }
+}
+
+// Damage to the oldest records must not cost the later ones their state.
 Status RangeKeeper::StandAlone() {
-  const Version floor = gate_.marker()->floor;
-  const auto find_end = [&]() -> Result<sealed::Boundary> {
-    TF_ASSIGN(const Gate::Pass pass, gate_.EnterAt(floor));
-    return SealedLedger(*pass).EndOf(floor);
-  };
-  TF_ASSIGN(const sealed::Boundary end, find_end());
+  TF_ASSIGN(const sealed::Boundary end, FirstReadable());
+  const Version floor = end.header.version;
   const sealed::Catalog catalog = Current();
   const Version point = Previous(sealed::FirstGap(catalog, floor).first);
   StateRepair logs;
@@ -138,7 +151,7 @@ Status RangeKeeper::StandAlone() {
     const Result<ListedFile> snapshot = write(shard);
     if (snapshot.status().code() == Code::kDiskFull) return snapshot.status();
     if (snapshot.ok()) change.added.push_back(*snapshot);
-    if (!snapshot.ok()) failure = snapshot.status();
+    if (!snapshot.ok() && (failure.ok() || IsSealedDamage(failure))) failure = snapshot.status();
   }
   if (const ListedFile* const last = catalog.Find(Kind::kRecords, 0, gate_.marker()->version())) {
     change.moved.emplace_back(*last).certificate = gate_.marker()->committed.certificate;
@@ -164,10 +177,7 @@ Status RangeKeeper::Join() {
 }
 
 Result<bool> RangeKeeper::DropIfHeld(const OlderRange& aside) {
-  if (differing_.contains({aside.id, aside.last}) || stores_.damaged() ||
-      !site_.lost_files.List().empty()) {
-    return false;
-  }
+  if (differing_.contains({aside.id, aside.last}) || stores_.damaged()) return false;
   std::shared_ptr<const OverallMarker> held;
   {
     TF_ASSIGN(const Gate::Pass pass, gate_.Enter());
@@ -179,7 +189,7 @@ Result<bool> RangeKeeper::DropIfHeld(const OlderRange& aside) {
       return false;
     }
   }
-  TF_ASSIGN(const bool is_whole, ReadBackCopyOf(aside, *held));
+  TF_ASSIGN(const bool is_whole, ReadBackCopyOf({aside.first, aside.last}, *held));
   if (!is_whole) return false;
   TF_TRY(committer_.Amend([&](OverallMarker& marker) {
     if (marker.older == held->older) std::erase(marker.set_aside, aside);
@@ -188,16 +198,24 @@ Result<bool> RangeKeeper::DropIfHeld(const OlderRange& aside) {
 }
 
 // The state at those versions rests on earlier tables too (H6).
-Result<bool> RangeKeeper::ReadBackCopyOf(const OlderRange& aside, const OverallMarker& marker) {
+Result<bool> RangeKeeper::ReadBackCopyOf(VersionSpan versions, const OverallMarker& marker) {
   const sealed::Catalog catalog = Current();
-  if (sealed::FirstGap(catalog, marker.floor).first <= aside.last) return false;
+  if (sealed::FirstGap(catalog, marker.floor).first <= versions.last) return false;
+  std::vector<ListedFile> files;
+  for (const Part& part : PartsOf(marker)) {
+    if (part.last < versions.first) continue;
+    for (const ListedFile& file : catalog.Part(part.id).files()) {
+      const sealed::Description& range = file.description;
+      const bool is_needed = range.last >= versions.first || FormOf(range.kind) == Kind::kTable;
+      if (!is_needed || range.first > versions.last) continue;
+      if (site_.lost_files.Has(file.identity)) return false;
+      files.push_back(file);
+    }
+  }
   bool is_whole = true;
   const auto read = [&]() -> Status {
-    for (const ListedFile& file : catalog.listed()) {
-      const sealed::Description& range = file.description;
-      const bool is_needed = range.last >= aside.first || FormOf(range.kind) == Kind::kTable;
-      if (!is_whole || !is_needed || file.is_set_aside || range.first > aside.last) continue;
-      TF_ASSIGN(is_whole, CheckSealedFile(site_, workshop_, file));
+    for (auto file = files.begin(); is_whole && file != files.end(); ++file) {
+      TF_ASSIGN(is_whole, CheckSealedFile(site_, workshop_, *file));
     }
     return {};
   };
@@ -277,6 +295,26 @@ Result<ListedFile> RangeKeeper::Cut(const sealed::Catalog& part, ListedFile file
                      versions, SealerBytes(site_.options));
 }
 
+// A copy gives way only to one that has just been read back. One that fails is set aside instead.
+Status RangeKeeper::SettleOverlap(OlderRange& range, OverallMarker& marker) {
+  while (true) {
+    const auto above = std::ranges::lower_bound(marker.older, range.last, {}, &OlderRange::last);
+    if (above == marker.older.begin() || std::prev(above)->last <= range.first) return {};
+    const OlderRange below = *std::prev(above);
+    bool is_whole =
+        View{std::make_shared<OverallMarker>(marker)}.FloorAt(below.last) <= range.first;
+    if (is_whole) {
+      TF_ASSIGN(is_whole, ReadBackCopyOf({range.first, below.last}, marker));
+    }
+    if (is_whole) {
+      range.first = below.last;
+      return {};
+    }
+    marker.set_aside.push_back(below);
+    marker.older.erase(std::prev(above));
+  }
+}
+
 Status RangeKeeper::Adopt(const OlderRange& aside, const Header& last, const Header& anchor,
                           std::span<const Hash> path) {
   const sealed::Catalog catalog = Current();
@@ -293,9 +331,9 @@ Status RangeKeeper::Adopt(const OlderRange& aside, const Header& last, const Hea
   if (rest == after.set_aside.end()) return {};
   rest->first = range.last;
   if (rest->last == range.last) after.set_aside.erase(rest);
-  const auto above = std::ranges::lower_bound(after.older, range.last, {}, &OlderRange::last);
-  if (above != after.older.begin()) range.first = std::max(range.first, std::prev(above)->last);
-  after.older.insert(above, range);
+  TF_TRY(SettleOverlap(range, after));
+  after.older.insert(std::ranges::lower_bound(after.older, range.last, {}, &OlderRange::last),
+                     range);
 
   const sealed::Catalog& part = catalog.Part(aside.id);
   sealed::CatalogChange change;
@@ -314,7 +352,13 @@ Status RangeKeeper::Adopt(const OlderRange& aside, const Header& last, const Hea
     for (ListedFile& file : *files)
       std::tie(file.range, file.is_set_aside) = std::pair(range.id, false);
   }
-  TF_TRY(Publish(change, before, after));
+  sealed::CatalogChange whole_change = change;
+  for (const OlderRange& served : before.older) {
+    if (after.RangeOf(served.id) != nullptr) continue;
+    for (const ListedFile& file : catalog.Part(served.id).files())
+      whole_change.moved.emplace_back(file).is_set_aside = true;
+  }
+  TF_TRY(Publish(whole_change, before, after));
   for (const std::vector<ListedFile>* files : {&change.added, &change.moved}) {
     publisher_.NoteMissing(*files);
   }
@@ -345,7 +389,21 @@ Status RangeKeeper::Drop() {
   for (const ListedFile& file : catalog.listed()) {
     if (!kept.contains(file.range)) retire(file);
   }
-  return change.retired.empty() ? Status() : publisher_.Publish(change);
+  if (!change.retired.empty()) TF_TRY(publisher_.Publish(change));
+  return FollowWithCertificates(*marker);
+}
+
+// Release 0.4.0 kept them only in the catalog.
+Status RangeKeeper::FollowWithCertificates(const OverallMarker& marker) {
+  std::vector<Hash> ends;
+  for (const std::vector<OlderRange>* ranges : {&marker.older, &marker.set_aside}) {
+    for (const OlderRange& range : *ranges) ends.push_back(range.last_header);
+  }
+  if (ends == certified_) return {};
+  TF_TRY(RemoveOtherCertificates(site_, marker));
+  TF_TRY(KeepCertificates(site_, marker, Current()));
+  certified_ = std::move(ends);
+  return {};
 }
 
 }  // namespace tallyfold

@@ -42,6 +42,7 @@ class RangeKeeper {
 
  private:
   sealed::Catalog Current() const { return *stores_.sealed().catalog().Pin(); }
+  Status FollowWithCertificates(const OverallMarker& marker);
   Status CheckDrafts(std::span<const sealed::ListedFile> files) const;
   // The ranges of `after` take the place of those of `before`, unless they have changed meanwhile.
   Status Publish(const sealed::CatalogChange& change, const OverallMarker& before,
@@ -52,8 +53,12 @@ class RangeKeeper {
   Result<bool> AdoptThrough(const OlderRange& aside, Version last, const Header& anchor,
                             std::span<const Hash> path);
   Result<bool> DropIfHeld(const OlderRange& aside);
-  // Whether the files that are served hold all its versions whole.
-  Result<bool> ReadBackCopyOf(const OlderRange& aside, const OverallMarker& marker);
+  // Whether the files that are served hold all these versions whole.
+  Result<bool> ReadBackCopyOf(VersionSpan versions, const OverallMarker& marker);
+  // The oldest version of the live range whose header and roots can be read.
+  Result<sealed::Boundary> FirstReadable();
+  // Decides which copy serves the versions that `range` shares with the marker's older ranges.
+  Status SettleOverlap(OlderRange& range, OverallMarker& marker);
   // Serves the range from the start of the gap that `last` lies in or ends.
   Status Adopt(const OlderRange& aside, const Header& last, const Header& anchor,
                std::span<const Hash> path);
@@ -69,6 +74,8 @@ class RangeKeeper {
   Publisher& publisher_;
   BackgroundPace& pace_;
   const Runner run_;
+  std::vector<Hash>
+      certified_;  // The ranges' last headers, when their certificates were last kept.
   std::set<std::pair<std::uint64_t, Version>>
       differing_;  // A range, and where it has another header.
 };

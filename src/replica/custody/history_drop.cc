@@ -72,7 +72,9 @@ Status HistoryDrop::CarryOut(const Plan& plan) {
       !std::ranges::equal(now.stakes, plan.stakes, same_header)) {
     return Error(Code::kCancelled, "its history changed meanwhile, so it has dropped nothing");
   }
-  return storage_.DropHistory(now.archive, now.ranges_below);
+  if (!now.ends_wait_for_room) return storage_.DropHistory(now.archive, now.ranges_below);
+  storage_.GiveUpWhatLacksRoom();
+  return {};
 }
 
 void HistoryDrop::Cancel(const Status& cause) {
@@ -94,14 +96,29 @@ void HistoryDrop::End(const Done& done, Result<std::string> outcome) {
 Result<HistoryDrop::Plan> HistoryDrop::Survey(DropRequest request) const {
   TF_TRY(storage_.CheckDirectory());
   Plan plan{.request = request};
-  TF_TRY(AddArchives(plan));
-  TF_TRY(AddRanges(plan));
+  if (storage_.lacks_room_to_keep()) TF_TRY(AddWhatLacksRoom(plan));
+  if (!plan.ends_wait_for_room) {
+    TF_TRY(AddArchives(plan));
+    TF_TRY(AddRanges(plan));
+  }
   if (plan.stakes.empty()) {
     return Error(Code::kNotFound, "{} has no older history{}", context_.options.engine.directory,
                  request.attached ? "" : " but any that joins the rest, which takes --attached");
   }
   if (request.last_copy) plan.stakes = {Stake{Stake::Kind::kNothing}};
   return plan;
+}
+
+Status HistoryDrop::AddWhatLacksRoom(Plan& plan) const {
+  TF_ASSIGN(const MarkerFiles files,
+            MarkerFiles::Read(context_.disk, context_.options.engine.directory));
+  if (!files.found() || !files.found()->commit_point()) return {};
+  const OverallMarker& marker = *files.found();
+  plan.ends_wait_for_room = true;
+  plan.stakes.push_back(StakeOf(marker.floor, marker.committed));
+  plan.description = fmt::format("those of {} that the resync has no room to keep",
+                                 RangeText({marker.floor, marker.version()}));
+  return {};
 }
 
 Status HistoryDrop::AddRanges(Plan& plan) const {

@@ -43,6 +43,7 @@ class HistoryDrop {
     DropRequest request;
     std::optional<FoundArchive> archive;  // The outermost that goes.
     CommitPoint ranges_below;             // As for Engine::DropOlder, if any range goes.
+    bool ends_wait_for_room = false;      // Of a resync. Nothing else goes then.
     std::vector<Stake> stakes;
     std::string description;
   };
@@ -55,6 +56,7 @@ class HistoryDrop {
   // These run off the loop.
   Result<Plan> Survey(DropRequest request) const;
   Status AddArchives(Plan& plan) const;
+  Status AddWhatLacksRoom(Plan& plan) const;
   Status AddRanges(Plan& plan) const;
   Status CarryOut(const Plan& plan);
   void End(const Done& done, Result<std::string> outcome);

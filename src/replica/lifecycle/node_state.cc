@@ -74,13 +74,20 @@ class Rules {
     if (!facts_.target) return {state};
     const bool hardly_begun = facts_.phase == Phase::kEmpty && facts_.given_up == Version{0} &&
                               Number(*facts_.target) <= kWindowVersions;
-    if (hardly_begun) return {state::BuildingGenesis{}, {action::BuildGenesis{}}};
+    if (hardly_begun && state.route != Route::kSnapshot)
+      return {state::BuildingGenesis{}, {action::BuildGenesis{}}};
     return {state::Syncing{}};
   }
   Transition operator()(const state::BuildingGenesis& /*state*/,
                         const event::JobEnded& event) const {
     if (event.status.ok()) return {state::Placing{}};
-    return {state::Recovering{}, {action::NoteFailure{event.status}}};
+    // The genesis's opening file may be gone or changed, and a snapshot needs none.
+    const Code code = event.status.code();
+    const bool may_pass = code == Code::kIo || code == Code::kDiskFull ||
+                          code == Code::kOverloaded || code == Code::kCorrupt;
+    const bool asks_peers = !may_pass && facts_.has_peers && facts_.target > Version{0};
+    return {state::Recovering{asks_peers ? Route::kSnapshot : Route::kShortest},
+            {action::NoteFailure{event.status}}};
   }
   Transition operator()(const state::Syncing& state, const event::Tick& /*event*/) const {
     const std::optional<Version> minimum = LowestHarmlessSnapshot();

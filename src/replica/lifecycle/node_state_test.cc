@@ -126,6 +126,7 @@ TEST(NodeState, ReachingTheOthers) {
       {placing, kTick, Empty(Version{65}), "Syncing"},
       {placing, kTick, With(Empty(Version{9}), &Facts::given_up, Version{3}), "Syncing"},
       {placing, kTick, With(Empty(Version{9}), &Facts::phase, Phase::kRestoring), "Syncing"},
+      {state::Placing{Route::kSnapshot}, kTick, Empty(Version{64}), "Syncing"},
       {state::BuildingGenesis{}, Ended(Code::kOk), {}, "Placing"},
       {state::BuildingGenesis{}, Ended(Code::kIo), {}, "Recovering: NoteFailure"},
       {syncing, kTick, Empty(Version{65}), "Syncing: FetchSnapshot"},

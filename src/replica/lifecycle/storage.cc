@@ -5,7 +5,9 @@
 #include <utility>
 
 #include "base/text.h"
+#include "disk/files.h"
 #include "engine/directory/folders.h"
+#include "engine/directory/reserve.h"
 #include "engine/directory/visit.h"
 #include "engine/history/opening_proof.h"
 #include "replica/lifecycle/given_up.h"
@@ -127,6 +129,7 @@ Status Storage::CheckDirectoryForCommand() {
 }
 
 Status Storage::Open() {
+  last_copy_ = LastCopy::kKept;
   if (engine() == nullptr) {
     // A killed node keeps the directory's lock until the kernel has closed all its files, which can
     // be after it is seen to have gone.
@@ -229,12 +232,29 @@ Status Storage::SetAside() {
   return {Code::kUnavailable, status.message()};
 }
 
+// Otherwise a peer has just read those versions back, or the operator has dropped them.
+Result<bool> Storage::MustKeepAll() const {
+  TF_ASSIGN(const auto request, SideFiles(context_.disk, options_.directory).Resync());
+  return request && request->last_copy && last_copy_ != LastCopy::kGivenUp;
+}
+
+Status Storage::AwaitRoomToKeep(const Status& full) {
+  last_copy_ = LastCopy::kLacksRoom;
+  return Error(Code::kDiskFull,
+               "{}. Free some space, or give those versions up with `history drop`",
+               full.message());
+}
+
 Status Storage::Discard() {
-  constexpr Keeping kKeeping = Keeping::kWhatCanBeSealed;
-  if (engine() == nullptr)
-    return DiscardDirectory(options_, context_.disk, context_.runtime, kKeeping);
+  TF_ASSIGN(const bool keeps_all, MustKeepAll());
+  const Keeping keeping = keeps_all ? Keeping::kWhatIsWhole : Keeping::kWhatCanBeSealed;
   StopBackfill();
-  TF_TRY(engine()->Discard(kKeeping));
+  Status discarded = engine() == nullptr
+                         ? DiscardDirectory(options_, context_.disk, context_.runtime, keeping)
+                         : engine()->Discard(keeping);
+  if (discarded.code() == Code::kDiskFull && keeps_all) return AwaitRoomToKeep(discarded);
+  if (discarded.ok()) last_copy_ = LastCopy::kKept;
+  if (!discarded.ok() || engine() == nullptr) return discarded;
   MeasurePausedArchive();
   TF_TRY(ClearGivenUp(context_.disk, options_.directory));
   given_up_ = Version{0};
@@ -243,7 +263,14 @@ Status Storage::Discard() {
 
 Status Storage::EmptyStores() {
   StopBackfill();
-  return EmptyStoreFiles(options_, context_.disk);
+  TF_ASSIGN(const bool keeps_all, MustKeepAll());
+  if (!keeps_all || engine() == nullptr || engine()->phase() != Phase::kLive)
+    return EmptyStoreFiles(options_, context_.disk);
+  TF_TRY(RemoveFile(context_.disk, JoinPath(options_.directory, kReserveName)));
+  const VersionSpan held = engine()->held().back();
+  return AwaitRoomToKeep(Error(Code::kDiskFull,
+                               "the disk has no room to set versions {} to {} aside",
+                               Number(held.first), Number(held.last)));
 }
 
 void Storage::Settle(std::vector<NodeId> peers) {

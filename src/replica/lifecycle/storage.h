@@ -81,9 +81,14 @@ class Storage {
   Status SyncSnapshot(const std::vector<NodeId>& peers, Version minimum_version, Keeping keeping);
   // Carries out a resync request. If the stores are not open, the request stands until they are.
   Status Discard();
-  // For a resync whose vote log has no room for the commit point: empties the stores' files, and
-  // leaves that commit point in the marker. Only Discard may follow.
+  // For a resync whose vote log has no room for the commit point. If the stores' versions may be
+  // lost, it empties their files, and leaves that commit point in the marker. Only Discard may
+  // follow.
   Status EmptyStores();
+  // Whether a resync is waiting for the room to keep versions that no peer was asked about.
+  bool lacks_room_to_keep() const { return last_copy_ == LastCopy::kLacksRoom; }
+  // An operator's answer to that.
+  void GiveUpWhatLacksRoom() { last_copy_ = LastCopy::kGivenUp; }
   // Once the node has caught up: frees the lease of its snapshot, and starts on older history.
   void Settle(std::vector<NodeId> peers);
   // Until the next call to Settle.
@@ -95,6 +100,7 @@ class Storage {
 
  private:
   using Session = std::shared_ptr<SyncSession>;
+  enum class LastCopy : std::uint8_t { kKept, kLacksRoom, kGivenUp };
 
   // Puts a new session in `slot`, where Cancel and the progress reports find it. Its patience with
   // silent peers counts takeover times.
@@ -104,6 +110,8 @@ class Storage {
   Status CheckSnapshot(const Committed& committed) const;
   Status GiveUpLedger();
   Status SetAside();
+  Result<bool> MustKeepAll() const;
+  Status AwaitRoomToKeep(const Status& full);
   void ExpireArchives();
   void MeasurePausedArchive();
   Status ImportArchives();
@@ -118,6 +126,7 @@ class Storage {
   std::atomic<bool> cancelled_ = false;  // For good. Changes under mutex_.
   std::atomic<bool> urgent_ = false;
   const EngineOptions options_;
+  LastCopy last_copy_ = LastCopy::kKept;
   std::unique_ptr<DirectoryLock> directory_watch_;
   std::unique_ptr<Engine> owned_engine_;
   std::unique_ptr<SyncServer> server_;

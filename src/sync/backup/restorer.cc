@@ -15,6 +15,8 @@
 #include "engine/directory/reserve.h"
 #include "engine/directory/restore_record.h"
 #include "engine/history/at_stake.h"
+#include "engine/history/set_aside.h"
+#include "engine/recovery.h"
 #include "sync/backup/large_files.h"
 #include "sync/backup/reader.h"
 #include "sync/backup/unsaved.h"
@@ -118,8 +120,13 @@ class Restorer {
   }
 
   Status Restore(Restored& restored) {
-    TF_TRY(MakeWay());
-    TF_ASSIGN(restored.header, BuildUntilWhole());
+    const Status made = MakeWay();
+    Result<Header> built = made.ok() ? BuildUntilWhole() : made;
+    if (built.status().code() == Code::kDiskFull && holds_only_own_work_) {
+      TF_ASSIGN(const bool has_more_room, GiveUpWhatIsBackedUp());
+      if (has_more_room) built = BuildUntilWhole();
+    }
+    TF_ASSIGN(restored.header, built);
     TF_TRY(disk_.Check());
     if (options_.before_finish) TF_TRY(options_.before_finish(restored));
     return RemoveRestoreRecord(disk_, directory_);
@@ -154,7 +161,9 @@ class Restorer {
     const bool replaceable = found.ok() || found.status().code() == Code::kCorrupt ||
                              (own_work && MayBeDamage(found.status()));
     if (!replaceable) return found.status();
-    if (found.ok() && found->recovery.phase == Phase::kEmpty) return WriteRecord();
+    const bool is_empty = found.ok() && found->recovery.phase == Phase::kEmpty;
+    holds_only_own_work_ = own_work || is_empty;
+    if (is_empty) return WriteRecord();
 
     if (!own_work) {
       others_ = DataIn(found);
@@ -169,7 +178,7 @@ class Restorer {
     if (own_work && !can_go_on()) TF_TRY(ProveRoute());
     if (!can_go_on()) return StartOver();
     // A killed run may have left the record's name only in a cache.
-    return own_work ? WriteRecord() : disk_.SyncDirectory(directory_);
+    return own_work && record->target != version_ ? WriteRecord() : disk_.SyncDirectory(directory_);
   }
 
   // One bad write costs only time here, as it does in the stores.
@@ -210,22 +219,55 @@ class Restorer {
     TF_TRY(others_ && !others_->is_restore ? SetAside(*others_)
                                            : DiscardDirectory(engine_options_, disk_, runtime_));
     others_.reset();
+    holds_only_own_work_ = true;
     return WriteRecord();
   }
 
-  // Only an open engine can seal. History that the backup brings back is kept only if it fits
-  // twice.
+  // A full disk may cost only versions that a backup or a peer has been shown to hold.
   Status SetAside(const OthersData& data) {
-    Keeping keeping = Keeping::kWhatCanBeSealed;
-    if (const auto engine = Engine::Open(engine_options_, disk_, runtime_); engine.ok()) {
-      TF_ASSIGN(const std::uint64_t free_bytes, disk_.FreeBytes(directory_));
-      if (first_header().version <= data.floor &&
-          free_bytes < 2 * (*engine)->statistics().disk_bytes) {
-        keeping = Keeping::kOlderHistory;
-      }
-      if ((*engine)->Discard(keeping).ok()) return {};
+    Status status = DiscardDirectory(
+        engine_options_, disk_, runtime_,
+        options_.check_unsaved ? Keeping::kWhatCanBeSealed : Keeping::kWhatIsWhole);
+    if (status.code() == Code::kDiskFull && !options_.check_unsaved) {
+      const Result<std::vector<Unsaved>> unsaved = UnsavedOf(data);
+      status =
+          unsaved.ok() && unsaved->empty()
+              ? DiscardDirectory(engine_options_, disk_, runtime_, Keeping::kWhatCanBeSealed)
+              : Error(Code::kDiskFull,
+                      "{}. Free some space, or add them to the backups with `backup create --data`",
+                      status.message());
     }
-    return DiscardDirectory(engine_options_, disk_, runtime_, keeping);
+    if (status.ok() || data.has_record) return status;
+    // The data may be used again if it is still whole.
+    const Result<Inspection> left = InspectDirectory(engine_options_, disk_, runtime_);
+    if (left.ok() && left->recovery.phase == Phase::kLive && status.code() == Code::kDiskFull)
+      std::ignore = RemoveRestoreRecord(disk_, directory_);
+    return status;
+  }
+
+  // Starts over without the history that is set aside and that this route brings back, if there is
+  // any. Says whether there was.
+  Result<bool> GiveUpWhatIsBackedUp() {
+    TF_ASSIGN(const MarkerFiles files, MarkerFiles::Read(disk_, directory_));
+    if (!files.found() || files.found()->set_aside.empty()) return false;
+    TF_TRY(ProveRoute());
+    const auto header_at = [&](Version version) {
+      const auto leg = std::ranges::lower_bound(route_.legs, version, {}, &Leg::last);
+      return BackedUpHeader(
+          context_, version == first_header().version ? *route_.start : *leg->folder, version);
+    };
+    const GiveUp give_up = [&](const Site& site, OverallMarker& marker) {
+      return GiveUpCopied(site, {{first_header().version, version_}, header_at}, marker);
+    };
+    OverallMarker left = *files.found();
+    TF_TRY(give_up(Site(engine_options_, disk_, runtime_), left));
+    if (left.set_aside == files.found()->set_aside) return false;
+    runtime_.Log(Severity::kWarning, fmt::format("restore: the disk is full, so it starts over "
+                                                 "without its old copy of versions {} to {}",
+                                                 Number(first_header().version), Number(version_)));
+    TF_TRY(GiveUpInDirectory(engine_options_, disk_, runtime_, give_up));
+    TF_TRY(WriteRecord());
+    return true;
   }
 
   // The record comes before any change, so that no node starts on what a kill leaves of the data.
@@ -248,21 +290,25 @@ class Restorer {
   Status CheckUnsaved(const OthersData& data) {
     if (!options_.check_unsaved || data.is_restore) return {};
     if (data.is_unreadable) return options_.check_unsaved({Unsaved::Kind::kUnknown});
-    if (!data.committed) return {};
+    TF_ASSIGN(const std::vector<Unsaved> ranges, UnsavedOf(data));
+    for (const Unsaved& range : ranges) TF_TRY(options_.check_unsaved(range));
+    return {};
+  }
+
+  Result<std::vector<Unsaved>> UnsavedOf(const OthersData& data) {
+    if (!data.committed) return std::vector<Unsaved>();
     const auto held = Engine::OpenReadOnly(engine_options_, disk_, runtime_);
     const auto header_at = [&](Version version) -> Result<Header> {
       TF_TRY(held.status());
       return (*held)->HeaderAt(version);
     };
-    TF_ASSIGN(const std::vector<Unsaved> ranges, FindUnsaved(context_, folders_,
-                                                             {.floor = data.floor,
-                                                              .newest = data.committed->header,
-                                                              .header_at = header_at,
-                                                              .snapshot = first_header().version,
-                                                              .version = version_,
-                                                              .gives_up_later = options_.go_back}));
-    for (const Unsaved& range : ranges) TF_TRY(options_.check_unsaved(range));
-    return {};
+    return FindUnsaved(context_, folders_,
+                       {.floor = data.floor,
+                        .newest = data.committed->header,
+                        .header_at = header_at,
+                        .snapshot = first_header().version,
+                        .version = version_,
+                        .gives_up_later = options_.go_back});
   }
 
   std::string ConsequenceOfDiscarding(const OthersData& data) const {
@@ -368,8 +414,17 @@ class Restorer {
         return Error(Code::kMismatch, "{} does not continue the history at version {}", folder.path,
                      Number(tip.version));
       }
-      return ReplayHistory(engine, std::span(batch.versions).first(wanted).subspan(held), policy);
+      TF_TRY(ReplayHistory(engine, std::span(batch.versions).first(wanted).subspan(held), policy));
+      return SealIfShortOfRoom(engine);
     });
+  }
+
+  // A replay outruns the sealer, and logs take many times the room of sealed files.
+  Status SealIfShortOfRoom(Engine& engine) {
+    TF_ASSIGN(const std::uint64_t free_bytes, disk_.FreeBytes(directory_));
+    if (free_bytes >= 2 * engine.statistics().sealed.log_bytes) return {};
+    const Status sealed = engine.Compact();
+    return sealed.code() == Code::kNotReady || sealed.code() == Code::kDiskFull ? Status() : sealed;
   }
 
   const BackupContext& context_;
@@ -386,6 +441,7 @@ class Restorer {
   FolderLocks placed_locks_;
   std::map<std::string, std::unique_ptr<DirectoryLock>> store_watches_;
   std::optional<OthersData> others_;
+  bool holds_only_own_work_ = false;
   std::optional<EagerPurging> purging_;
 };
 

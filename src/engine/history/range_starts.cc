@@ -1,0 +1,90 @@
+#include "engine/history/range_starts.h"
+
+#include "base/check.h"
+#include "engine/history/older.h"
+#include "engine/history/space_margin.h"
+#include "engine/repair/remake.h"
+#include "engine/store_set.h"
+
+namespace tallyfold {
+namespace {
+
+using sealed::ListedFile;
+
+// A snapshot is proved against its root, so a range of another history yields none.
+Result<ListedFile> MakeStart(const sealed::Workshop& workshop, const sealed::Catalog& catalog,
+                             const OverallMarker& marker, std::uint8_t shard,
+                             const sealed::Boundary& start, RepairSource& peers) {
+  const Version version = start.header.version;
+  for (const std::vector<OlderRange>* ranges : {&marker.older, &marker.set_aside}) {
+    for (const OlderRange& other : *ranges) {
+      const sealed::Catalog& part = catalog.Part(other.id);
+      if (!other.Holds(version) || !sealed::StandsAlone(part, shard, version, version)) continue;
+      Result<ListedFile> made =
+          sealed::WriteSnapshot(workshop, sealed::StackAt(part, shard, version), nullptr, start);
+      const bool is_away = made.status().code() == Code::kUnavailable;
+      if (!IsSealedDamage(made.status()) && !is_away) return made;
+    }
+  }
+  return FetchSnapshotAt(workshop, shard, start, peers);
+}
+
+}  // namespace
+
+std::vector<std::uint8_t> ShardsWithNoStart(const sealed::Catalog& catalog,
+                                            const OlderRange& range) {
+  std::vector<std::uint8_t> shards;
+  for (std::uint8_t shard = 0; shard < std::uint8_t{kShardCount}; ++shard) {
+    if (!sealed::StandsAlone(catalog.Part(range.id), shard, range.first, range.last))
+      shards.push_back(shard);
+  }
+  return shards;
+}
+
+Result<sealed::Boundary> BoundaryIn(const sealed::Workshop& workshop, const sealed::Catalog& part,
+                                    Version version) {
+  const ListedFile* file = part.Find(sealed::Kind::kRecords, 0, Next(version));
+  if (file == nullptr) file = part.Find(sealed::Kind::kRecords, 0, version);
+  if (file == nullptr) {
+    return Error(Code::kCorrupt, "a range has lost the records of version {}", Number(version));
+  }
+  TF_ASSIGN(const auto records, workshop.Open<sealed::Records>(*file));
+  sealed::RecordsCursor cursor(*records);
+  if (file->description.first > version) return cursor.Start();
+  TF_ASSIGN(const auto summary, cursor.Summarise(version));
+  return summary.end;
+}
+
+Status FetchStarts(const Site& site, Gate& gate, std::uint64_t margin_bytes, RepairSource& peers,
+                   const std::function<Status(const ListedFile&)>& publish) {
+  const View view{gate.marker()};
+  const auto read_catalog = [&]() -> Result<sealed::Catalog> {
+    TF_ASSIGN(const Gate::Pass pass, gate.Enter());
+    return *pass->stores->sealed().catalog().Pin();
+  };
+  const auto fetch = [&](const OlderRange& range) -> Status {
+    TF_ASSIGN(const sealed::Catalog catalog, read_catalog());
+    for (const std::uint8_t shard : ShardsWithNoStart(catalog, range)) {
+      Drafts drafts(site, [&] { return peers.stopped(); });
+      const sealed::Workshop& workshop = drafts.workshop();
+      TF_TRY(CheckMargin(workshop.disk, workshop.table_folders[shard], margin_bytes));
+      TF_ASSIGN(const auto start, BoundaryIn(workshop, catalog.Part(range.id), range.first));
+      TF_ASSIGN(ListedFile snapshot,
+                MakeStart(workshop, catalog, *view.marker, shard, start, peers));
+      snapshot.range = range.id;
+      snapshot.is_set_aside = true;
+      TF_TRY(publish(snapshot));
+    }
+    return {};
+  };
+  Status obstacle;
+  for (const OlderRange& range : view.marker->set_aside) {
+    const Status status = range.first < view.floor() ? fetch(range) : Status();
+    // The filler fetches what is too damaged to be used.
+    if (!status.ok() && status.code() != Code::kPruned && !IsSealedDamage(status))
+      obstacle = status;
+  }
+  return obstacle;
+}
+
+}  // namespace tallyfold

@@ -1,0 +1,237 @@
+// A resync or a restore keeps every version that it can, or deletes nothing.
+
+#include "sync/backup_rig.h"
+#include "sync/range_rig.h"
+
+namespace tallyfold {
+namespace {
+
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+Status DiscardClosed(RangeRig& rig) {
+  rig.node.Close();
+  return DiscardDirectory(rig.node.options(), rig.node.disk(), rig.node.runtime(),
+                          Keeping::kWhatCanBeSealed);
+}
+
+void ExpectServedAgain(RangeRig& rig, VersionSpan span) {
+  ASSERT_OK(rig.node.Open());
+  ASSERT_OK(rig.Hold(14, 14));
+  ASSERT_OK(rig.FetchLost());
+  ASSERT_OK(rig.Bridge());
+  rig.ExpectHolds({span, Span(14, 14)});
+}
+
+void LeaveFree(RangeRig& rig, std::uint64_t bytes) {
+  ASSERT_OK(rig.node.disk().SetQuota({.bytes = *rig.node.disk().Usage()->bytes + bytes}));
+}
+
+TEST(Discard, AnErrorThatPassesCostsNoVersion) {
+  for (Fault fault : {Fault{}, Fault{.error = Code::kDiskFull}, Fault{.error = Code::kOverloaded},
+                      Fault{.kind = Fault::Kind::kLoseWrite}}) {
+    WithRig([&](RangeRig& rig) {
+      ASSERT_OK(rig.Hold(2, 6));
+      fault.operations = Operations::kWrite;
+      fault.path = ".sealed";
+      rig.node.disk().Inject(fault);
+      ASSERT_OK(rig.engine().Discard(Keeping::kWhatCanBeSealed));
+      ExpectServedAgain(rig, Span(2, 6));
+    });
+  }
+}
+
+TEST(Discard, OneThatLastsNamesTheVersionsAndDeletesNothing) {
+  for (Fault fault :
+       {Fault{}, Fault{.error = Code::kDiskFull}, Fault{.kind = Fault::Kind::kLoseWrite}}) {
+    WithRig([&](RangeRig& rig) {
+      ASSERT_OK(rig.Hold(2, 6));
+      fault.operations = Operations::kWrite;
+      fault.path = ".sealed";
+      fault.times = Fault::kForever;
+      rig.node.disk().Inject(fault);
+      EXPECT_THAT(rig.engine().Discard(Keeping::kWhatIsWhole).message(),
+                  HasSubstr("versions 2 to 6"));
+      ASSERT_OK(rig.node.Recover());
+      rig.ExpectHolds({Span(2, 6)});
+    });
+  }
+}
+
+TEST(Discard, StoresThatAreClosedAreSealedFirst) {
+  WithRig([](RangeRig& rig) {
+    ASSERT_OK(rig.Hold(2, 6));
+    ASSERT_OK(DiscardClosed(rig));
+    ExpectServedAgain(rig, Span(2, 6));
+  });
+}
+
+TEST(Discard, SealedHistoryOutlastsTheMarkerAndTheCatalog) {
+  for (const bool loses_catalog : {false, true}) {
+    for (const std::uint64_t first : {0, 2}) {
+      WithRig([&](RangeRig& rig) {
+        ASSERT_OK(rig.Hold(first, 4));
+        ASSERT_OK(rig.Rejoin(4, 8));
+        ASSERT_OK(rig.Bridge());
+        ASSERT_OK(rig.engine().Compact());
+        rig.node.Close();
+        rig.Remove("marker");
+        if (loses_catalog) rig.Remove("catalog");
+        ASSERT_OK(DiscardClosed(rig));
+        ExpectServedAgain(rig, Span(first, 8));
+      });
+    }
+  }
+}
+
+TEST(Discard, AVolumeWithNoRoomForItsStampKeepsItsSealedFiles) {
+  WithRig([](RangeRig& rig) {
+    ASSERT_OK(CreateDirectories(rig.node.disk(), "/volume/transactions"));
+    rig.node.options().store_directories["transactions"] = "/volume";
+    ASSERT_OK(rig.node.Open());
+    ASSERT_OK(rig.Hold(0, 6));
+    ASSERT_OK(rig.engine().Compact());
+    rig.node.disk().Inject({.operations = Operations::kWrite,
+                            .path = "/volume/transactions/stamp",
+                            .times = Fault::kForever,
+                            .effect = Fault::Effect::kNone,
+                            .error = Code::kDiskFull});
+    EXPECT_TRUE(HasCode(rig.engine().Discard(Keeping::kWhatCanBeSealed), Code::kDiskFull));
+    rig.node.disk().ClearFaults();
+    ASSERT_OK(rig.engine().Discard(Keeping::kWhatCanBeSealed));
+    ExpectServedAgain(rig, Span(0, 6));
+  });
+}
+
+TEST(Discard, ADamagedCopyGivesWayToAWholeOne) {
+  WithRig([](RangeRig& rig) {
+    rig.node.options().within_restore = true;
+    ASSERT_OK(rig.node.Open());
+    ASSERT_OK(rig.Hold(0, 3));
+    ASSERT_OK(rig.engine().Compact());
+    const sealed::Identity lost = rig.Catalog().Series(sealed::Kind::kRecords).front().identity;
+    ASSERT_OK(rig.ledger->Feed(rig.engine(), Version{5}));
+    ASSERT_OK(rig.Rejoin(0, 8));
+    ASSERT_OK(rig.engine().Discard(Keeping::kEveryVersion));
+    rig.Remove(NameOf(lost));
+    rig.node.options().within_restore = false;
+    ASSERT_OK(rig.node.Open());
+    ASSERT_OK(rig.Hold(14, 14));
+    ASSERT_OK(rig.Bridge());
+    EXPECT_TRUE(rig.Await([&] { return rig.statistics().set_aside.empty(); }));
+    rig.node.runtime().Sleep(std::chrono::seconds(5));
+    rig.ExpectHolds({Span(0, 8), Span(14, 14)});
+  });
+}
+
+TEST(Discard, ARetiredFileStaysInTheRangeOfItsCover) {
+  WithRig([](RangeRig& rig) {
+    ASSERT_OK(rig.Hold(0, 3));
+    ASSERT_OK(rig.engine().Compact());
+    const sealed::ListedFile hot = rig.Catalog().listed().front();
+    sealed::ListedFile copy{sealed::Identity::Random(rig.node.runtime()), hot.description, 1};
+    const auto moved = rig.Catalog().With({.added = {copy}, .retired = {hot.identity}});
+    ASSERT_OK(moved);
+    copy.range = 1;
+    const auto aside = moved->With({.moved = {copy}});
+    ASSERT_OK(aside);
+    EXPECT_NE(aside->CoverOf(aside->retired().back()), nullptr);
+  });
+}
+
+TEST(Discard, ColdFilesThatItGivesUpAreDeleted) {
+  WithRig([](RangeRig& rig) {
+    ASSERT_OK(rig.node.disk().CreateDirectory("/cold"));
+    rig.node.options().cold_directory = "/cold";
+    rig.node.options().hot_versions = 0;
+    rig.node.options().tuning.logged_versions = 0;
+    ASSERT_OK(rig.node.Open());
+    ASSERT_OK(rig.Hold(0, 0));
+    for (const std::uint64_t last : {3, 6, 9}) {
+      ASSERT_OK(rig.ledger->Feed(rig.engine(), Version{last}));
+      ASSERT_OK(rig.engine().Compact());
+    }
+    const auto has_cold_files = [&] {
+      return std::ranges::any_of(*ListFiles(rig.node.disk(), "/cold"),
+                                 [](const std::string& path) { return path.ends_with(".sealed"); });
+    };
+    ASSERT_TRUE(rig.Await(has_cold_files));
+    ASSERT_OK(rig.Hold(14, 14));
+    EXPECT_TRUE(rig.Await([&] { return !has_cold_files(); }));
+  });
+}
+
+TEST(Discard, NeitherCopiesNorStartsCountTowardsTheRetainedSize) {
+  WithRig([](RangeRig& rig) {
+    ASSERT_OK(rig.Hold(0, 14));
+    ASSERT_OK(rig.engine().Compact());
+    rig.node.options().retained_bytes = rig.statistics().sealed.disk_bytes / 10 * 11;
+    ASSERT_OK(rig.node.Open());
+    for (const std::uint64_t first : {0, 14}) {
+      ASSERT_OK(rig.Rejoin(first, 14));
+      ASSERT_OK(rig.engine().Compact());
+      rig.node.runtime().Sleep(std::chrono::seconds(30));
+      rig.ExpectHolds({Span(0, 14)});
+    }
+  });
+}
+
+TEST(Discard, ARestoreOnAHalfFullDiskKeepsWhatTheBackupLacks) {
+  const auto body = [](RangeRig& rig) {
+    ASSERT_OK(Create(rig.node, *rig.ledger, {.since = Version{0}}));
+    rig.ledger->Grow(6);
+    ASSERT_OK(rig.Hold(0, 9));
+    ASSERT_OK(rig.engine().Compact());
+    LeaveFree(rig, rig.statistics().disk_bytes / 10 * 19);
+    ASSERT_OK(Restore(rig.node, {}, /*overwrite=*/true));
+    ASSERT_OK(rig.node.Open());
+    ASSERT_EQ(rig.statistics().set_aside.size(), 1);
+    EXPECT_EQ(rig.statistics().set_aside.back().last, Version{9});
+  };
+  WithRig(body, {.accounts = 10, .versions = 3});
+}
+
+TEST(Discard, ARestoreThatDoesNotFitGivesUpOnlyWhatItBringsBack) {
+  const auto body = [](RangeRig& rig) {
+    ASSERT_OK(Create(rig.node, *rig.ledger, {.since = Version{3}}));
+    ASSERT_OK(rig.Hold(0, 3));
+    for (const std::uint64_t first : {3, 4, 5, 6, 7}) ASSERT_OK(rig.Rejoin(first, first + 1));
+    ASSERT_OK(rig.engine().Discard(Keeping::kEveryVersion));
+    LeaveFree(rig, 0);
+    ASSERT_OK(Restore(rig.node, {}, /*overwrite=*/true));
+    ASSERT_OK(rig.node.disk().SetQuota({}));
+    ASSERT_OK(rig.node.Open());
+    ASSERT_OK(rig.engine().JoinSetAside());
+    rig.ExpectHolds({Span(0, 8)});
+  };
+  WithRig(body, {.accounts = 10, .versions = 8});
+}
+
+TEST(Discard, ADropFreesASyncThatFilledItsDisk) {
+  WithRig([](RangeRig& rig) {
+    ASSERT_OK(rig.Hold(0, 3));
+    ASSERT_OK(rig.engine().Discard(Keeping::kEveryVersion));
+    ASSERT_OK(rig.engine().BeginRestore(rig.ledger->TargetAt(Version{14})));
+    LeaveFree(rig, 0);
+    ASSERT_TRUE(HasCode(rig.Hold(14, 14), Code::kDiskFull));
+    ASSERT_OK(rig.engine().DropOlder());
+    EXPECT_THAT(rig.PathsWith(".sealed"), IsEmpty());
+    EXPECT_THAT(rig.PathsWith("certificate"), IsEmpty());
+  });
+}
+
+TEST(Discard, AWindowFreesWhatIsSetAsideAsSoonAsASyncBegins) {
+  WithRig([](RangeRig& rig) {
+    rig.node.options().retained_versions = 5;
+    ASSERT_OK(rig.node.Open());
+    ASSERT_OK(rig.Hold(0, 3));
+    ASSERT_OK(rig.engine().Discard(Keeping::kEveryVersion));
+    ASSERT_OK(rig.engine().BeginRestore(rig.ledger->TargetAt(Version{6})));
+    EXPECT_EQ(rig.statistics().set_aside, Spans{Span(2, 3)});
+    ASSERT_OK(rig.engine().BeginRestore(rig.ledger->TargetAt(Version{14})));
+    EXPECT_THAT(rig.PathsWith(".sealed"), IsEmpty());
+  });
+}
+
+}  // namespace
+}  // namespace tallyfold

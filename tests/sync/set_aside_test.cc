@@ -1,0 +1,140 @@
+// Whole files are enough to serve or back up history that was set aside.
+
+#include "sync/backup_rig.h"
+#include "sync/engine_source.h"
+#include "sync/range_rig.h"
+
+namespace tallyfold {
+namespace {
+
+using std::chrono::seconds;
+
+// Backs these versions up from what is set aside, and restores both ends elsewhere.
+void ExpectSaved(RangeRig& rig, VersionSpan span) {
+  rig.node.Close();
+  EngineOptions options = rig.node.options();
+  options.set_aside_through = span.last;
+  const auto old = Engine::OpenReadOnly(options, rig.node.disk(), rig.node.runtime());
+  ASSERT_OK(old);
+  TestNode other(rig.node.runtime(), 2);
+  ASSERT_OK(CreateBackup(ContextOf(other), OneSource(std::make_unique<EngineSource>("old", **old)),
+                         {.since = span.first}));
+  EXPECT_TRUE(Restores(other, rig.ledger->model(), span.first));
+  EXPECT_TRUE(Restores(other, rig.ledger->model(), span.last));
+}
+
+TEST(SetAside, ItsCertificateOutlastsTheCatalogEvenIfOnlyThatHadIt) {
+  for (const bool is_of_0_4_0 : {false, true}) {
+    WithRig([&](RangeRig& rig) {
+      ASSERT_OK(rig.Hold(0, 3));
+      ASSERT_OK(rig.engine().Discard(Keeping::kEveryVersion));
+      if (is_of_0_4_0) rig.Remove("certificate");
+      ASSERT_OK(rig.Hold(9, 9));
+      rig.node.runtime().Sleep(seconds(5));
+      rig.node.Close();
+      rig.Remove("catalog");
+      ExpectSaved(rig, Span(0, 3));
+    });
+  }
+}
+
+TEST(SetAside, WhatLiesAboveTheFloorIsBackedUpWithWhatIsServedBelow) {
+  WithRig([](RangeRig& rig) {
+    ASSERT_OK(rig.Hold(0, 8));
+    ASSERT_OK(rig.Rejoin(3, 4));
+    ASSERT_OK(rig.engine().JoinSetAside());
+    ExpectSaved(rig, Span(0, 8));
+  });
+}
+
+TEST(SetAside, RangesThatOverlapAreBackedUpAsOne) {
+  WithRig([](RangeRig& rig) {
+    rig.node.options().within_restore = true;
+    ASSERT_OK(rig.node.Open());
+    ASSERT_OK(rig.Hold(0, 5));
+    ASSERT_OK(rig.Rejoin(3, 8));
+    ASSERT_OK(rig.Rejoin(14, 14));
+    ExpectSaved(rig, Span(0, 8));
+  });
+}
+
+// The stores are lost with versions 8 and 9 unsealed, and with the state at version 3.
+void SetAsideWithNoStart(RangeRig& rig) {
+  ASSERT_OK(rig.Hold(0, 3));
+  ASSERT_OK(rig.Rejoin(3, 7));
+  ASSERT_OK(rig.engine().Compact());
+  ASSERT_OK(rig.ledger->Feed(rig.engine(), Version{9}));
+  rig.node.Close();
+  rig.Remove("/events/");
+  ASSERT_OK(DiscardDirectory(rig.node.options(), rig.node.disk(), rig.node.runtime(),
+                             Keeping::kWhatCanBeSealed));
+}
+
+TEST(SetAside, WhatWasSealedOfDamagedStoresIsBackedUp) {
+  WithRig([](RangeRig& rig) {
+    ASSERT_NO_FATAL_FAILURE(SetAsideWithNoStart(rig));
+    ExpectSaved(rig, Span(0, 7));
+  });
+}
+
+TEST(SetAside, AMissingStartIsMadeFromTheRangeBelow) {
+  WithRig([](RangeRig& rig) {
+    ASSERT_NO_FATAL_FAILURE(SetAsideWithNoStart(rig));
+    ASSERT_OK(rig.node.Open());
+    ASSERT_OK(rig.Hold(7, 9));
+    const auto pruned = [](const wire::Request&, const Forward&) -> Result<std::string> {
+      return Error(Code::kPruned, "pruned");
+    };
+    SyncSession session(rig.node.runtime(), rig.ledger->Peers(1, pruned), {});
+    PeerRepair peers(session, rig.engine().committed()->header);
+    ASSERT_OK(rig.engine().FetchLostHistory(peers));
+    ASSERT_OK(rig.engine().JoinSetAside());
+    rig.ExpectHolds({Span(0, 9)});
+  });
+}
+
+TEST(SetAside, DamageToItsFirstRecordsCostsNoLaterVersion) {
+  WithRig([](RangeRig& rig) {
+    rig.node.options().tuning.logged_versions = 0;
+    rig.node.options().tuning.stack_bytes = 1 << 30;
+    ASSERT_OK(rig.node.Open());
+    ASSERT_OK(rig.Hold(0, 3));
+    ASSERT_OK(rig.engine().Compact());
+    ASSERT_OK(rig.ledger->Feed(rig.engine(), Version{8}));
+    ASSERT_OK(rig.engine().Compact());
+    rig.node.Close();
+    rig.Remove(NameOf(rig.Catalog().Series(sealed::Kind::kRecords).front().identity));
+    ASSERT_OK(rig.node.Open());
+    ASSERT_OK(rig.engine().Discard(Keeping::kWhatCanBeSealed));
+    EngineOptions options = rig.node.options();
+    options.set_aside_through = Version{8};
+    const auto old = Engine::OpenReadOnly(options, rig.node.disk(), rig.node.runtime());
+    ASSERT_OK(old);
+    for (Version version{4}; version <= Version{8}; version = Next(version))
+      EXPECT_TRUE(MatchesAt(**old, rig.ledger->model(), version));
+  });
+}
+
+TEST(SetAside, ALostCatalogFindsAStartThatRetentionHasPassed) {
+  WithRig([](RangeRig& rig) {
+    const auto keep_from = [&](std::uint64_t first) {
+      rig.node.options().retained_versions = Number(*rig.statistics().committed) + 1 - first;
+      ASSERT_OK(rig.node.Open());
+      ASSERT_TRUE(rig.Await([&] { return rig.engine().floor() == Version{first}; }));
+    };
+    ASSERT_OK(rig.Hold(0, 12));
+    ASSERT_OK(rig.engine().Compact());
+    keep_from(4);
+    ASSERT_OK(rig.Rejoin(12, 12));
+    ASSERT_OK(rig.Bridge());
+    keep_from(7);
+    rig.node.Close();
+    rig.Remove("catalog");
+    ASSERT_OK(rig.node.Open());
+    ASSERT_OK(rig.engine().Compact());
+    rig.ExpectHolds({Span(7, 12)});
+  });
+}
+
+}  // namespace
+}  // namespace tallyfold
