@@ -123,7 +123,12 @@ bool Seek(CardBook& book, const std::string& first, Duration patience,
     const std::size_t end = std::min(asked + kAskedAtOnce, addresses.size());
     while (asked < end) courier.Consult(addresses[asked++], book, {}, first, done);
     std::unique_lock lock(mutex);
-    if (!changed.wait_until(lock, deadline, [&] { return is_over() || ended == asked; })) break;
+    // A name may take longer than a connection, and must not keep the next members from being
+    // asked.
+    const auto next_turn = std::min(deadline, std::chrono::steady_clock::now() + kPatience);
+    changed.wait_until(lock, asked < addresses.size() ? next_turn : deadline,
+                       [&] { return is_over() || ended == asked; });
+    if (std::chrono::steady_clock::now() >= deadline) break;
     if (!is_over()) continue;
     changed.wait_for(lock, kGrace, [&] { return ended == asked; });
     break;
@@ -145,22 +150,26 @@ Courier::Courier(Runtime& runtime, Of whom)
       loop_("courier", runtime) {}
 
 void Courier::Ask(const std::string& address, std::string question, Done done) {
-  loop_.Post(
-      [this, found = Resolve(address), question = std::move(question), done = std::move(done)] {
-        if (!found.ok()) return done(found.status());
-        const auto asker = std::make_shared<Asker>(question, found->size(), done);
-        for (const SocketAddress& one : *found) {
-          Result<Socket> socket = Socket::Dial(one, tls_);
-          if (!socket.ok()) {
-            asker->OnFailure(socket.status());
-            continue;
-          }
-          const auto strand = std::make_shared<Strand>(loop_, *std::move(socket), asker);
-          strand->Start();
-          loop_.After(kPatience,
-                      [strand] { strand->Close(Error(Code::kUnavailable, "no answer in time")); });
-        }
-      });
+  lookups_.Start(address, [this, question = std::move(question),
+                           done = std::move(done)](const Lookups::Found& found) {
+    loop_.Post([this, found, question, done] { Dial(found, question, done); });
+  });
+}
+
+void Courier::Dial(const Lookups::Found& found, const std::string& question, const Done& done) {
+  if (!found.ok()) return done(found.status());
+  const auto asker = std::make_shared<Asker>(question, found->size(), done);
+  for (const SocketAddress& one : *found) {
+    Result<Socket> socket = Socket::Dial(one, tls_);
+    if (!socket.ok()) {
+      asker->OnFailure(socket.status());
+      continue;
+    }
+    const auto strand = std::make_shared<Strand>(loop_, *std::move(socket), asker);
+    strand->Start();
+    loop_.After(kPatience,
+                [strand] { strand->Close(Error(Code::kUnavailable, "no answer in time")); });
+  }
 }
 
 void Courier::Consult(const std::string& address, CardBook& book, const std::vector<Card>& offered,

@@ -11,6 +11,7 @@
 
 #include "rpc/cards/card_book.h"
 #include "rpc/links/strand.h"
+#include "rpc/net/lookups.h"
 
 namespace tallyfold {
 
@@ -29,8 +30,8 @@ class Courier {
 
   explicit Courier(Runtime& runtime, Of whom = Of::kClient);
 
-  // It waits only for a name server. `done` runs once on the courier's thread, within two seconds,
-  // unless the courier is destroyed first.
+  // It never waits. `done` runs once on the courier's thread, within two seconds of the name
+  // server's answer, unless the courier is destroyed first.
   void Ask(const std::string& address, std::string question, Done done);
   // The same with the book's question, whose answer the book takes. After a handover it asks again,
   // for the next ones and for the new validators' cards. The book must outlive the courier.
@@ -38,6 +39,7 @@ class Courier {
                const std::string& first, const std::function<void(bool answered)>& done);
 
  private:
+  void Dial(const Lookups::Found& found, const std::string& question, const Done& done);
   // Sends notices for as long as each leads on, and then says whether the member has caught up.
   void Tell(const std::string& address, CardBook& book, Epoch known,
             const std::function<void(bool is_level)>& done);
@@ -45,6 +47,7 @@ class Courier {
   const Of whom_;
   const TlsContext tls_;
   IoLoop loop_;
+  Lookups lookups_;  // It posts to the loop, so it must end first.
 };
 
 // For a client that cannot connect to a member: asks it and a few others for newer cards.
