@@ -30,6 +30,8 @@ constexpr std::uint32_t kMostStreams = 1'024;
 constexpr std::size_t kMostSeats = 4'096;
 // A request is admitted whole or thrown away, so a wide window costs no memory.
 constexpr std::int32_t kWindowBytes = 8 << 20;
+// How long a dismissed reader has to take the reason.
+constexpr Duration kFarewell = std::chrono::seconds(1);
 
 using Headers = std::vector<std::pair<std::string_view, std::string>>;
 
@@ -199,6 +201,23 @@ void CallConnection::OnClosed(const Status& /*reason*/) {
   CountQueue();
 }
 
+void CallConnection::Dismiss(const Status& reason) {
+  if (std::exchange(dismissed_, true)) return;
+  for (auto next = streams_.begin(); next != streams_.end();) {
+    Stream& stream = next++->second;
+    if (reason.code() == Code::kDenied && stream.call && stream.route != nullptr &&
+        stream.route->method.kind == RequestKind::kSubscription) {
+      Refuse(stream, reason);
+    } else {
+      Forget(stream.id);
+    }
+  }
+  if (streams_.empty()) return Close(reason);
+  loop().After(kFarewell, [weak = weak_from_this(), reason] {
+    if (const std::shared_ptr<Connection> self = weak.lock()) self->Close(reason);
+  });
+}
+
 void CallConnection::CountQueue() {
   const std::size_t frames = is_open() ? nghttp2_session_get_outbound_queue_size(session_) : 0;
   gallery_.queued_frames += frames;
@@ -269,6 +288,7 @@ void CallConnection::OnHeaders(Stream& stream) {
   if (!stream.has_grpc_type) return RefuseAsHttp(stream, "415");
   if (!stream.is_post) return RefuseAsHttp(stream, "405");
   if (stream.route == nullptr) return Finish(stream.id, {grpc::UNIMPLEMENTED, "no such method"});
+  if (dismissed_) return Refuse(stream, Error(Code::kDenied, "the caller may no longer read"));
   const Status allowed = stream.call->CheckRight();
   if (!allowed.ok()) return Refuse(stream, allowed);
   if (stream.route->manner == Service::Manner::kUnread) OnRequest(stream);

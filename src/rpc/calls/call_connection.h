@@ -33,6 +33,9 @@ class CallConnection final : public Connection {
   void Send(std::int32_t id, OutgoingMessage message);
   void Finish(std::int32_t id, const grpc::Status& ending);
   void Cancel(std::int32_t id);
+  // Only subscriptions are told of kDenied. To a submitter that would mean that nothing was
+  // ordered.
+  void Dismiss(const Status& reason) override;
 
   bool is_busy() const override { return !streams_.empty(); }
 
@@ -100,6 +103,7 @@ class CallConnection final : public Connection {
   std::size_t bytes_per_turn_ = 0;
   std::int32_t last_handled_ = 0;  // The highest stream whose request has reached a handler.
   bool disowning_ = false;         // The next frame would deny that one of those did.
+  bool dismissed_ = false;         // It takes no more calls, and closes soon.
 };
 
 }  // namespace tallyfold

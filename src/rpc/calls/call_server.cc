@@ -124,9 +124,16 @@ void CallServer::Review(const AccessList& before, const AccessList& now) {
     const ShownCertificate certificate = socket.certificate();
     return !before.Identify(certificate).HasSameRights(now.Identify(certificate));
   };
-  const Status reason = Error(Code::kDenied, "the caller's rights have changed");
+  const auto is_unlisted = [&](const Socket& socket) {
+    return has_changed(socket) && !now.Identify(socket.certificate()).Require(Right::kRead).ok();
+  };
   for (Gallery* gallery : {&listed_, &strangers_}) {
-    gallery->loop.Run([&] { gallery->connections.CloseIf(has_changed, reason); });
+    gallery->loop.Run([&] {
+      Crowd& connections = gallery->connections;
+      connections.CloseIf(is_unlisted, Error(Code::kDenied, "the caller may no longer read"));
+      connections.CloseIf(has_changed,
+                          Error(Code::kUnavailable, "the caller's rights have changed"));
+    });
   }
 }
 

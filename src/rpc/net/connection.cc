@@ -135,7 +135,7 @@ void Crowd::CloseAll() {
 void Crowd::CloseIf(const std::function<bool(const Socket&)>& is_unwelcome, const Status& reason) {
   for (const std::weak_ptr<Connection>& entry : std::vector(connections_)) {
     const std::shared_ptr<Connection> one = entry.lock();
-    if (one && one->is_open() && is_unwelcome(one->socket())) one->Close(reason);
+    if (one && one->is_open() && is_unwelcome(one->socket())) one->Dismiss(reason);
   }
 }
 

@@ -27,6 +27,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Has Produce called soon.
   void Flush();
   void Close(const Status& reason);
+  // The same, but the protocol may take a moment to tell the other end why.
+  virtual void Dismiss(const Status& reason) { Close(reason); }
 
   bool is_open() const { return socket_.is_open(); }
   // Whether the socket has refused some of what was produced.
