@@ -8,4 +8,4 @@
 
 **Fix.** The client makes the same check itself, and lets the common name stand.
 
-**Test.** The scenario "certificates with only a common name".
+**Test.** `test_every_client_takes_the_name_as_a_common_name`.

@@ -3,9 +3,11 @@
 import datetime
 import json
 import re
+from contextlib import closing
 
 import harness
 import pytest
+from client_drivers import Command, Go, Python
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec, ed25519, rsa
@@ -22,15 +24,18 @@ def reissue(
     """Gives a member or the client a new identity, and lists it wherever the old one was."""
     key = key or ec.generate_private_key(ec.SECP256R1())
     now = datetime.datetime.now(datetime.UTC)
+    builder, subject = x509.CertificateBuilder(), "own"
+    if host:
+        builder = builder.add_extension(x509.SubjectAlternativeName([x509.DNSName(host)]), False)
+    else:
+        subject = issuer = "tallyfold"
     certificate = (
-        x509.CertificateBuilder()
-        .subject_name(x509.Name.from_rfc4514_string("CN=own"))
+        builder.subject_name(x509.Name.from_rfc4514_string(f"CN={subject}"))
         .issuer_name(x509.Name.from_rfc4514_string(f"CN={issuer}"))
         .public_key(key.public_key())
         .serial_number(1)
         .not_valid_before(now - datetime.timedelta(days=60))
         .not_valid_after(now + datetime.timedelta(days=days_left))
-        .add_extension(x509.SubjectAlternativeName([x509.DNSName(host)]), critical=False)
         .sign(
             signer or key, None if isinstance(key, ed25519.Ed25519PrivateKey) else hashes.SHA256()
         )
@@ -79,6 +84,14 @@ def test_what_config_check_passes_works(stopped):
     stopped.up()
     with Client(stopped.directory) as client:
         assert client.open("a").ok
+
+
+@pytest.mark.parametrize("kind", [Go, Python, Command])
+def test_every_client_takes_the_name_as_a_common_name(stopped, kind):
+    reissue(stopped, "v0", host=None)
+    stopped.up()
+    with closing(kind(stopped, [])) as client:
+        assert client.submit([open_account("a", 1)], "payer", None, "") == ["ok"]
 
 
 def test_an_expired_client_is_denied_and_told_why(stopped):

@@ -4,6 +4,7 @@
 #include <grpcpp/security/credentials.h>
 
 #include "rpc/cards/card_book.h"
+#include "rpc/errors.h"
 
 namespace tallyfold {
 namespace {
@@ -38,6 +39,10 @@ std::shared_ptr<grpc::Channel> OpenChannel(const Endpoint& endpoint, const TlsId
                                                  .pem_cert_chain = identity.certificate});
   // Naming the scheme keeps an address from choosing another, such as a Unix socket.
   return grpc::CreateCustomChannel("dns:///" + current.address, credentials, arguments);
+}
+
+bool FailedToConnect(const grpc::Status& reported) {
+  return FromGrpc(reported).message().starts_with("failed to connect");
 }
 
 gpr_timespec DeadlineAfter(Duration timeout) {

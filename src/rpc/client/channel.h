@@ -15,6 +15,8 @@ namespace tallyfold {
 // empty identity connects anonymously.
 std::shared_ptr<grpc::Channel> OpenChannel(const Endpoint& endpoint, const TlsIdentity& identity);
 
+bool FailedToConnect(const grpc::Status& reported);
+
 gpr_timespec DeadlineAfter(Duration timeout);
 
 }  // namespace tallyfold

@@ -81,10 +81,6 @@ struct Answer {
   Clock::time_point at{};
 };
 
-bool FailedToConnect(const grpc::Status& reported) {
-  return FromGrpc(reported).message().starts_with("failed to connect");
-}
-
 Answer AnswerOf(const Endpoint& node, const grpc::Status& reported) {
   const Status status = FromGrpc(reported);
   if (!FailedToConnect(reported)) {

@@ -87,14 +87,24 @@ class Cards:
         self.epochs = Epochs(network.genesis)
         self._network = network
         self._founders = {each.public_key: each.endpoint for each in network.genesis.validators}
-        # A client that was given only some of the nodes keeps to those.
-        self._follows = all(founder in network.endpoints for founder in self._founders.values())
         listed = [*network.endpoints, *self._founders.values(), *network.genesis.stubs]
         self._listed = {endpoint.public_key: endpoint for endpoint in listed if endpoint.public_key}
         # These only grow, so they need no lock that a fork could leave held.
         self._cards: dict[bytes, list[_Card]] = {}
         self._sought_at: dict[bytes, float] = {}
         self._learn(network.handovers, network.cards)
+        # The founders among the network's endpoints, which need not name their keys.
+        self._given = {
+            key: given
+            for key, entry in self._founders.items()
+            for given in network.endpoints
+            if given.certificate == entry.certificate or given.address == entry.address
+        }
+        self._keys = {
+            endpoint: key for key, endpoint in (*self._given.items(), *self._founders.items())
+        }
+        # A client that was given only some of the nodes keeps to those.
+        self._follows = len(self._given) == len(self._founders)
 
     @property
     def changes(self) -> int:
@@ -104,10 +114,23 @@ class Cards:
     def _newest(self, key: bytes) -> _Card | None:
         return max(self._cards.get(key, ()), default=None)
 
+    def _key_of(self, endpoint: Endpoint) -> bytes:
+        """One with no key of its own stands for whichever validator now has its address."""
+        key, validating = self._keys.get(endpoint, b""), self.epochs.newest.keys
+        if endpoint.public_key or key in validating:
+            return endpoint.public_key or key
+        for each in validating:
+            if (card := self._newest(each)) and card.address == endpoint.address:
+                return each
+        return key
+
     def current(self, endpoint: Endpoint) -> Endpoint:
-        if (card := self._newest(endpoint.public_key)) is None:
+        if (card := self._newest(key := self._key_of(endpoint))) is None:
             return endpoint
-        return replace(endpoint, address=card.address, certificate=card.certificate)
+        # The caller may reach a node by another address than its own, until it moves.
+        has_stayed = key in self._founders and card.address == self._founders[key].address
+        address = endpoint.address if has_stayed else card.address
+        return replace(endpoint, address=address, certificate=card.certificate)
 
     def _entry(self, key: bytes) -> Endpoint | None:
         return self._founders.get(key) or self._listed.get(key)
@@ -127,8 +150,10 @@ class Cards:
         given = list(self._network.endpoints)
         if not self._follows or self.epochs.newest.number == 0:
             return given
+        instead = {self._founders[key]: each for key, each in self._given.items()}
         validated = {self._entry(key) for epoch in self.epochs.all() for key in epoch.keys}
-        return self.validators() + [each for each in given if each not in validated] or given
+        others = [each for each in given if each not in validated and each not in self._keys]
+        return [instead.get(each, each) for each in self.validators()] + others or given
 
     def _learn(self, handovers: Iterable[bytes], cards: Iterable[bytes]) -> list[str]:
         """Gives the lines that are worth saving."""
@@ -156,16 +181,20 @@ class Cards:
                 return joined
         return False
 
-    def _question(self, first: bytes) -> bytes:
+    def _question(self, first: Endpoint | None) -> bytes:
         epoch = self.epochs.newest
         question = varint(0) + _HANDOVER_KIND + bytes(8) + varint(epoch.number)
-        unknown = (key for key in epoch.keys if not self._entry(key) and key not in self._cards)
-        for key in filter(None, [first, *unknown]):
+        wanted = [key for key in epoch.keys if not self._entry(key) and key not in self._cards]
+        if first and (first.public_key or self._key_of(first) in epoch.keys):
+            wanted.insert(0, self._key_of(first))
+        elif first:
+            wanted = list(epoch.keys)  # Any of them may have its address.
+        for key in wanted:
             known = self._newest(key)
             question += _OWN_KIND + key[:8] + varint(known.serial if known else 0)
         return question
 
-    def _consult(self, source: Endpoint, first: bytes) -> None:
+    def _consult(self, source: Endpoint, first: Endpoint | None) -> None:
         """One answer may not hold every handover, or every new validator's card."""
         changes = None
         while changes != (changes := self.changes):
@@ -185,7 +214,7 @@ class Cards:
 
     def seek(self, endpoint: Endpoint, seconds: float) -> None:
         """Asks the node and a few others for its newer card, once a second at most."""
-        key, now = endpoint.public_key, time.monotonic()
+        key, now = self._key_of(endpoint), time.monotonic()
         if key not in self._sought_at or now >= self._sought_at[key] + _PAUSE_SECONDS:
             self._sought_at[key] = now
             self.seek_until(lambda: True, min(seconds, _PATIENCE_SECONDS), endpoint)
@@ -199,7 +228,7 @@ class Cards:
 
         def ask(source: Endpoint) -> None:
             try:
-                self._consult(source, first.public_key if first else b"")
+                self._consult(source, first)
                 ended.put(True)
             except (OSError, ValueError, OverflowError):
                 ended.put(False)

@@ -44,6 +44,8 @@ _CHANNEL_OPTIONS = (
     ("grpc.enable_http_proxy", 0),
     ("grpc.initial_reconnect_backoff_ms", 100),
     ("grpc.max_reconnect_backoff_ms", 1000),
+    # A node may come back at another address under the same name.
+    ("grpc.dns_min_time_between_resolutions_ms", 1000),
 )
 
 _SLOW_FOR_SECONDS = 30
@@ -214,8 +216,8 @@ class Node:
             tried = self._endpoints[channel]
             if _failed_to_connect(error):
                 with _keeping_interrupts():
-                    self._cards.seek(tried, deadline - time.monotonic())
-                if self._cards.current(tried) != tried:
+                    self._cards.seek(self.endpoint, deadline - time.monotonic())
+                if self._cards.current(self.endpoint) != tried:
                     self._leave(channel)
                     raise MovedError("it has a new address or certificate") from None
             raise _translate(error, tried.certificate) from None
@@ -243,6 +245,10 @@ class Node:
             except grpc.RpcError as error:
                 if error.code() == grpc.StatusCode.DEADLINE_EXCEEDED:
                     self._leave(channel)
+                    # The old host of a node that has moved may be silent too.
+                    seek = partial(self._cards.seek, self.endpoint, math.inf)
+                    with _keeping_interrupts():
+                        threading.Thread(target=seek, name="tallyfold", daemon=True).start()
                 raise
 
     def subscribe(
