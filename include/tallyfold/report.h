@@ -66,6 +66,16 @@ struct ScrubProgress {
   std::uint64_t checked_bytes = 0;
 };
 
+// Consecutive versions, both ends included.
+struct VersionSpan {
+  Version first{};
+  Version last{};
+
+  friend bool operator==(const VersionSpan&, const VersionSpan&) = default;
+};
+// What is left of the spans, in their order.
+std::vector<VersionSpan> Without(const std::vector<VersionSpan>& spans, VersionSpan removed);
+
 // The sealed files, which are copies of old versions that are quick to read.
 struct SealedStatistics {
   CommitPoint point;  // They hold every version above the engine's own floor, up to this one.
@@ -78,6 +88,9 @@ struct SealedStatistics {
   std::uint64_t reads = 0;        // The answers that they have given since the last recovery.
   std::uint64_t log_bytes = 0;    // What the 22 logs still take.
   Status cold_error;              // Why the cold directory cannot be read, or takes no files.
+  std::uint64_t repairs = 0;      // Files that were mended or made again since the engine opened.
+  // The versions of cold files whose volume is away, or whose folder is another engine's.
+  std::vector<VersionSpan> out_of_reach;
 };
 
 // Consecutive sealed files that are missing, or damaged beyond their parity. Only reads that need
@@ -89,9 +102,12 @@ struct LostHistory {
   Version first{};
   Version last{};
   std::string cause;
+  bool is_set_aside = false;  // No read needs these, and peers may hold another history.
 
   // Records do, and so does a snapshot if it is the first of history below the floor.
-  bool MayNeedPeers() const { return what == kRecords || what.starts_with("snapshot"); }
+  bool MayNeedPeers() const {
+    return !is_set_aside && (what == kRecords || what.starts_with("snapshot"));
+  }
   std::string ToString() const;
 };
 
@@ -105,14 +121,6 @@ struct ReadBackProgress {
   std::uint64_t ticket = 0;
   Stage stage = Stage::kUnderWay;
   std::uint64_t checked_bytes = 0;  // It grows for as long as the engine is working on any request.
-};
-
-// Consecutive versions, both ends included.
-struct VersionSpan {
-  Version first{};
-  Version last{};
-
-  friend bool operator==(const VersionSpan&, const VersionSpan&) = default;
 };
 
 struct EngineStatistics {
@@ -138,7 +146,11 @@ struct EngineStatistics {
   std::vector<Damage> damage;  // Found by recovery, reads or the scrub, and not yet repaired.
   std::vector<LostHistory> lost_history;
 
-  bool is_whole() const { return damage.empty() && lost_history.empty(); }
+  // Of what is served. Damage to history that is set aside does not count.
+  bool is_whole() const;
+  // The versions that others may rely on this engine for: `held`, without those whose records are
+  // lost, or that are out of reach.
+  std::vector<VersionSpan> Dependable() const;
 };
 
 }  // namespace tallyfold

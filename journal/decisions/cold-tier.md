@@ -17,4 +17,4 @@ Execution reads the stack at the logs' horizon, so that never moves. A key's his
 volume. It now opens a cold table only when it gets that far.
 
 **What is left.** Cold files never merge, so a small `hot_versions` leaves many small files. A discard leaves the old folder for the operator. An embedded engine cannot close while
-a call hangs. Checking a suspect cold file runs on the sealer's thread.
+a call hangs, which is a known issue.

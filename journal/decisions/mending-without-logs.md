@@ -66,4 +66,4 @@ It also spoiled pages beside splits, proved reads and kills, and over 300 were m
 
 A file of records is fetched whole or not at all, so peers that hold only part of its versions do not help. While one that reaches the horizon stays lost, the logs grow.
 A bad sector in a log still pauses the node, for a time that grows with the shard.
-Damage inside a sealed file is forgotten at a restart, until a read or the scrub meets it again.
+Damage inside a sealed file was [forgotten at a restart](../bugs/sealed-damage-was-forgotten.md) in 0.4.0.

@@ -22,5 +22,5 @@ have pruned the accumulator's nodes of the bridge too. If it was the only keeper
 was rejected: no read of it could be proved, and a node that had missed a going back would answer from the wrong history. So it stays set aside, the catalog keeps its last
 certificate, and `backup create --set-aside` makes of it the same backup that a stranded node could give.
 
-**What is left.** A range that is set aside is neither mended nor moved to the cold folder, and `verify` skips it. A lost table that starts below
+**What is left.** A range that is set aside is not moved to the cold folder. Its damage is [now reported](../bugs/set-aside-damage-went-unreported.md). A lost table that starts below
 a range's pruned first version cannot be made again, and is reported until retention has passed it. A discard with no readable marker deletes everything.

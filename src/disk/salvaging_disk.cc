@@ -70,7 +70,7 @@ Status SalvagingDisk::ReadMany(std::span<ReadRequest> requests) {
 Result<std::size_t> SalvagingDisk::Salvage(File& file, std::uint64_t offset, std::span<char> buffer,
                                            const Status& error) const {
   TF_ASSIGN(const std::uint64_t size, file.Size());
-  if (!DeviceAnswers(file, size)) return error;
+  if (!DeviceAnswers(below(), file, size)) return error;
   const std::size_t length = std::min<std::uint64_t>(buffer.size(), size - std::min(size, offset));
   std::vector<std::uint64_t> bad_offsets;
   for (std::size_t done = 0; done < length; done += file.sector_bytes()) {
@@ -83,7 +83,7 @@ Result<std::size_t> SalvagingDisk::Salvage(File& file, std::uint64_t offset, std
     bad_offsets.push_back(offset + done);
   }
   // The device may have gone away meanwhile.
-  if (bad_offsets.empty() || !DeviceAnswers(file, size)) return error;
+  if (bad_offsets.empty() || !DeviceAnswers(below(), file, size)) return error;
   listener_({.file = file.path(),
              .offset = bad_offsets.front(),
              .length = bad_offsets.back() + file.sector_bytes() - bad_offsets.front()});
@@ -91,15 +91,20 @@ Result<std::size_t> SalvagingDisk::Salvage(File& file, std::uint64_t offset, std
 }
 
 // A failing device may take seconds over each read, so this makes three at most.
-bool SalvagingDisk::DeviceAnswers(File& file, std::uint64_t size) const {
+bool DeviceAnswers(Disk& disk, File& file, std::uint64_t size) {
   if (size > 0 && (SectorReads(file, 0) || SectorReads(file, size - 1))) return true;
-  const std::string folder = ParentOf(file.path());
-  const Result<std::vector<std::string>> names = below().List(folder);
+  return NeighbourReads(disk, file.path());
+}
+
+bool NeighbourReads(Disk& disk, const std::string& path) {
+  const std::string folder = ParentOf(path);
+  const Result<std::vector<std::string>> names = disk.List(folder);
   if (!names.ok()) return false;
   for (const std::string& name : *names) {
+    if (JoinPath(folder, name) == path) continue;
     const Result<std::unique_ptr<File>> neighbour =
-        below().Open(JoinPath(folder, name), OpenMode::kRead);
-    if (!neighbour.ok() || (*neighbour)->id() == file.id()) continue;
+        disk.Open(JoinPath(folder, name), OpenMode::kRead);
+    if (!neighbour.ok()) continue;
     const Result<std::uint64_t> held = (*neighbour)->Size();
     if (held.ok() && *held > 0) return SectorReads(**neighbour, 0);
   }

@@ -19,6 +19,12 @@
 
 namespace tallyfold {
 
+// Whether either end of the file reads, or else another file beside it. A failure that lasts
+// between two such answers speaks of the bytes, and not of an outage.
+bool DeviceAnswers(Disk& disk, File& file, std::uint64_t size);
+// The same for a file that does not open.
+bool NeighbourReads(Disk& disk, const std::string& path);
+
 // Any thread may call it. It must outlive its files, and `below` must outlive it.
 class SalvagingDisk final : public ForwardingDisk {
  public:
@@ -37,7 +43,6 @@ class SalvagingDisk final : public ForwardingDisk {
   // Follows a read that failed with `error`. Returns the bytes read, as File::Read does.
   Result<std::size_t> Salvage(File& file, std::uint64_t offset, std::span<char> buffer,
                               const Status& error) const;
-  bool DeviceAnswers(File& file, std::uint64_t size) const;
 
   const Listener listener_;
 };

@@ -2,9 +2,34 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "base/text.h"
 
 namespace tallyfold {
+
+std::vector<VersionSpan> Without(const std::vector<VersionSpan>& spans, VersionSpan removed) {
+  std::vector<VersionSpan> left;
+  for (const auto& [first, last] : spans) {
+    if (first < removed.first) left.push_back({first, std::min(last, Previous(removed.first))});
+    if (last > removed.last) left.push_back({std::max(first, Next(removed.last)), last});
+  }
+  return left;
+}
+
+bool EngineStatistics::is_whole() const {
+  return damage.empty() && std::ranges::all_of(lost_history, &LostHistory::is_set_aside);
+}
+
+std::vector<VersionSpan> EngineStatistics::Dependable() const {
+  std::vector<VersionSpan> spans = held;
+  for (const VersionSpan& span : sealed.out_of_reach) spans = Without(spans, span);
+  for (const LostHistory& lost : lost_history) {
+    if (lost.what == LostHistory::kRecords && !lost.is_set_aside)
+      spans = Without(spans, {lost.first, lost.last});
+  }
+  return spans;
+}
 
 std::string_view PhaseName(Phase phase) {
   switch (phase) {

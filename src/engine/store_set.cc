@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "base/text.h"
 #include "disk/files.h"
+#include "engine/cold/cold_folder.h"
 #include "engine/history/set_aside.h"
 #include "engine/repair/stack_repair.h"
 #include "engine/sealing/lost_catalog.h"
@@ -54,6 +55,7 @@ Result<std::unique_ptr<StoreSet>> StoreSet::Open(const Site& site, const Overall
                                                  Access access) {
   const EngineOptions& options = site.options;
   std::unique_ptr<StoreSet> set(new StoreSet(site, marker));
+  set->access_ = access;
   const StateOpener open_state = options.open_state ? options.open_state : OpenBuiltInState;
   TF_ASSIGN(set->state_,
             open_state({.disk = &site.store_disk,
@@ -113,6 +115,13 @@ Status StoreSet::LoadCatalog() {
     has_rebuilt_catalog_ = true;
   }
   TF_TRY(catalog.status());
+  if (sealed::ColdFolder cold = catalog->cold();
+      access_ == Access::kReadOnly && !cold.path.empty()) {
+    cold.path = CopiedColdPath(site_.options.directory, cold.path);
+    if (site_.disk.Stat(cold.path).ok()) {
+      TF_ASSIGN(catalog, catalog->With({.cold = cold}));
+    }
+  }
   sealed_.catalog().Publish(*std::move(catalog));
   return {};
 }

@@ -97,6 +97,7 @@ class StoreSet {
   std::unique_ptr<State> state_;
   SealedFiles sealed_{site_};
   std::vector<Store*> stores_;
+  Access access_ = Access::kWritable;
   bool watching_all_ = false;
   bool has_rebuilt_catalog_ = false;
   // For each store, one more than the version that it has synced, or zero.

@@ -407,7 +407,8 @@ Time Upkeep::Scrub() {
   const Time ended = site_.runtime.Now();
   if (reading_back_) {
     read_backs_.NoteChecked(charged_bytes);
-    const bool whole = step.ok() && markers_whole && !KnowsOfDamage();
+    const bool whole = step.ok() && markers_whole && !KnowsOfDamage() &&
+                       stores_.sealed().Statistics(gate_.marker()->floor).out_of_reach.empty();
     if (whole && !pass_ended) return ended;
     read_backs_.EndPass(whole);
     reading_back_ = false;

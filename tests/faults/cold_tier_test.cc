@@ -1,61 +1,15 @@
 // Old sealed files move to a second volume, whose troubles cost only the reads that need it.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "disk/files.h"
-#include "faults/scenarios.h"
+#include "faults/cold_rig.h"
 
-namespace tallyfold {
+namespace tallyfold::cold_rig {
 namespace {
 
 using namespace std::chrono_literals;
-
-constexpr const char* kCold = "/cold";
-
-RigOptions FewKeys(std::size_t count = 16) {
-  return {.history = {.key_count = count,
-                      .genesis_keys = count / 2,
-                      .max_transactions = 4,
-                      .large_value_bytes = 6000},
-          .cuts_logs = true};
-}
-
-SealedStatistics SealedOf(CrashRig& rig) { return rig.engine().statistics().sealed; }
-
-Status SealInRounds(CrashRig& rig, std::size_t rounds) {
-  for (std::size_t round = 0; round < rounds; ++round) {
-    TF_TRY(rig.CommitBlocks(2));
-    TF_TRY(rig.engine().Compact());
-    rig.runtime().Sleep(20s);  // Each shard has a turn at a snapshot.
-    rig.Settle();
-  }
-  return {};
-}
-
-Status SetColdDirectory(CrashRig& rig) {
-  rig.engine_options().cold_directory = kCold;
-  rig.engine_options().hot_versions = 2;
-  return rig.files().CreateDirectory(kCold);
-}
-
-// Of twelve versions, files of every kind are cold from the third to the tenth.
-void RunWithColdFiles(const std::function<void(CrashRig&)>& body) {
-  CrashRig::Run(FewKeys(), [&](CrashRig& rig) {
-    rig.engine_options().tuning.stack_bytes = 1;
-    ASSERT_OK(SetColdDirectory(rig));
-    ASSERT_OK(rig.Boot());
-    ASSERT_OK(SealInRounds(rig, 6));
-    ASSERT_GT(SealedOf(rig).cold_bytes, SealedOf(rig).disk_bytes / 2);
-    body(rig);
-  });
-}
-
-void ExpectWholeAndTidy(CrashRig& rig) {
-  rig.CheckContents();
-  EXPECT_EQ(PathsWith(rig, ".sealed").size(), SealedOf(rig).files);
-  EXPECT_THAT(PathsWith(rig, ".sealed.new"), testing::IsEmpty());
-  EXPECT_THAT(rig.engine().statistics().damage, testing::IsEmpty());
-}
 
 void ExpectOnlyOldReadsToFail(CrashRig& rig) {
   ASSERT_OK(SealInRounds(rig, 1));
@@ -77,12 +31,6 @@ void ExpectOnlyOldReadsToFail(CrashRig& rig) {
   EXPECT_EQ(recent->Changes(key, 1)->front().value, "recent");
   EXPECT_TRUE(HasCode(recent->Changes(key, 1000), Code::kUnavailable));
   EXPECT_THAT(rig.engine().statistics().damage, testing::IsEmpty());
-}
-
-void MoveAll(CrashRig& rig, const std::string& from, const std::string& to) {
-  rig.Stop();
-  Transplant(rig.files(), from, rig, to);
-  ASSERT_OK(RemoveAll(rig.files(), from));
 }
 
 void LoseCatalog(CrashRig& rig) {
@@ -121,6 +69,25 @@ TEST(ColdTier, AVolumeThatHangsOrFailsStopsNoStartCommitSealingOrRollback) {
       EXPECT_THAT(PathsWith(rig, ".sealed", kCold), testing::IsSupersetOf(before));
     });
   }
+}
+
+// Known issue: An embedded engine cannot close while its cold volume hangs
+TEST(ColdTier, AnEngineClosesWhileTheVolumeHangs) {
+  RunWithColdFiles([](CrashRig& rig) {
+    rig.Stop();
+    Inject(rig, "hold op=all path=/cold");
+    auto engine = *Engine::Open(rig.engine_options(), rig.disk(), rig.runtime());
+    EXPECT_TRUE(HasCode(engine->ReadAt(Version{5}), Code::kUnavailable));
+    bool has_closed = false;
+    const auto closer = rig.runtime().Spawn("closer", [&] {
+      engine.reset();
+      has_closed = true;
+    });
+    rig.runtime().Sleep(1min);
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_closed) << "it waits", "it waits");
+    rig.disk().ClearFaults();
+    rig.disk().Release();
+  });
 }
 
 TEST(ColdTier, TroubleIsReportedThoughNobodyNeedsTheVolume) {
@@ -319,4 +286,4 @@ TEST_P(ColdSweep, FlippedBits) {
 INSTANTIATE_TEST_SUITE_P(, ColdSweep, SlicesBySeed());
 
 }  // namespace
-}  // namespace tallyfold
+}  // namespace tallyfold::cold_rig

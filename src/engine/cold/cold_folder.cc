@@ -1,48 +1,141 @@
 #include "engine/cold/cold_folder.h"
 
 #include <algorithm>
+#include <filesystem>
 
 #include "base/check.h"
 #include "disk/files.h"
 #include "engine/cold/cold_volume.h"
+#include "engine/sealing/deletion.h"
 
 namespace tallyfold {
 namespace {
 
-// A folder with no stamp has had no moves.
-Result<sealed::ColdFolder> ReadColdStamp(Disk& disk, const std::string& path) {
-  const Result<std::string> bytes = ReadCheckedFile(disk, JoinPath(path, kColdStampName));
-  if (bytes.status().code() == Code::kNotFound) return sealed::ColdFolder{path};
-  TF_TRY(bytes.status());
-  Reader reader(*bytes);
-  sealed::ColdFolder folder{path, reader.ReadFixed64(), reader.ReadFixed64()};
-  TF_TRY(reader.Finish("the cold folder's stamp"));
-  return folder;
+std::string_view NameIn(std::string_view path) { return path.substr(path.rfind('/') + 1); }
+
+// What follows the node's name in the name of the folder that was at `path`.
+std::string NameEnd(std::string_view directory, std::string_view path) {
+  return fmt::format("-{:08x}-{}", Checksum(directory) >> 32, path.substr(path.rfind('-') + 1));
 }
 
-Status RaiseStamp(Disk& disk, const sealed::ColdFolder& own) {
-  TF_ASSIGN(const sealed::ColdFolder found, ReadColdStamp(disk, own.path));
-  if (found == own) return disk.SyncDirectory(own.path);
-  const std::string path = JoinPath(own.path, kColdStampName);
-  if (found.moves >= own.moves) {
-    return Error(Code::kMismatch,
-                 "a later copy of this data directory has used {}, so no file moves there: if that "
-                 "copy is gone for good, remove {}",
-                 own.path, path);
+std::string OwnName(const EngineOptions& options, std::string_view path) {
+  return "history-" + options.cold_owner + NameEnd(options.directory, path);
+}
+
+struct StampCopy {
+  std::string path;
+  Result<std::string> bytes;
+  sealed::ColdFolder folder;
+  std::optional<ColdOwner> owner;  // None if it was written for a folder of another name.
+};
+
+Result<StampCopy> ReadCopy(Disk& disk, const std::string& folder, std::string_view name) {
+  const std::string path = JoinPath(folder, name);
+  StampCopy copy{path, ReadCheckedFile(disk, path), {folder}};
+  const Code code = copy.bytes.status().code();
+  if (code == Code::kNotFound || code == Code::kCorrupt || code == Code::kIo) return copy;
+  TF_TRY(copy.bytes.status());
+  Reader reader(*copy.bytes);
+  copy.folder = {folder, reader.ReadFixed64(), reader.ReadFixed64()};
+  if (name == kColdOwnerName && reader.ReadBytes() == NameIn(folder)) {
+    copy.owner = ColdOwner{reader.ReadFixed64()};
   }
-  std::string bytes;
-  PutFixed64(bytes, own.moves);
-  PutFixed64(bytes, own.last_move);
-  return WriteCheckedFile(disk, path, bytes);
+  return copy;
+}
+
+struct ColdStamp {
+  StampCopy plain;
+  StampCopy full;
+};
+
+Result<ColdStamp> ReadOwnStamp(Disk& disk, const sealed::ColdFolder& own, ColdOwner owner) {
+  TF_ASSIGN(const StampCopy plain, ReadCopy(disk, own.path, kColdStampName));
+  TF_ASSIGN(const StampCopy full, ReadCopy(disk, own.path, kColdOwnerName));
+  const auto refuse = [&](std::string_view user) {
+    return Error(
+        Code::kMismatch,
+        "{} has used {}, so this node only reads it: if no other node needs that folder, remove {}",
+        user, own.path, plain.path);
+  };
+  // A folder with no stamp has had no moves, or has been handed over.
+  if (plain.bytes.status().code() == Code::kNotFound) return ColdStamp{plain, full};
+  if (full.bytes.status().code() == Code::kIo || (!plain.bytes.ok() && !full.bytes.ok())) {
+    return refuse("a data directory whose stamp cannot be read");
+  }
+  for (const StampCopy* const copy : {&plain, &full}) {
+    if (copy->bytes.ok() && copy->folder != own && copy->folder.moves >= own.moves) {
+      return refuse("a later copy of this data directory");
+    }
+  }
+  if (full.owner && full.owner != owner) return refuse("another copy of this data directory");
+  return ColdStamp{plain, full};
+}
+
+Status WriteCopy(Disk& disk, const StampCopy& copy, const std::string& bytes) {
+  if (copy.bytes.ok() && *copy.bytes == bytes) return {};
+  if (copy.bytes.status().code() == Code::kNotFound)
+    return WriteCheckedFile(disk, copy.path, bytes);
+  TF_ASSIGN(const auto file, disk.Open(copy.path, OpenMode::kWrite));
+  TF_TRY(OverwriteCheckedFile(*file, bytes));
+  const Result<std::string> stored = ReadCheckedFile(disk, copy.path);
+  if (stored.ok() && *stored == bytes) return {};
+  return Error(Code::kIo, "{} does not read back as it was written", copy.path);
+}
+
+Status RaiseStamp(Disk& disk, const sealed::ColdFolder& own, ColdOwner owner) {
+  TF_ASSIGN(const ColdStamp found, ReadOwnStamp(disk, own, owner));
+  if (own.moves == 0) return disk.SyncDirectory(own.path);
+  std::string plain;
+  PutFixed64(plain, own.moves);
+  PutFixed64(plain, own.last_move);
+  std::string full = plain;
+  PutBytes(full, NameIn(own.path));
+  PutFixed64(full, static_cast<std::uint64_t>(owner));
+
+  const bool is_damaged =
+      !found.plain.bytes.ok() && found.plain.bytes.status().code() != Code::kNotFound;
+  if (is_damaged) TF_TRY(WriteCopy(disk, found.plain, plain));
+  // A volume that release 0.4.0 has filled has room for the second file only after a deletion.
+  const Status written = WriteCopy(disk, found.full, full);
+  if (written.code() != Code::kDiskFull || found.full.bytes.status().code() != Code::kNotFound)
+    TF_TRY(written);
+  if (!is_damaged) TF_TRY(WriteCopy(disk, found.plain, plain));
+  return disk.SyncDirectory(own.path);
 }
 
 }  // namespace
 
 std::string OwnColdPath(const EngineOptions& options, std::string_view path) {
   if (options.cold_directory.empty()) return {};
-  return JoinPath(options.cold_directory,
-                  fmt::format("history-{}-{:08x}-{}", options.cold_owner,
-                              Checksum(options.directory) >> 32, path.substr(path.rfind('-') + 1)));
+  return JoinPath(options.cold_directory, OwnName(options, path));
+}
+
+std::string CopiedColdPath(std::string_view directory, std::string_view path) {
+  return JoinPath(directory, NameIn(path));
+}
+
+bool IsNamedFor(const EngineOptions& options, std::string_view path) {
+  return NameIn(path) == OwnName(options, path);
+}
+
+Result<bool> IsColdFolderOf(Disk& disk, Disk& cold_disk, const std::string& directory,
+                            const std::string& path) {
+  TF_ASSIGN(const PathFacts own, disk.Stat(directory));
+  TF_ASSIGN(const StampCopy full, ReadCopy(cold_disk, path, kColdOwnerName));
+  if (full.owner) return full.owner == ColdOwner{own.id.inode};
+  // Release 0.4.0 left only the name, which depends on how the node spells its path.
+  std::error_code ignored;
+  const std::filesystem::path plain =
+      (std::filesystem::absolute(directory, ignored) / "").lexically_normal();
+  const auto spellings = std::to_array<std::string>(
+      {directory, plain, plain.parent_path(), std::filesystem::canonical(directory, ignored)});
+  return std::ranges::any_of(spellings, [&](const std::string& spelling) {
+    return path.ends_with(NameEnd(spelling, path));
+  });
+}
+
+Status CheckColdStamp(Disk& disk, const sealed::ColdFolder& folder, ColdOwner owner) {
+  return ReadOwnStamp(disk, folder, owner).status();
 }
 
 Result<sealed::ColdFolder> FindColdFolder(Disk& disk, const EngineOptions& options,
@@ -54,18 +147,19 @@ Result<sealed::ColdFolder> FindColdFolder(Disk& disk, const EngineOptions& optio
   return noted;
 }
 
-Status TidyColdFolder(Disk& disk, const sealed::Catalog& catalog,
+Status TidyColdFolder(Disk& disk, const sealed::Catalog& catalog, ColdOwner owner,
                       const std::set<sealed::Identity>& deletable) {
   const std::string& folder = catalog.cold().path;
   TF_ASSIGN(const std::vector<std::string> names, disk.List(folder));
-  TF_TRY(RaiseStamp(disk, catalog.cold()));
+  TF_TRY(RaiseStamp(disk, catalog.cold(), owner));
   for (const std::string& name : names) {
     const std::optional<sealed::Identity> identity = sealed::IdentityOf(name);
     if (!identity || (name == NameOf(*identity) && !deletable.contains(*identity))) continue;
     const bool is_listed =
         std::ranges::count(catalog.listed(), *identity, &sealed::ListedFile::identity) > 0;
     const std::string path = JoinPath(folder, name);
-    TF_TRY(is_listed ? disk.Rename(path, JoinPath(folder, NameOf(*identity))) : disk.Remove(path));
+    TF_TRY(is_listed ? disk.Rename(path, JoinPath(folder, NameOf(*identity)))
+                     : DeleteSealedFile(disk, catalog, path));
   }
   return disk.SyncDirectory(folder);
 }

@@ -5,8 +5,14 @@
 // directory that runs as another node, or at another path, only reads it.
 //
 // Its stamp says which move was the last: their count, and a random number that tells apart two
-// copies of a data directory that have made equally many. A catalog that does not know that move
-// is an older image's, or a rival's. Its node may read the folder, and changes nothing in it (H7).
+// copies of a data directory that have made equally many. A deletion counts as a move. A catalog
+// that does not know that move is an older image's, or a rival's. Its node may read the folder, and
+// changes nothing in it (H7). Nor does a directory with another inode, which is a copy.
+//
+//   FOLDER/stamp   the moves and the last of them. An operator removes it to hand the folder over
+//   FOLDER/owner   the same, then the folder's name, and the data directory's inode
+//
+// Both are overwritten in place, the damaged one first, so that a full volume can be pruned.
 
 #include <set>
 
@@ -15,9 +21,21 @@
 
 namespace tallyfold {
 
+enum class ColdOwner : std::uint64_t {};  // The inode of a data directory.
+
 // Where these options put the folder that was at `path`, of which only the last 16 digits count.
 // Empty if they name no cold directory.
 std::string OwnColdPath(const EngineOptions& options, std::string_view path);
+
+// Where a copy of a data directory keeps its copy of that folder, for commands that only read.
+std::string CopiedColdPath(std::string_view directory, std::string_view path);
+// Whether the folder has the name that these options give it, on whichever volume.
+bool IsNamedFor(const EngineOptions& options, std::string_view path);
+// The same for a command that knows only the data directory, by any of its paths.
+Result<bool> IsColdFolderOf(Disk& disk, Disk& cold_disk, const std::string& directory,
+                            const std::string& path);
+// kMismatch if the stamp is another directory's, or a later copy's.
+Status CheckColdStamp(Disk& disk, const sealed::ColdFolder& folder, ColdOwner owner);
 
 // For a node that has lost its catalog: the marker's folder, if any, wherever it now is.
 Result<sealed::ColdFolder> FindColdFolder(Disk& disk, const EngineOptions& options,
@@ -26,7 +44,7 @@ Result<sealed::ColdFolder> FindColdFolder(Disk& disk, const EngineOptions& optio
 // Makes the catalog's folder agree with it, durably: raises the stamp, gives listed files their
 // final names, and deletes other drafts and the retired files that are given. No draft is being
 // written meanwhile.
-Status TidyColdFolder(Disk& disk, const sealed::Catalog& catalog,
+Status TidyColdFolder(Disk& disk, const sealed::Catalog& catalog, ColdOwner owner,
                       const std::set<sealed::Identity>& deletable);
 
 }  // namespace tallyfold

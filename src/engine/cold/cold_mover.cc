@@ -2,7 +2,7 @@
 
 #include "base/check.h"
 #include "disk/files.h"
-#include "engine/cold/cold_folder.h"
+#include "engine/sealing/deletion.h"
 #include "sealed/file/copy.h"
 #include "sealed/policy.h"
 
@@ -15,8 +15,17 @@ constexpr Duration kLookInterval = std::chrono::minutes(1);
 constexpr Duration kRetryPause = std::chrono::seconds(5);
 // A round's files share a write of the marker, and none frees its space before that.
 constexpr std::uint64_t kRoundBytes = 256 << 20;
-// A full volume must still take a stamp, which comes before the deletions that free it.
+// A copy-on-write volume needs room even to overwrite the stamp, which comes before any deletion.
 constexpr std::uint64_t kSpareBytes = 64 << 10;
+
+Result<std::set<sealed::Identity>> FilesIn(Disk& disk, const std::string& folder) {
+  TF_ASSIGN(const std::vector<std::string> names, disk.List(folder));
+  std::set<sealed::Identity> files;
+  for (const std::string& name : names) {
+    if (const auto identity = sealed::IdentityOf(name)) files.insert(*identity);
+  }
+  return files;
+}
 
 }  // namespace
 
@@ -43,8 +52,13 @@ Status ColdMover::Step(const sealed::MergeLimits& limits) {
   const bool is_set = !site_.options.cold_directory.empty();
   if (now < retry_at_ || (!is_set && files_.catalog().Pin()->cold().moves == 0)) return {};
   Round round = Plan(limits);
-  round.only_looks = !is_set || (is_tidy_ && round.to_delete.empty() && round.to_confirm.empty() &&
-                                 round.to_copy.empty() && !round.claims);
+  if (const std::string& path = round.catalog.cold().path;
+      is_set && !path.empty() && NeedsFolder(round.catalog)) {
+    site_.cold->ExpectMove(path, OwnColdPath(site_.options, path));
+  }
+  round.only_looks =
+      !is_set || (is_tidy_ && round.to_delete.empty() && round.to_confirm.empty() &&
+                  round.to_copy.empty() && !round.claims && round.to_claim_for.empty());
   if (round.only_looks && now < look_at_) return {};
   look_at_ = now + kLookInterval;
   round_ = std::move(round);
@@ -64,7 +78,10 @@ ColdMover::Round ColdMover::Plan(sealed::MergeLimits limits) const {
   for (const ListedFile& file : files_.catalog().Deletable()) {
     if (publisher_.IsReleased(file.identity)) continue;
     if (file.is_cold()) {
-      round.to_delete.insert(file.identity);
+      const ListedFile* const cover = round.catalog.CoverOf(file);
+      if (cover != nullptr && site_.lost_files.Has(cover->identity)) continue;
+      (claimed_files_.contains(file.identity) ? round.to_delete : round.to_claim_for)
+          .insert(file.identity);
     } else if (const ListedFile* const cold = sealed::ColdCopyOf(round.catalog, file)) {
       round.to_confirm.push_back({file, *cold});
     }
@@ -89,21 +106,41 @@ ColdMover::Round ColdMover::Plan(sealed::MergeLimits limits) const {
   return round;
 }
 
+// Finds the listed files that are missing, and whether the rest can be relied on.
+Status ColdMover::Look(Round& round, ColdOwner owner) {
+  const sealed::ColdFolder& folder = round.catalog.cold();
+  if (std::ranges::none_of(round.catalog.listed(), &ListedFile::is_cold)) return {};
+  TF_ASSIGN(std::set<sealed::Identity> present, FilesIn(*disk_, folder.path));
+  const std::string own_path = OwnColdPath(site_.options, folder.path);
+  if (!own_path.empty() && own_path != folder.path) {
+    if (auto moved = FilesIn(*disk_, own_path); moved.ok()) present.merge(*moved);
+  }
+  for (const ListedFile& file : round.catalog.listed()) {
+    if (file.is_cold() && !present.contains(file.identity)) round.missing.push_back(file);
+  }
+  if (IsNamedFor(site_.options, folder.path)) return CheckColdStamp(*disk_, folder, owner);
+  return Error(
+      Code::kMismatch,
+      "{} is another node's, which may delete its files: set a cold path, and copy it there",
+      folder.path);
+}
+
 Status ColdMover::Work(Round& round) {
   const bool claims = std::exchange(round.claims, false);
-  if (round.only_looks) {
-    if (std::ranges::none_of(round.catalog.listed(), &ListedFile::is_cold)) return {};
-    const Status read =
-        ReadRawFile(*disk_, JoinPath(round.catalog.cold().path, kColdStampName)).status();
-    return read.code() == Code::kUnavailable ? read : Status();
-  }
+  TF_ASSIGN(const PathFacts directory, site_.disk.Stat(site_.options.directory));
+  const ColdOwner owner{directory.id.inode};
+  Status looked = Look(round, owner);
+  if (!stopping_) site_.cold->SetInReach(looked.ok());
+  if (round.only_looks) return looked;
   if (NeedsFolder(round.catalog)) {
-    TF_ASSIGN(round.new_folder, FindFolder(round.catalog.cold()));
+    TF_ASSIGN(round.new_folder, FindFolder(round.catalog));
     return {};
   }
-  TF_TRY(TidyColdFolder(*disk_, round.catalog, round.to_delete));
+  TF_TRY(looked);
+  TF_TRY(TidyColdFolder(*disk_, round.catalog, owner, round.to_delete));
   round.released.assign(round.to_delete.begin(), round.to_delete.end());
-  if (claims) {
+  round.claims = !round.to_claim_for.empty();
+  if (claims && !round.claims) {
     TF_ASSIGN(const std::uint64_t free_bytes, disk_->FreeBytes(round.catalog.cold().path));
     round.claims = free_bytes >= kSpareBytes / 2;
   }
@@ -126,7 +163,7 @@ Status ColdMover::Work(Round& round) {
     TF_TRY(pass_over(read, cold));
   }
   // Their space is freed before more is copied.
-  if (!round.released.empty()) return damage;
+  if (!round.released.empty() || !round.to_claim_for.empty()) return damage;
 
   std::uint64_t bytes = 0;
   for (const ListedFile& hot : round.to_copy) {
@@ -139,9 +176,31 @@ Status ColdMover::Work(Round& round) {
   return damage;
 }
 
+// A move between volumes makes the new folder long before it has every file.
+Status ColdMover::CheckArrived(const sealed::Catalog& catalog, const std::string& new_path) {
+  const auto left = FilesIn(*disk_, catalog.cold().path);
+  TF_ASSIGN(const std::set<sealed::Identity> arrived, FilesIn(*disk_, new_path));
+  if (!left.ok()) return {};
+  std::vector<sealed::Identity> awaited;
+  for (const ListedFile& file : catalog.listed()) {
+    if (left->contains(file.identity)) awaited.push_back(file.identity);
+  }
+  // Names are cheaper to look at than ends.
+  std::ranges::partition(awaited,
+                         [&](const auto& identity) { return !arrived.contains(identity); });
+  for (const sealed::Identity& identity : awaited) {
+    if (sealed::SectorReader::Open(*disk_, {new_path, identity}).ok()) continue;
+    const Status old = sealed::SectorReader::Open(*disk_, {catalog.cold().path, identity}).status();
+    if (arrived.contains(identity) && old.code() == Code::kCorrupt) continue;
+    return Error(Code::kUnavailable, "{} has not arrived", NameOf(identity));
+  }
+  return {};
+}
+
 // A folder that the catalog names is never made again, since only the operator can say that its
 // files are lost.
-Result<sealed::ColdFolder> ColdMover::FindFolder(sealed::ColdFolder folder) {
+Result<sealed::ColdFolder> ColdMover::FindFolder(const sealed::Catalog& catalog) {
+  sealed::ColdFolder folder = catalog.cold();
   if (folder.path.empty()) {
     TF_TRY(disk_->List(site_.options.cold_directory).status());
     folder.path = OwnColdPath(site_.options, fmt::format("{:016x}", site_.runtime.Random()));
@@ -149,8 +208,7 @@ Result<sealed::ColdFolder> ColdMover::FindFolder(sealed::ColdFolder folder) {
   } else {
     const std::string old_path =
         std::exchange(folder.path, OwnColdPath(site_.options, folder.path));
-    TF_TRY(disk_->List(folder.path)
-               .status()
+    TF_TRY(CheckArrived(catalog, folder.path)
                .During(fmt::format(
                    "waiting for {} to be moved to {}, or copied if another node uses it", old_path,
                    folder.path)));
@@ -174,6 +232,11 @@ Result<ListedFile> ColdMover::Copy(const ListedFile& hot, const std::string& fol
 
 Status ColdMover::Conclude(const Round& round) {
   for (const sealed::Identity& identity : round.released) publisher_.Release(identity);
+  for (const ListedFile& file : round.missing) {
+    if (!files_.catalog().Pin()->Lists(file) || !MayNeed(*gate_.marker(), file)) continue;
+    const sealed::Address address{file.cold_folder, file.identity};
+    site_.lost_files.Add(file, Error(Code::kCorrupt, "{} is missing", address.path()));
+  }
   is_tidy_ = round.status.ok() && round.copied.empty() && !round.new_folder;
   if (!round.status.ok()) retry_at_ = site_.runtime.Now() + kRetryPause;
   if (site_.cold->NoteRound(round.status) && !round.status.ok()) {
@@ -192,7 +255,7 @@ Status ColdMover::Conclude(const Round& round) {
     change.cold = {cold.cold_folder, catalog->cold().moves + 1, cold.identity.low};
     compared_.insert(cold.identity);
   }
-  if (round.claims && round.status.ok() && !change.cold) {
+  if (round.claims && (round.status.ok() || !round.to_claim_for.empty()) && !change.cold) {
     change.cold = {round.catalog.cold().path, round.catalog.cold().moves + 1,
                    site_.runtime.Random()};
     is_tidy_ = false;
@@ -200,7 +263,9 @@ Status ColdMover::Conclude(const Round& round) {
   if (!change.cold) return {};
   claimed_for_ = gate_.marker()->version();
   claim_at_ = site_.runtime.Now() + kLookInterval;
-  return publisher_.Publish(change);
+  TF_TRY(publisher_.Publish(change));
+  claimed_files_ = round.claims ? round.to_claim_for : std::set<sealed::Identity>();
+  return {};
 }
 
 }  // namespace tallyfold

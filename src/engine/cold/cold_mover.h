@@ -14,6 +14,7 @@
 #include <memory>
 #include <set>
 
+#include "engine/cold/cold_folder.h"
 #include "engine/sealing/publisher.h"
 
 namespace tallyfold {
@@ -41,10 +42,12 @@ class ColdMover {
     bool only_looks = false;  // So that an absent volume is reported before anyone needs it.
     // A move of no files, which shuts out the copies of the data directory that lack its commits.
     bool claims = false;
+    std::set<sealed::Identity> to_claim_for;  // Retired, and deleted only after such a move.
 
     std::optional<sealed::ColdFolder> new_folder;
     std::vector<sealed::Identity> released;  // For Publisher::Release.
     std::vector<Move> copied;
+    std::vector<sealed::ListedFile> missing;
     Status status;
   };
 
@@ -53,7 +56,9 @@ class ColdMover {
   Status Conclude(const Round& round);
   // These run on the round's thread.
   Status Work(Round& round);
-  Result<sealed::ColdFolder> FindFolder(sealed::ColdFolder folder);
+  Status Look(Round& round, ColdOwner owner);
+  Status CheckArrived(const sealed::Catalog& catalog, const std::string& new_path);
+  Result<sealed::ColdFolder> FindFolder(const sealed::Catalog& catalog);
   Result<sealed::ListedFile> Copy(const sealed::ListedFile& hot, const std::string& folder);
 
   const Site& site_;
@@ -68,7 +73,8 @@ class ColdMover {
   Time look_at_{};
   Time claim_at_{};
   Version claimed_for_ = stores_.opened_at().version();
-  std::set<sealed::Identity> compared_;  // The cold files that the last round copied.
+  std::set<sealed::Identity> claimed_files_;  // Those that the last move was made for.
+  std::set<sealed::Identity> compared_;       // The cold files that the last round copied.
 
   Round round_;  // The thread's, until it has ended.
   std::atomic<bool> has_ended_ = false;

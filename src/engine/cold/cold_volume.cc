@@ -29,6 +29,8 @@ Status StatusOf(const Result<T>& result) {
 Status Probe(Disk& disk, const std::string& folder) {
   Status read = ReadCheckedFile(disk, JoinPath(folder, kColdStampName)).status();
   if (read.code() == Code::kCorrupt) return {};
+  if (read.code() == Code::kIo && ReadRawFile(disk, JoinPath(folder, kColdOwnerName)).ok())
+    return {};
   return read.code() == Code::kNotFound ? disk.Stat(folder).status() : read;
 }
 
@@ -64,6 +66,7 @@ class ColdVolume::DetachedDisk final : public Disk {
     if (!volume_.Run(std::move(run), gives_up_)) return Unavailable(folder + " does not answer");
     return std::move(**result);
   }
+  ColdVolume& volume() const { return volume_; }
   void Close(std::shared_ptr<File> file) {
     volume_.Run([file = std::move(file)] {}, nullptr);
   }
@@ -79,7 +82,7 @@ class ColdVolume::DetachedDisk final : public Disk {
     return In(ParentOf(to), [from, to](Disk& disk) { return disk.Rename(from, to); });
   }
   Status CreateDirectory(const std::string& path) override {
-    return In(path, [path](Disk& disk) { return disk.CreateDirectory(path); });
+    return In(ParentOf(path), [path](Disk& disk) { return disk.CreateDirectory(path); });
   }
   Status SyncDirectory(const std::string& path) override {
     return In(path, [path](Disk& disk) { return disk.SyncDirectory(path); });
@@ -161,12 +164,12 @@ class ColdVolume::DetachedFile final : public File {
   template <typename Action>
   std::invoke_result_t<Action, File&> With(const Action& action) {
     return disk_.In(ParentOf(path_),
-                    [action, path = path_, writable = opened_.writable](
-                        Disk& disk) -> std::invoke_result_t<Action, File&> {
+                    [action, path = path_, writable = opened_.writable, &volume = disk_.volume()](
+                        Disk& /*below*/) -> std::invoke_result_t<Action, File&> {
                       if (writable != nullptr) return action(*writable);
-                      Result<std::unique_ptr<File>> file = disk.Open(path, OpenMode::kRead);
+                      Result<std::unique_ptr<File>> file = volume.OpenToRead(path);
                       if (file.status().code() == Code::kNotFound) {
-                        file = disk.Open(std::string(WithoutDraftSuffix(path)), OpenMode::kRead);
+                        file = volume.OpenToRead(std::string(WithoutDraftSuffix(path)));
                       }
                       TF_TRY(file.status());
                       return action(**file);
@@ -180,8 +183,9 @@ class ColdVolume::DetachedFile final : public File {
 
 Result<std::unique_ptr<File>> ColdVolume::DetachedDisk::Open(const std::string& path,
                                                              OpenMode mode) {
-  const auto open = [path, mode](Disk& disk) -> Result<DetachedFile::Opened> {
-    TF_ASSIGN(const std::shared_ptr<File> file, disk.Open(path, mode));
+  const auto open = [path, mode, &volume = volume_](Disk& disk) -> Result<DetachedFile::Opened> {
+    TF_ASSIGN(const std::shared_ptr<File> file,
+              mode == OpenMode::kRead ? volume.OpenToRead(path) : disk.Open(path, mode));
     return DetachedFile::Opened{file->id(), mode == OpenMode::kRead ? nullptr : file};
   };
   TF_ASSIGN(DetachedFile::Opened opened, In(ParentOf(path), open));
@@ -213,10 +217,33 @@ bool ColdVolume::Drain() {
                              [this] { return unfinished_calls_ == 0; });
 }
 
-Status ColdVolume::trouble() {
+bool ColdVolume::Hangs() {
   const std::lock_guard lock(mutex_);
-  const bool hangs = unfinished_calls_ > 0 && runtime_.Now() - silent_since_ >= kLongestWait;
-  return hangs ? Unavailable("it does not answer") : last_round_;
+  return unfinished_calls_ > 0 && runtime_.Now() - silent_since_ >= kLongestWait;
+}
+
+Status ColdVolume::trouble() {
+  if (Hangs()) return Unavailable("it does not answer");
+  const std::lock_guard lock(mutex_);
+  return last_round_;
+}
+
+bool ColdVolume::is_in_reach() { return is_in_reach_ && !Hangs(); }
+
+void ColdVolume::ExpectMove(const std::string& from, const std::string& to) {
+  const std::lock_guard lock(mutex_);
+  moving_from_ = from;
+  moving_to_ = to;
+}
+
+Result<std::unique_ptr<File>> ColdVolume::OpenToRead(const std::string& path) {
+  Result<std::unique_ptr<File>> file = below_.Open(path, OpenMode::kRead);
+  if (file.status().code() != Code::kNotFound) return file;
+  std::unique_lock lock(mutex_);
+  if (ParentOf(path) != moving_from_) return file;
+  const std::string moved = moving_to_ + path.substr(moving_from_.size());
+  lock.unlock();
+  return below_.Open(moved, OpenMode::kRead);
 }
 
 bool ColdVolume::NoteRound(const Status& outcome) {

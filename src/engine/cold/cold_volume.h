@@ -8,6 +8,7 @@
 // other trouble is kUnavailable, which nothing takes for damage. A file that is being read holds no
 // descriptor between calls, so its volume can be unmounted and mounted again.
 
+#include <atomic>
 #include <deque>
 #include <functional>
 #include <memory>
@@ -20,6 +21,7 @@
 namespace tallyfold {
 
 inline constexpr std::string_view kColdStampName = "stamp";
+inline constexpr std::string_view kColdOwnerName = "owner";
 
 // Any thread may call it.
 class ColdVolume {
@@ -40,6 +42,11 @@ class ColdVolume {
   Status trouble();
   // Says whether this outcome differs from the last.
   bool NoteRound(const Status& outcome);
+  // False if, at the mover's last look, the folder was away or its stamp was another directory's.
+  bool is_in_reach();
+  void SetInReach(bool is_in_reach) { is_in_reach_ = is_in_reach; }
+  // From now on, a file that is missing in the first folder is read from the second.
+  void ExpectMove(const std::string& from, const std::string& to);
 
  private:
   class DetachedDisk;
@@ -53,10 +60,13 @@ class ColdVolume {
   // Whether it ran to its end. With no patience, the caller does not wait.
   bool Run(std::function<void()> run, const Patience& gives_up);
   void Work();
+  bool Hangs();
+  Result<std::unique_ptr<File>> OpenToRead(const std::string& path);
 
   Disk& below_;
   Runtime& runtime_;
   const std::unique_ptr<Disk> disk_;
+  std::atomic<bool> is_in_reach_ = true;
 
   std::mutex mutex_;  // Guards the rest.
   const std::unique_ptr<Condition> changed_;
@@ -65,6 +75,8 @@ class ColdVolume {
   std::size_t abandoned_calls_ = 0;
   Time silent_since_{};  // While any call is unfinished.
   Status last_round_;
+  std::string moving_from_;
+  std::string moving_to_;
   std::size_t thread_count_ = 0;
   bool stopping_ = false;
   std::vector<std::unique_ptr<Thread>> threads_;

@@ -121,7 +121,8 @@ Result<VerifiedStores> VerifyStores(const Site& site, const OverallMarker& marke
 Result<Verification> Verify(const Visit& visit) {
   const OverallMarker& marker = visit.marker;
   if (marker.phase != Phase::kLive) {
-    TF_TRY(SurveyStores(*visit.site, marker, Access::kReadOnly).status());
+    TF_ASSIGN(const Survey survey, SurveyStores(*visit.site, marker, Access::kReadOnly));
+    TF_TRY(VerifySetAside(*survey.stores));
     return Verification{};
   }
   Verification verification{.committed = marker.committed,

@@ -6,6 +6,7 @@
 #include "engine/directory/reserve.h"
 #include "engine/history/certificates.h"
 #include "engine/history/opening_proof.h"
+#include "engine/repair/lost_files.h"
 #include "engine/sealing/catalog_files.h"
 #include "log/log_files.h"
 #include "stores/built_in_state.h"
@@ -25,7 +26,7 @@ bool IsStoreOrSealedFileName(std::string_view name) {
 
 bool IsTopFileName(std::string_view name) {
   return IsMarkerFileName(name) || name == kReserveName || name == kOpeningProofName ||
-         IsCatalogFileName(name) || IsCertificateFileName(name);
+         name == kLostFilesName || IsCatalogFileName(name) || IsCertificateFileName(name);
 }
 
 // A link that leads nowhere is not a directory.

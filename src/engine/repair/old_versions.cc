@@ -53,6 +53,8 @@ std::invoke_result_t<Query, sealed::RecordsCursor&> OldVersions::FromFile(Versio
   if (std::exchange(file_, &*file) != &*file) {
     cursor_.reset();
     opened_ = workshop_.Open<sealed::Records>(*file);
+    if (opened_.status().code() == Code::kIo && site_.lost_files.Has(file->identity))
+      opened_ = Status(Code::kCorrupt, opened_.status().message());
     if (opened_.ok()) cursor_.emplace(**opened_);
   }
   auto answer = cursor_ ? query(*cursor_) : opened_.status();

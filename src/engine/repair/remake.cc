@@ -8,6 +8,7 @@
 #include "engine/history/older.h"
 #include "engine/history/space_margin.h"
 #include "engine/repair/frame_source.h"
+#include "engine/sealing/deletion.h"
 #include "engine/sealing/sealed_ledger.h"
 #include "sealed/table/write_sum.h"
 #include "stores/paged/repair/refetch.h"
@@ -230,7 +231,7 @@ Result<ListedFile> RemakeRecords(const sealed::Workshop& workshop, const ListedF
 }
 
 sealed::CatalogChange GivingUp(std::span<const LostFiles::Lost> lost, const OverallMarker& marker,
-                               StoreSet& stores) {
+                               StoreSet& stores, const FileCheck& is_whole) {
   sealed::CatalogChange change;
   for (const LostFiles::Lost& one : lost) {
     const sealed::Description& range = one.file.description;
@@ -246,18 +247,22 @@ sealed::CatalogChange GivingUp(std::span<const LostFiles::Lost> lost, const Over
                            range.last == stores.state().HistoryOf(range.shard)->base_version());
     if (!is_spare && range.first <= marker.horizon() && !are_logs_whole) continue;
     // What is left of records may be the only copy of a version, and the rest can be made of those.
-    if (range.kind != sealed::Kind::kRecords || LogsReadBack(stores, range, marker.floor))
-      change.given_up.push_back(one.file.identity);
+    if (range.kind == sealed::Kind::kRecords && !LogsReadBack(stores, range, marker.floor))
+      continue;
+    const Result<bool> is_back = is_whole(one.file);
+    if (is_back.ok() && !*is_back) change.given_up.push_back(one.file.identity);
   }
   return change;
 }
 
-sealed::CatalogChange Replacing(const ListedFile& lost, ListedFile remade) {
+sealed::CatalogChange Replacing(const ListedFile& lost, ListedFile remade, Version needed_from) {
   remade.log_span = lost.log_span;
   remade.range = lost.range;
+  remade.is_set_aside = lost.is_set_aside;
+  remade.certificate = lost.certificate;
   return {.added = {remade},
           .retired = {lost.identity},
-          .expired_through = Previous(std::max(remade.description.first, Version{1}))};
+          .expired_through = Previous(std::max(needed_from, Version{1}))};
 }
 
 Result<ListedFile> FetchSnapshotAt(const sealed::Workshop& workshop, std::uint8_t shard,
@@ -285,17 +290,18 @@ Status FetchLostFiles(const Site& site, Gate& gate, std::uint64_t margin_bytes,
     const bool is_snapshot = StartsRange(file, *marker);
     if ((file.description.kind != sealed::Kind::kRecords && !is_snapshot) || lost.replacement)
       continue;
+    // After a discard the list names the file's old range, until the sealer has looked at it.
+    const std::optional<Version> first = FirstKept(*marker, file);
+    if (!first || !MayNeed(*marker, file)) continue;
     Drafts drafts(site, stopped);
     const sealed::Workshop& workshop = drafts.workshop();
     const std::string folder = workshop.AddressOf({file.identity, file.description}).folder;
     TF_TRY(CheckMargin(workshop.disk, folder, margin_bytes + file.file_bytes));
-    const OlderRange* const range = marker->RangeOf(file.range);
     const sealed::Identity draft = sealed::Identity::Random(site.runtime);
     OldVersions versions(site, workshop, {&file, 1}, &peers, stopped);
-    const Result<ListedFile> remade =
-        is_snapshot ? FetchSnapshot(workshop, gate, file, peers)
-                    : RemakeRecords(workshop, file, range != nullptr ? range->first : marker->floor,
-                                    draft, versions);
+    const Result<ListedFile> remade = is_snapshot
+                                          ? FetchSnapshot(workshop, gate, file, peers)
+                                          : RemakeRecords(workshop, file, *first, draft, versions);
     if (remade.ok()) site.lost_files.Offer(file.identity, *remade);
     if (remade.ok()) continue;
     // The sealer removes it in time if this cannot.

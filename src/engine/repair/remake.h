@@ -43,10 +43,14 @@ Result<sealed::ListedFile> RemakeRecords(const sealed::Workshop& workshop,
                                          const sealed::ListedFile& lost, Version floor,
                                          const sealed::Identity& identity, OldVersions& versions);
 
-// For the marks among them, and the files that the logs can still replace.
+// For the marks among them, and the files that the logs can still replace. Each is first checked
+// again, and is kept unless that shows damage.
+using FileCheck = std::function<Result<bool>(const sealed::ListedFile&)>;
 sealed::CatalogChange GivingUp(std::span<const LostFiles::Lost> lost, const OverallMarker& marker,
-                               StoreSet& stores);
-sealed::CatalogChange Replacing(const sealed::ListedFile& lost, sealed::ListedFile remade);
+                               StoreSet& stores, const FileCheck& is_whole);
+// No catalog takes the change if `remade` lacks a version of `lost` from `needed_from` on.
+sealed::CatalogChange Replacing(const sealed::ListedFile& lost, sealed::ListedFile remade,
+                                Version needed_from);
 
 Result<sealed::ListedFile> FetchSnapshotAt(const sealed::Workshop& workshop, std::uint8_t shard,
                                            const sealed::Boundary& end, RepairSource& peers);

@@ -12,22 +12,39 @@ namespace {
 
 using sealed::ListedFile;
 
+// A bad inode fails every open of its own file, and of no other.
+Result<std::unique_ptr<sealed::SectorReader>> OpenToCheck(Disk& disk,
+                                                          const sealed::Address& address) {
+  auto sectors = sealed::SectorReader::Open(disk, address);
+  if (sectors.status().code() != Code::kIo || !NeighbourReads(disk, address.path())) return sectors;
+  const Status again = disk.Open(address.path(), OpenMode::kRead).status();
+  if (again.code() != Code::kIo || !NeighbourReads(disk, address.path())) return sectors;
+  return Status(Code::kCorrupt, again.message());
+}
+
 // Checks up to `count` groups of sectors from `first` on, and says whether they are whole.
 Result<bool> CheckGroups(const Site& site, const sealed::Workshop& workshop, const ListedFile& file,
                          std::uint64_t first, std::uint64_t count) {
+  Disk& disk = workshop.DiskOf(file);
+  const auto rewrite = [&](const sealed::SectorReader& sectors, std::uint64_t group) -> Status {
+    TF_ASSIGN(const auto writable, disk.Open(sectors.path(), OpenMode::kWrite));
+    TF_TRY(sectors.Scrub(group, writable.get()).status());
+    TF_ASSIGN(const bool stays_bad, sectors.Scrub(group));
+    if (stays_bad) return Error(Code::kCorrupt, "a sector of {} stays bad", sectors.path());
+    site.runtime.Log(Severity::kWarning, "parity has mended " + sectors.path());
+    site.lost_files.CountRepair();
+    return {};
+  };
   const Status checked = [&]() -> Status {
-    Disk& disk = workshop.DiskOf(file);
-    TF_ASSIGN(const auto sectors, sealed::SectorReader::Open(disk, workshop.AddressOf(file)));
+    TF_ASSIGN(const auto sectors, OpenToCheck(disk, workshop.AddressOf(file)));
+    // A volume that takes no writes must not hide worse damage further on.
+    Status unwritten;
     for (auto group = first; group < sectors->group_count() && group - first < count; ++group) {
       TF_ASSIGN(const bool is_bad, sectors->Scrub(group));
-      if (!is_bad) continue;
-      TF_ASSIGN(const auto writable, disk.Open(sectors->path(), OpenMode::kWrite));
-      TF_TRY(sectors->Scrub(group, writable.get()).status());
-      TF_ASSIGN(const bool stays_bad, sectors->Scrub(group));
-      if (stays_bad) return Error(Code::kCorrupt, "a sector of {} stays bad", sectors->path());
-      site.runtime.Log(Severity::kWarning, "parity has mended " + sectors->path());
+      if (is_bad && unwritten.ok() && !IsOutOfReach(site, file))
+        unwritten = rewrite(*sectors, group);
     }
-    return {};
+    return unwritten;
   }();
   if (checked.ok()) return true;
   if (!IsSealedDamage(checked)) return checked;

@@ -9,6 +9,7 @@
 #include "engine/repair/frame_source.h"
 #include "engine/repair/remake.h"
 #include "engine/sealing/catalog_files.h"
+#include "engine/sealing/deletion.h"
 
 namespace tallyfold {
 namespace {
@@ -132,7 +133,10 @@ Status StackRepair::FetchSnapshot(const StackNeed& need) {
 Status StackRepair::MendAllLost(StoreSet& stores, const OverallMarker& marker) {
   const std::lock_guard lock(mutex_);
   site_.lost_files.KeepListed(Current());
-  const sealed::CatalogChange spare = GivingUp(site_.lost_files.List(), marker, stores);
+  const auto is_whole = [&](const ListedFile& file) {
+    return CheckSealedFile(site_, workshop_, file);
+  };
+  const sealed::CatalogChange spare = GivingUp(site_.lost_files.List(), marker, stores, is_whole);
   if (!spare.given_up.empty()) TF_TRY(Publish(spare));
   Status obstacle;
   for (const LostFiles::Lost& lost : site_.lost_files.List()) {
@@ -158,7 +162,8 @@ Status StackRepair::MakeWhole(const ListedFile& file, const std::function<BaseSc
   const Result<ListedFile> remade = Remake(file, base);
   if (IsSealedDamage(remade.status())) return {Code::kCorrupt, remade.status().message()};
   TF_TRY(remade.status());
-  return Publish(Replacing(file, *remade));
+  const bool is_table = file.description.kind == Kind::kTable;
+  return Publish(Replacing(file, *remade, is_table ? Next(base().version) : floor_));
 }
 
 // As the sealer does (sealing/publisher.h), with no reader to wait for.
@@ -177,7 +182,8 @@ Status StackRepair::Publish(const sealed::CatalogChange& change) {
   for (const ListedFile& file :
        next.retired().last(change.retired.size() + change.given_up.size())) {
     // It stays retired, so a sealer tries again. Only that may delete from the cold folder.
-    if (!file.is_cold()) static_cast<void>(workshop_.disk.Remove(workshop_.AddressOf(file).path()));
+    if (file.is_cold()) continue;
+    static_cast<void>(DeleteSealedFile(workshop_.disk, next, workshop_.AddressOf(file).path()));
   }
   return RemoveOtherCatalogs(site_.disk, directory, hash);
 }

@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "engine/repair/remake.h"
+#include "engine/sealing/deletion.h"
 
 namespace tallyfold {
 namespace {
@@ -13,6 +14,7 @@ using sealed::Kind;
 using sealed::ListedFile;
 
 constexpr Duration kLeastRetryPause = std::chrono::minutes(1);
+constexpr Duration kPauseAfterError = std::chrono::seconds(5);
 constexpr int kPausePerTry = 10;
 
 }  // namespace
@@ -30,6 +32,7 @@ Mender::Mender(StoreSet& stores, Gate& gate, const sealed::Workshop& workshop, P
 
 Result<bool> Mender::Publish(const sealed::CatalogChange& change) {
   TF_TRY(publisher_.Publish(change));
+  site_.lost_files.CountRepair();
   // What has come back may be what the others lacked, but records come back one by one.
   const std::vector<LostFiles::Lost> left = site_.lost_files.List();
   if (left.empty() || left.front().file.description.kind != Kind::kRecords) retry_at_.clear();
@@ -59,45 +62,128 @@ Status Mender::CheckForGaps() {
   return found;
 }
 
+void Mender::Warn(const Status& trouble) {
+  if (pace_.stopping() || std::exchange(last_warning_, trouble.message()) == trouble.message())
+    return;
+  site_.runtime.Log(Severity::kWarning, trouble.During("mending history").ToString());
+}
+
+// The cold volume may be slow, and sealing must not wait for it.
+Result<bool> Mender::IsWhole(const ListedFile& file) {
+  Result<bool> is_whole = false;
+  const auto check = [&] { return (is_whole = CheckSealedFile(site_, workshop_, file)).status(); };
+  TF_TRY(file.is_cold() ? run_(check) : check());
+  // An open file remembers that it needed parity.
+  stores_.sealed().Close(file.identity);
+  return is_whole;
+}
+
+bool Mender::CheckSuspect() {
+  const std::optional<sealed::Identity> suspect = site_.lost_files.TakeSuspect();
+  if (!suspect) return false;
+  const sealed::Catalog catalog = Current();
+  const auto file = std::ranges::find(catalog.listed(), *suspect, &ListedFile::identity);
+  if (file == catalog.listed().end()) return true;
+  const Time began = site_.runtime.Now();
+  if (const Status checked = IsWhole(*file).status(); !checked.ok()) {
+    const Time now = site_.runtime.Now();
+    site_.lost_files.Postpone(*suspect, now + kPauseAfterError + kPausePerTry * (now - began));
+    Warn(checked);
+  }
+  return true;
+}
+
 Result<bool> Mender::Mend() {
   if (!std::exchange(has_checked_for_gaps_, true)) TF_TRY(CheckForGaps());
+  const bool has_checked = CheckSuspect();
   site_.lost_files.KeepListed(*stores_.sealed().catalog().Pin());
-  const std::vector<LostFiles::Lost> all = site_.lost_files.List();
+  if (site_.runtime.Now() >= save_at_) {
+    const Status saved = site_.lost_files.Save(site_.disk, site_.options.directory);
+    if (!saved.ok()) {
+      save_at_ = site_.runtime.Now() + kLeastRetryPause;
+      Warn(saved);
+    }
+  }
+  TF_ASSIGN(const bool has_mended, MendAny());
+  return has_checked || has_mended;
+}
+
+Result<bool> Mender::MendAny() {
+  const std::vector<LostFiles::Lost> all = site_.lost_files.ListWithSetAside();
   if (all.empty()) return false;
-  const sealed::CatalogChange change = GivingUp(all, *gate_.marker(), stores_);
+  // Nothing is sealed meanwhile, so the logs that are to replace a file stay.
+  const auto is_whole = [&](const ListedFile& file) {
+    return CheckSealedFile(site_, workshop_, file);
+  };
+  const sealed::CatalogChange change = GivingUp(all, *gate_.marker(), stores_, is_whole);
   if (!change.given_up.empty()) return Publish(change);
 
   const sealed::Catalog catalog = Current();
-  for (const LostFiles::Lost& lost : all) {
-    const sealed::Description& range = lost.file.description;
-    const ListedFile* const file = catalog.CoverOf(lost.file);
-    if (file == nullptr || file->identity != lost.file.identity) continue;
-    if (lost.replacement) return Publish(Replacing(*file, *lost.replacement));
-    const Time began = site_.runtime.Now();
-    if (began < retry_at_[file->identity]) continue;
-    const auto postpone = [&] {
-      retry_at_[file->identity] =
-          began + kLeastRetryPause + kPausePerTry * (site_.runtime.Now() - began);
-    };
-    postpone();
-    // Someone may have put it back.
-    TF_ASSIGN(const bool is_back, CheckSealedFile(site_, workshop_, *file));
-    postpone();
-    if (is_back) stores_.sealed().Close(file->identity);
-    if (is_back || range.kind == Kind::kRecords || StartsRange(*file, *gate_.marker())) continue;
-    TF_ASSIGN(const bool has_room, has_room_(2 * file->file_bytes));
-    if (!has_room) continue;
-
-    const Result<ListedFile> remade =
-        run_([&] { return Remake(catalog.Part(file->range), *file); });
-    if (remade.ok()) return Publish(Replacing(*file, *remade));
-    postpone();
-    if (!IsSealedDamage(remade.status())) return remade.status();
-    site_.runtime.Log(Severity::kWarning,
-                      "a lost sealed file cannot be made again yet: " + remade.status().message());
-    return true;
+  for (const auto& [file, cause, replacement] : all) {
+    if (!catalog.Lists(file) || !MayNeed(*gate_.marker(), file)) continue;
+    TF_ASSIGN(const bool has_worked,
+              replacement ? TakeOffer(file, *replacement) : MendFile(catalog, file));
+    if (has_worked) return true;
   }
   return false;
+}
+
+// A discard or a repair may have come between the fetch and now, and moved the floor or removed the
+// draft. What is left of the lost file may be the only copy, so the offer is then fetched again.
+Result<bool> Mender::TakeOffer(const ListedFile& lost, const ListedFile& offered) {
+  const sealed::Catalog catalog = Current();
+  const sealed::CatalogChange change =
+      Replacing(lost, offered, NeededFrom(catalog.Part(lost.range), lost));
+  const Status found =
+      sealed::SectorReader::Open(workshop_.disk, workshop_.AddressOf(offered)).status();
+  if (!IsSealedDamage(found)) TF_TRY(found);
+  if (found.ok() && catalog.With(change).ok()) return Publish(change);
+  site_.lost_files.Offer(lost.identity, std::nullopt);
+  publisher_.ExpectDrafts();
+  return false;
+}
+
+Result<bool> Mender::MendFile(const sealed::Catalog& catalog, const ListedFile& file) {
+  const Time began = site_.runtime.Now();
+  if (began < retry_at_[file.identity]) return false;
+  const auto postpone = [&] {
+    retry_at_[file.identity] =
+        began + kLeastRetryPause + kPausePerTry * (site_.runtime.Now() - began);
+  };
+  // Someone may have put it back.
+  const Result<bool> is_back = IsWhole(file);
+  postpone();
+  if (!is_back.ok()) Warn(is_back.status());
+  if (!is_back.ok() || *is_back) return false;
+  TF_TRY(publisher_.TakeBackInputsOf(file));
+  if (!site_.lost_files.Has(file.identity)) return true;
+
+  const sealed::Description& range = file.description;
+  const bool is_start = range.kind == Kind::kSnapshot && file.range != sealed::kLiveRange &&
+                        range.last <= FirstKept(*gate_.marker(), file);
+  if (range.kind == Kind::kRecords || range.kind == Kind::kMarks || is_start) return false;
+  TF_ASSIGN(const bool has_room, has_room_(2 * file.file_bytes));
+  if (!has_room) return false;
+
+  const sealed::Catalog& part = catalog.Part(file.range);
+  Result<ListedFile> remade = file;
+  const Status made = run_([&] { return (remade = Remake(part, file)).status(); });
+  postpone();
+  if (made.ok()) return Publish(Replacing(file, *remade, NeededFrom(part, file)));
+  if (!IsSealedDamage(made) && made.code() != Code::kUnavailable) return made;
+  site_.runtime.Log(Severity::kWarning,
+                    "a lost sealed file cannot be made again yet: " + made.message());
+  return true;
+}
+
+Version Mender::NeededFrom(const sealed::Catalog& part, const ListedFile& file) const {
+  const sealed::Description& range = file.description;
+  const Version first = FirstKept(*gate_.marker(), file).value_or(range.last);
+  if (range.kind != Kind::kTable) return first;
+  if (file.range == sealed::kLiveRange)
+    return Next(stores_.state().HistoryOf(range.shard)->base_version());
+  const std::span<const ListedFile> snapshots = part.Series(Kind::kSnapshot, range.shard);
+  return Next(snapshots.empty() ? Version{0} : std::min(first, snapshots.front().description.last));
 }
 
 Result<ListedFile> Mender::Remake(const sealed::Catalog& catalog, const ListedFile& file) {
@@ -108,8 +194,7 @@ Result<ListedFile> Mender::Remake(const sealed::Catalog& catalog, const ListedFi
                        [this] { return pace_.stopping(); });
   const bool is_live = file.range == sealed::kLiveRange;
   if (range.kind == Kind::kTable && !is_live) {
-    const std::span<const ListedFile> snapshots = catalog.Series(Kind::kSnapshot, range.shard);
-    const Version start = snapshots.empty() ? Version{0} : snapshots.front().description.last;
+    const Version start = Previous(NeededFrom(catalog, file));
     return RemakeTable(workshop_, file, start, versions, SealerBytes(site_.options));
   }
   if (range.kind == Kind::kTable) {

@@ -17,17 +17,24 @@ class Mender {
  public:
   using RoomCheck = std::function<Result<bool>(std::uint64_t more_bytes)>;
   // Runs long work on another thread, and goes on sealing meanwhile.
-  using Runner =
-      std::function<Result<sealed::ListedFile>(const std::function<Result<sealed::ListedFile>()>&)>;
+  using Runner = std::function<Status(const std::function<Status()>&)>;
   Mender(StoreSet& stores, Gate& gate, const sealed::Workshop& workshop, Publisher& publisher,
          BackgroundPace& pace, RoomCheck has_room, Runner run);
 
-  // Deals with one file, and says whether there was any.
+  // Checks one suspect and deals with one lost file, and says whether there was any.
   Result<bool> Mend();
 
  private:
   sealed::Catalog Current() const { return *stores_.sealed().catalog().Pin(); }
   Result<sealed::ListedFile> Remake(const sealed::Catalog& catalog, const sealed::ListedFile& file);
+  Result<bool> IsWhole(const sealed::ListedFile& file);
+  bool CheckSuspect();
+  Result<bool> MendAny();
+  Result<bool> MendFile(const sealed::Catalog& catalog, const sealed::ListedFile& file);
+  Result<bool> TakeOffer(const sealed::ListedFile& lost, const sealed::ListedFile& offered);
+  // The first version that a file in this one's place must hold, if this one does.
+  Version NeededFrom(const sealed::Catalog& part, const sealed::ListedFile& file) const;
+  void Warn(const Status& trouble);
   Status AskForBase(std::size_t shard);
   Status CheckForGaps();
   Result<bool> Publish(const sealed::CatalogChange& change);
@@ -40,6 +47,8 @@ class Mender {
   BackgroundPace& pace_;
   const RoomCheck has_room_;
   const Runner run_;
+  std::string last_warning_;
+  Time save_at_{};
   bool has_checked_for_gaps_ = false;
   std::map<sealed::Identity, Time> retry_at_;  // Of the files that could not be made again.
 };

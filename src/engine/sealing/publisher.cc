@@ -5,9 +5,12 @@
 #include "base/check.h"
 #include "disk/files.h"
 #include "engine/sealing/catalog_files.h"
+#include "engine/sealing/deletion.h"
 
 namespace tallyfold {
 namespace {
+
+constexpr Duration kCompareInterval = std::chrono::seconds(5);
 
 std::set<sealed::Identity> IdentitiesOf(std::span<const sealed::ListedFile> files) {
   std::set<sealed::Identity> identities;
@@ -17,10 +20,12 @@ std::set<sealed::Identity> IdentitiesOf(std::span<const sealed::ListedFile> file
 
 }  // namespace
 
-Publisher::Publisher(StoreSet& stores, Committer& committer, const sealed::Workshop& workshop)
+Publisher::Publisher(StoreSet& stores, Gate& gate, Committer& committer,
+                     const sealed::Workshop& workshop)
     : site_(stores.site()),
       stores_(stores),
       files_(stores.sealed()),
+      gate_(gate),
       committer_(committer),
       workshop_(workshop),
       published_(stores.opened_at().catalog) {}
@@ -31,7 +36,25 @@ Status Publisher::Settle() {
   if (!has_resumed_) TF_TRY(Resume());
   has_resumed_ = true;
   if (site_.lost_files.TakeEndedDrafts()) ExpectDrafts();
-  return is_tidy_ ? Status() : Tidy();
+  if (!is_tidy_) return Tidy();
+  if (site_.runtime.Now() < compare_at_) return {};
+  TF_ASSIGN(const std::vector<Found> found, ListFolders());
+  Compare(*files_.catalog().Pin(), found);
+  return {};
+}
+
+std::set<sealed::Identity> Publisher::Compare(const sealed::Catalog& catalog,
+                                              std::span<const Found> found) {
+  compare_at_ = catalog.listed().empty() ? Time::max() : site_.runtime.Now() + kCompareInterval;
+  std::set<sealed::Identity> present;
+  for (const Found& file : found) present.insert(file.address.identity);
+  for (const sealed::ListedFile& file : catalog.listed()) {
+    if (file.is_cold() || present.contains(file.identity) || !MayNeed(*gate_.marker(), file))
+      continue;
+    site_.lost_files.Add(file,
+                         Error(Code::kCorrupt, "{} is missing", workshop_.AddressOf(file).path()));
+  }
+  return present;
 }
 
 Result<std::vector<Publisher::Found>> Publisher::ListFolders() const {
@@ -59,21 +82,18 @@ Status Publisher::Resume() {
   const sealed::Catalog catalog = *files_.catalog().Pin();
   if (catalog.sequence() == 0) return {};
   TF_ASSIGN(const std::vector<Found> found, ListFolders());
-  std::set<sealed::Identity> present;
-  for (const Found& file : found) present.insert(file.address.identity);
-
-  for (const sealed::ListedFile& file : catalog.listed()) {
-    if (file.is_cold() || present.contains(file.identity)) continue;
-    site_.lost_files.Add(file,
-                         Error(Code::kCorrupt, "{} is missing", workshop_.AddressOf(file).path()));
-  }
+  site_.lost_files.KeepListed(catalog);
+  std::set<sealed::Identity> present = Compare(catalog, found);
+  site_.lost_files.Recall(site_.disk, site_.options.directory, catalog);
   for (const sealed::ListedFile& file : catalog.retired()) {
     const sealed::ListedFile* const cover = catalog.CoverOf(file);
     if (cover != nullptr && present.contains(file.identity) && present.erase(cover->identity) > 0) {
       TF_TRY(CheckSealedFile(site_, workshop_, *cover).status());
     }
   }
-  for (const LostFiles::Lost& lost : site_.lost_files.List()) TF_TRY(TakeBackInputsOf(lost.file));
+  for (const LostFiles::Lost& lost : site_.lost_files.ListWithSetAside()) {
+    if (!lost.file.is_cold()) TF_TRY(TakeBackInputsOf(lost.file));
+  }
   const Status mended = ScrubCatalog();
   // What follows may free the space.
   return mended.code() == Code::kDiskFull ? Status() : mended;
@@ -86,6 +106,10 @@ Status Publisher::TakeBackInputsOf(const sealed::ListedFile& lost) {
   for (const sealed::ListedFile& input : catalog.retired()) {
     const sealed::ListedFile* const cover = catalog.CoverOf(input);
     if (cover == nullptr || cover->identity != lost.identity) continue;
+    // Once the mover runs, it may be deleting a cold one.
+    if (std::ranges::count(deleted_, input.identity) > 0 || (has_resumed_ && input.is_cold()))
+      continue;
+    read_back_.erase(input.identity);
     const Status whole = ReadBack(input);
     if (whole.code() == Code::kUnavailable) continue;
     if (!IsSealedDamage(whole)) TF_TRY(whole);
@@ -93,6 +117,7 @@ Status Publisher::TakeBackInputsOf(const sealed::ListedFile& lost) {
     change.added.push_back(input);
     change.deleted.push_back(input.identity);
   }
+  if (change.added.empty()) return {};
   // What is left of the lost file may hold just what the inputs lack.
   const Status found = workshop_.DiskOf(lost).Stat(workshop_.AddressOf(lost).path()).status();
   const bool gains =
@@ -124,6 +149,7 @@ Status Publisher::Publish(sealed::CatalogChange change,
     read_back_.erase(identity);
     released_.erase(identity);
   }
+  for (const sealed::Identity& identity : change.retired) released_.erase(identity);
   read_back_.merge(IdentitiesOf(change.added));
   if (!amend) files_.catalog().Publish(std::move(next));
   site_.lost_files.KeepListed(*files_.catalog().Pin());
@@ -137,18 +163,13 @@ Status Publisher::Expire(const sealed::CatalogChange& change) {
   const sealed::Catalog catalog = *files_.catalog().Pin();
   for (const sealed::ListedFile& file :
        sealed::Expired(catalog.Series(sealed::Kind::kRecords), change.expired_through, {})) {
-    files_.Close(file.identity);
-    TF_TRY(RemoveFile(site_.disk, workshop_.AddressOf(file).path()));
-  }
-  return Publish(change);
-}
-
-void Publisher::NoteMissing(std::span<const sealed::ListedFile> files) {
-  for (const sealed::ListedFile& file : files) {
     if (file.is_cold()) continue;
-    const Status found = site_.disk.Stat(workshop_.AddressOf(file).path()).status();
-    if (found.code() == Code::kNotFound) site_.lost_files.Add(file, found);
+    files_.Close(file.identity);
+    TF_TRY(
+        DeleteSealedFile(site_.disk, *gate_.marker(), catalog, workshop_.AddressOf(file).path()));
   }
+  TF_TRY(site_.disk.SyncDirectory(workshop_.records_folder));
+  return Publish(change);
 }
 
 void Publisher::Release(const sealed::Identity& retired) {
@@ -173,6 +194,7 @@ Status Publisher::Tidy() {
   const std::set<sealed::Identity> listed = IdentitiesOf(catalog->listed());
   const std::set<sealed::Identity> retired = IdentitiesOf(catalog->retired());
   TF_ASSIGN(const std::vector<Found> found, ListFolders());
+  Compare(*catalog, found);
 
   std::set<std::string> changed;
   const auto sync_changed = [&]() -> Status {
@@ -189,13 +211,13 @@ Status Publisher::Tidy() {
   TF_TRY(sync_changed());
 
   std::vector<sealed::ListedFile> unpinned = files_.catalog().Deletable();
-  const std::size_t kept = std::erase_if(unpinned, [&](const sealed::ListedFile& file) {
+  std::size_t kept = std::erase_if(unpinned, [&](const sealed::ListedFile& file) {
     const sealed::ListedFile* const cover = catalog->CoverOf(file);
     if (cover != nullptr && site_.lost_files.Has(cover->identity)) return true;
     return (file.is_cold() || sealed::ColdCopyOf(*catalog, file) != nullptr) &&
            !IsReleased(file.identity);
   });
-  const std::set<sealed::Identity> deletable = IdentitiesOf(unpinned);
+  std::set<sealed::Identity> deletable = IdentitiesOf(unpinned);
   std::vector<std::string> strays;
   for (const auto& [address, path] : found) {
     if (path != address.path() && (spares_drafts_ || site_.lost_files.IsDraft(address.identity))) {
@@ -205,7 +227,15 @@ Status Publisher::Tidy() {
     if (!is_known && path == address.path()) {
       strays.push_back(path);
     } else if (!is_known || deletable.contains(address.identity)) {
-      TF_TRY(disk.Remove(path));
+      const Status deleted = DeleteSealedFile(disk, *catalog, path);
+      // Only a check of the file system frees a bad inode, and sealing cannot wait for that.
+      if (deleted.code() == Code::kIo &&
+          disk.Open(path, OpenMode::kRead).status().code() == Code::kIo &&
+          NeighbourReads(disk, path)) {
+        kept += deletable.erase(address.identity);
+        continue;
+      }
+      TF_TRY(deleted);
       changed.insert(address.folder);
     }
   }

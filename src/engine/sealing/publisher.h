@@ -25,10 +25,10 @@ namespace tallyfold {
 // For the sealer's thread.
 class Publisher {
  public:
-  Publisher(StoreSet& stores, Committer& committer, const sealed::Workshop& workshop);
+  Publisher(StoreSet& stores, Gate& gate, Committer& committer, const sealed::Workshop& workshop);
 
-  // Comes before any other call, and again after each one that fails. It costs nothing if the
-  // folders already agree with the catalog.
+  // Comes before any other call, and again after each one that fails. Every few seconds it
+  // compares the folders with the catalog, and counts the files that are missing as lost.
   Status Settle();
   // Says that ".new" files may be left that no catalog will list.
   void ExpectDrafts() { is_tidy_ = false; }
@@ -42,7 +42,7 @@ class Publisher {
   Status Publish(sealed::CatalogChange change,
                  const std::function<bool(OverallMarker&)>& amend = {});
   // The same for files that retention has passed, and that no read needs. If the disk is too full
-  // for a catalog, the records among them are deleted first.
+  // for a catalog, the hot records among them are deleted first.
   Status Expire(const sealed::CatalogChange& change);
   // Succeeds if a listed file is in its place, and has been read whole since the stores were
   // opened. Otherwise the file becomes a suspect.
@@ -54,8 +54,9 @@ class Publisher {
   bool IsReleased(const sealed::Identity& retired) const { return released_.contains(retired); }
 
   Status ScrubCatalog();
-  // Counts as lost those of these listed files that are not in their place.
-  void NoteMissing(std::span<const sealed::ListedFile> files);
+  // Lists the retired files again that a lost one replaced, if they are all still whole or
+  // nothing is left of it. Otherwise they stay on the disk until it has been made again.
+  Status TakeBackInputsOf(const sealed::ListedFile& lost);
 
  private:
   struct Found {
@@ -63,21 +64,21 @@ class Publisher {
     std::string path;
   };
   Result<std::vector<Found>> ListFolders() const;
+  // Returns the files that are there.
+  std::set<sealed::Identity> Compare(const sealed::Catalog& catalog, std::span<const Found> found);
   Status Resume();
-  // Lists the retired files again that a lost one replaced, if they are all still whole or
-  // nothing is left of it. Otherwise they stay on the disk until it has been made again.
-  Status TakeBackInputsOf(const sealed::ListedFile& lost);
-  // But for Expire, the only place where a live engine deletes sealed files.
   Status Tidy();
 
   const Site& site_;
   StoreSet& stores_;
   SealedFiles& files_;
+  Gate& gate_;
   Committer& committer_;
   const sealed::Workshop& workshop_;
   Hash published_;
   bool has_resumed_ = false;
   bool is_tidy_ = false;
+  Time compare_at_{};
   bool spares_drafts_ = false;
   std::set<sealed::Identity> read_back_;
   std::set<sealed::Identity> released_;

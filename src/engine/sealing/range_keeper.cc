@@ -359,9 +359,6 @@ Status RangeKeeper::Adopt(const OlderRange& aside, const Header& last, const Hea
       whole_change.moved.emplace_back(file).is_set_aside = true;
   }
   TF_TRY(Publish(whole_change, before, after));
-  for (const std::vector<ListedFile>* files : {&change.added, &change.moved}) {
-    publisher_.NoteMissing(*files);
-  }
   site_.runtime.Log(Severity::kInfo,
                     fmt::format("versions {} to {}, which were set aside, are served again",
                                 Number(range.first), Number(range.last)));

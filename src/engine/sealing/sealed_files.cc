@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "engine/cold/cold_folder.h"
 #include "sealed/logged_writes.h"
 #include "sealed/policy.h"
 #include "sealed/table/table_keys.h"
@@ -17,11 +18,31 @@ constexpr std::uint64_t kBytesPerRead = 512 << 10;
 // logs.
 constexpr std::uint64_t kMemoryPerTree = 256 << 20;
 
+std::vector<VersionSpan> ColdSpans(const sealed::Catalog& catalog) {
+  std::vector<VersionSpan> files;
+  for (const sealed::ListedFile& file : catalog.listed()) {
+    if (file.is_cold() && !file.is_set_aside)
+      files.push_back({file.description.first, file.description.last});
+  }
+  std::ranges::sort(files, {}, &VersionSpan::first);
+  std::vector<VersionSpan> spans;
+  for (const VersionSpan& file : files) {
+    if (spans.empty() || Next(spans.back().last) < file.first) spans.push_back(file);
+    spans.back().last = std::max(spans.back().last, file.last);
+  }
+  return spans;
+}
+
 }  // namespace
 
 bool IsSealedDamage(const Status& status) {
   const Code code = status.code();
   return code == Code::kCorrupt || code == Code::kNotFound || code == Code::kMismatch;
+}
+
+bool IsOutOfReach(const Site& site, const sealed::ListedFile& file) {
+  return file.is_cold() &&
+         (!site.cold->is_in_reach() || !IsNamedFor(site.options, file.cold_folder));
 }
 
 bool IsInSealedFile(const Status& status) {
@@ -58,15 +79,20 @@ Result<std::shared_ptr<const Opened>> SealedFiles::Open(const sealed::ListedFile
   using Pointer = std::shared_ptr<const Opened>;
   {
     const std::lock_guard lock(mutex_);
-    if (const auto found = open_.find(file.identity); found != open_.end()) {
+    if (const auto found = open_.find(file.identity);
+        found != open_.end() && found->second.cold_folder == file.cold_folder) {
       found->second.last_use = ++uses_;
       return std::get<Pointer>(found->second.file);
     }
   }
-  TF_ASSIGN(Pointer shared, workshop_.Open<Opened>(file));
+  Result<Pointer> opened = workshop_.Open<Opened>(file);
+  // Only a check can tell a bad inode from an outage.
+  if (opened.status().code() == Code::kIo) Suspect(file.identity);
+  TF_ASSIGN(Pointer shared, std::move(opened));
+  if (file.is_cold()) Close(file.identity);
   decltype(open_)::node_type evicted;  // Closed outside the lock.
   const std::lock_guard lock(mutex_);
-  open_.try_emplace(file.identity, Cached{shared, ++uses_});
+  open_.try_emplace(file.identity, Cached{shared, ++uses_, file.cold_folder});
   if (open_.size() > kMostOpenFiles) {
     const auto last_use = [](const auto& entry) { return entry.second.last_use; };
     evicted = open_.extract(std::ranges::min_element(open_, {}, last_use));
@@ -162,25 +188,18 @@ void SealedFiles::FindKeys(std::span<const Hash> key_hashes, const KeyTaker& tak
 
 void SealedFiles::Suspect(const sealed::Identity& identity) { site_.lost_files.Suspect(identity); }
 
-Result<bool> SealedFiles::CheckSuspect(const sealed::Workshop& workshop) {
-  const std::optional<sealed::Identity> suspect = site_.lost_files.TakeSuspect();
-  if (!suspect) return false;
-  const std::shared_ptr<const sealed::Catalog> catalog = catalog_.Pin();
-  const auto file = std::ranges::find(catalog->listed(), *suspect, &sealed::ListedFile::identity);
-  if (file != catalog->listed().end()) TF_TRY(CheckSealedFile(site_, workshop, *file).status());
-  // The open file remembers that it needed parity.
-  Close(*suspect);
-  return true;
-}
-
 SealedStatistics SealedFiles::Statistics(Version floor) const {
   const std::shared_ptr<const sealed::Catalog> catalog = catalog_.Pin();
   SealedStatistics statistics{.files = catalog->listed().size(),
                               .stray_files = strays_,
                               .reads = reads_,
-                              .cold_error = site_.cold->trouble()};
+                              .cold_error = site_.cold->trouble(),
+                              .repairs = site_.lost_files.repairs()};
   const Version point = Previous(sealed::FirstGap(*catalog, floor).first);
   if (point > floor) statistics.point = point;
+  const auto cold = std::ranges::find_if(catalog->listed(), &sealed::ListedFile::is_cold);
+  if (cold != catalog->listed().end() && IsOutOfReach(site_, *cold))
+    statistics.out_of_reach = ColdSpans(*catalog);
   for (const sealed::ListedFile& file : catalog->listed()) {
     statistics.disk_bytes += file.file_bytes;
     if (file.range != sealed::kLiveRange) statistics.older_bytes += file.file_bytes;

@@ -46,6 +46,8 @@ inline std::uint64_t SealedReadBytes(const EngineOptions& options) {
 
 // Whether an error from a sealed file speaks of the file, and not of a passing shortage.
 bool IsSealedDamage(const Status& status);
+// Whether the file is cold, and its volume is away or its folder is another engine's.
+bool IsOutOfReach(const Site& site, const sealed::ListedFile& file);
 // Whether the error's location is a sealed file.
 bool IsInSealedFile(const Status& status);
 
@@ -73,9 +75,6 @@ class SealedFiles {
 
   // Asks the sealer to check a file, and to mend or replace it.
   void Suspect(const sealed::Identity& identity);
-  // Checks one of those, through this workshop, and says whether there was any.
-  Result<bool> CheckSuspect(const sealed::Workshop& workshop);
-  Result<bool> CheckSuspect() { return CheckSuspect(workshop_); }
 
   // As in State. For the one thread that scrubs.
   Result<State::ScrubStep> Scrub(std::uint64_t budget_bytes) {
@@ -112,6 +111,7 @@ class SealedFiles {
                  std::shared_ptr<const sealed::Marks>>
         file;
     std::uint64_t last_use = 0;
+    std::string cold_folder;
   };
 
   const Site& site_;

@@ -70,7 +70,7 @@ Sealer::Sealer(StoreSet& stores, Gate& gate, Committer& committer)
                     return !pace_.Yield().ok() || (is_awaited_ && should_stop && should_stop());
                   }),
       workshop_(stores.sealed().WorkshopOn(paced_disk_, &cold_disk_)),
-      publisher_(stores, committer, workshop_),
+      publisher_(stores, gate, committer, workshop_),
       // Long logs may be a backlog from before this start.
       seal_at_(site_.runtime.Now() +
                (stores.MeasureLogs().kept_bytes < kLongLogsBytes ? interval_ : Duration::zero())),
@@ -216,9 +216,8 @@ Status Sealer::Bridge(const Header& last, const Header& anchor, std::span<const 
 Status Sealer::Mend() {
   for (const Time until = site_.runtime.Now() + kTurnOfMending; site_.runtime.Now() < until;) {
     TF_TRY(publisher_.Settle());
-    TF_ASSIGN(const bool has_checked, stores_.sealed().CheckSuspect(workshop_));
     TF_ASSIGN(const bool has_mended, mender_.Mend());
-    if (!has_checked && !has_mended) break;
+    if (!has_mended) break;
     has_more_ = true;
     TF_TRY(pace_.Yield());
   }
@@ -266,10 +265,6 @@ std::invoke_result_t<Work> Sealer::BesideSealing(const Work& work) {
   publisher_.SpareDrafts(false);
   is_beside_work_ = false;
   return *std::move(outcome);
-}
-
-Result<ListedFile> Sealer::RemakeBesideSealing(const std::function<Result<ListedFile>()>& remake) {
-  return BesideSealing(remake);
 }
 
 Status Sealer::RunBesideSealing(const std::function<Status()>& work) { return BesideSealing(work); }

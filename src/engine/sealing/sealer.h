@@ -43,8 +43,6 @@ class Sealer {
 
   void Run();
   Status Mend();
-  Result<sealed::ListedFile> RemakeBesideSealing(
-      const std::function<Result<sealed::ListedFile>()>& remake);
   Status RunBesideSealing(const std::function<Status()>& work);
   Status Drop();
   Status JoinRanges() { return ranges_.Join(); }
@@ -115,7 +113,7 @@ class Sealer {
                  publisher_,
                  pace_,
                  [this](std::uint64_t bytes) { return HasRoom(bytes); },
-                 std::bind_front(&Sealer::RemakeBesideSealing, this)};
+                 std::bind_front(&Sealer::RunBesideSealing, this)};
   RangeKeeper ranges_{stores_,
                       gate_,
                       committer_,

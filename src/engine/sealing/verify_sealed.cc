@@ -5,7 +5,10 @@
 #include <mutex>
 
 #include "base/check.h"
+#include "disk/files.h"
+#include "engine/cold/cold_folder.h"
 #include "engine/gate.h"
+#include "engine/sealing/deletion.h"
 #include "sealed/table/write_sum.h"
 
 namespace tallyfold {
@@ -204,7 +207,48 @@ class SealedVerifier {
   std::atomic<std::uint64_t> damaged_ = 0;
 };
 
+Status CheckNothingBorrowed(const Site& site, const sealed::Catalog& catalog) {
+  const std::string& folder = catalog.cold().path;
+  const std::string& directory = site.options.directory;
+  if (std::ranges::none_of(catalog.listed(), &ListedFile::is_cold) ||
+      folder == CopiedColdPath(directory, folder))
+    return {};
+  TF_ASSIGN(const bool is_own, IsColdFolderOf(site.disk, site.cold->disk(), directory, folder));
+  if (is_own) return {};
+  return Error(Code::kLocked,
+               "{} reads its old history from the cold folder of another data directory, which may "
+               "delete it. To make it whole, copy {} into it, under the same name",
+               directory, folder);
+}
+
 }  // namespace
+
+Status VerifySetAside(StoreSet& stores) {
+  if (stores.opened_at().set_aside.empty()) return {};
+  TF_TRY(stores.LoadCatalog());
+  const std::shared_ptr<const sealed::Catalog> catalog = stores.sealed().catalog().Pin();
+  const sealed::Workshop workshop = stores.sealed().WorkshopOn(stores.site().disk);
+  for (const ListedFile& file : catalog->listed()) {
+    if (!file.is_set_aside || !MayNeed(stores.opened_at(), file)) continue;
+    const sealed::Address address = workshop.AddressOf(file);
+    const auto sectors = sealed::SectorReader::Open(workshop.DiskOf(file), address);
+    const Status read = sectors.ok() ? CheckSectors(**sectors) : sectors.status();
+    if (!IsSealedDamage(read)) TF_TRY(read);
+    if (read.ok()) continue;
+    // A running node may have dropped it meanwhile.
+    const Site& site = stores.site();
+    TF_ASSIGN(const MarkerFiles now, MarkerFiles::Read(site.disk, site.options.directory));
+    if (read.code() == Code::kNotFound && now.found() &&
+        now.found()->catalog != stores.opened_at().catalog)
+      continue;
+    return Error(Code::kCorrupt,
+                 "{} holds versions {} to {}, which are set aside, and is missing or damaged: {}",
+                 address.path(), Number(file.description.first), Number(file.description.last),
+                 read.message())
+        .At({.file = address.path()});
+  }
+  return {};
+}
 
 Result<VerifiedFiles> VerifySealed(StoreSet& stores) {
   const std::shared_ptr<const sealed::Catalog> catalog = stores.sealed().catalog().Pin();
@@ -224,6 +268,11 @@ Result<VerifiedFiles> VerifySealed(StoreSet& stores) {
               SealedVerifier(stores, *catalog, part, std::ranges::any_of(parts, has_last)).Run());
     verified.transactions += more.transactions;
     verified.damaged += more.damaged;
+  }
+  // A restore answers only for what it wrote.
+  if (!stores.site().options.within_restore) {
+    TF_TRY(VerifySetAside(stores));
+    TF_TRY(CheckNothingBorrowed(stores.site(), *catalog));
   }
   if (stores.has_rebuilt_catalog()) ++verified.damaged;
   if (verified.damaged == 0) return verified;

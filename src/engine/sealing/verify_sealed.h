@@ -16,5 +16,8 @@ struct VerifiedFiles {
 // them. kCorrupt if a file is wrong, or if the only copy of anything is lost. The catalog has been
 // loaded, and the logs verified.
 Result<VerifiedFiles> VerifySealed(StoreSet& stores);
+// A part of that, which needs no commit point. Such files may be of another history, so only their
+// own checksums vouch for them.
+Status VerifySetAside(StoreSet& stores);
 
 }  // namespace tallyfold

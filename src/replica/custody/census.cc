@@ -92,7 +92,8 @@ void Census::ListKeepers() {
   for (const auto& [member, rumour] : rumours_) {
     const Holding& theirs = rumour.holding;
     if (theirs.custody == Custody::kKeeps ||
-        (theirs.versions && theirs.versions->first < wanted_below)) {
+        (theirs.versions && theirs.versions->first < wanted_below) ||
+        (!theirs.older.empty() && theirs.older.front().first < wanted_below)) {
       context_.keepers.push_back(member);
     }
   }

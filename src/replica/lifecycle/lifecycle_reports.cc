@@ -12,6 +12,19 @@ constexpr std::string_view kWaysToGiveUp =
     "To give up what it holds instead, back it up and run `tallyfold resync --last-copy`, or set "
     "storage.retain_versions so low that none of it would be kept";
 
+// `held` ends with the engine's commit point, and `spans` is a part of it.
+Holding HoldingOf(std::span<const VersionSpan> spans, std::span<const VersionSpan> held,
+                  Version last) {
+  constexpr std::size_t kMostSpans = 128;
+  Holding holding{.versions = VersionRange{last, last}};
+  for (const VersionSpan& span : spans.last(std::min(spans.size(), kMostSpans)))
+    holding.older.push_back({span.first, span.last});
+  if (spans.empty() || spans.back().last != held.back().last) return holding;
+  holding.versions->first = std::min(last, holding.older.back().first);
+  holding.older.pop_back();
+  return holding;
+}
+
 }  // namespace
 
 Lifecycle::Standing Lifecycle::standing() const {
@@ -84,13 +97,18 @@ Lifecycle::Standing Lifecycle::Activity() const {
 Census::Own Lifecycle::inventory() const {
   Census::Own own;
   // Until it has opened, it does not know whether a resync has been asked for.
-  if (IsOpen(state_)) own = {opening_root(), HeldVersions()};
+  const EngineStatistics statistics =
+      IsOpen(state_) ? storage_.engine()->statistics() : EngineStatistics{};
+  if (IsOpen(state_) && committer_.committed()) {
+    const Version last = committer_.committed()->header.version;
+    own = {opening_root(), HoldingOf(statistics.Dependable(), statistics.held, last)};
+  }
   Custody& custody = own.holding.custody;
   if (resync_ || drop_.under_way() || Is<state::Vetting>() || Is<state::Discarding>()) {
     custody = Custody::kDiscards;
   } else if (halt()) {
     custody = Custody::kHalted;
-  } else if (IsOpen(state_) && !storage_.engine()->statistics().is_whole()) {
+  } else if (!statistics.is_whole()) {
     custody = Custody::kDamaged;
   } else if (context_.options.engine.prunes()) {
     custody = Custody::kPrunes;
@@ -114,14 +132,8 @@ std::optional<Hash> Lifecycle::opening_root() const {
 
 Holding Lifecycle::HeldVersions() const {
   if (!committer_.committed()) return {};
-  const Version last = committer_.committed()->header.version;
-  Holding holding{.versions = VersionRange{last, last}};
-  for (const VersionSpan& span : storage_.engine()->held())
-    holding.older.push_back({span.first, span.last});
-  if (holding.older.empty()) return holding;
-  holding.versions->first = std::min(last, holding.older.back().first);
-  holding.older.pop_back();
-  return holding;
+  const std::vector<VersionSpan> held = storage_.engine()->held();
+  return HoldingOf(held, held, committer_.committed()->header.version);
 }
 
 std::vector<Stake> Lifecycle::StakesFor(const ResyncRequest& request) const {

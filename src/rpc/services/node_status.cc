@@ -131,6 +131,7 @@ void DescribeEngine(const Engine& engine, v1::NodeStatus& out) {
     added.set_replayed_versions(recovered->replayed_versions);
     added.set_repaired_versions(recovered->repaired_versions);
   }
+  (*out.mutable_counters())["repairs"] += statistics.sealed.repairs;
   Add(*out.mutable_counters(), {{"sync_rounds", statistics.sync_rounds},
                                 {"marker_writes", statistics.marker_writes},
                                 {"recoveries", statistics.recoveries},

@@ -8,6 +8,7 @@
 
 #include "base/check.h"
 #include "disk/files.h"
+#include "disk/salvaging_disk.h"
 
 namespace tallyfold::sealed {
 namespace {
@@ -68,7 +69,7 @@ void AppendPayload(std::string_view sectors, Extent extent, std::string& out) {
 }
 
 // Other errors, such as a lack of memory, say nothing of what is stored.
-bool IsDamage(const Status& status) {
+bool MayBeDamage(const Status& status) {
   return status.code() == Code::kIo || status.code() == Code::kCorrupt;
 }
 
@@ -250,14 +251,17 @@ bool SectorReader::IsSound(std::uint64_t sector, std::span<const char> bytes) co
 
 Status SectorReader::ReadSectors(std::uint64_t first, std::span<char> out) const {
   const Status all = ReadExactly(*file_, OffsetOf(first), out);
-  if (!IsDamage(all)) TF_TRY(all);
+  if (!MayBeDamage(all)) TF_TRY(all);
   for (std::size_t i = 0; i < out.size() / kSectorBytes; ++i) {
     const std::span<char> bytes = SectorOf(out, i);
     if (all.ok() && IsSound(first + i, bytes)) continue;
-    // A device fails a whole read for one sector, and a second try may also get other bytes.
-    const Status alone = ReadExactly(*file_, OffsetOf(first + i), bytes);
-    if (!IsDamage(alone)) TF_TRY(alone);
-    if (!alone.ok() || !IsSound(first + i, bytes)) TF_TRY(Mend(first + i, bytes));
+    Status read = ReadOrMend(first + i, bytes);
+    if (read.code() == Code::kIo && DeviceAnswers(disk_, *file_, file_bytes())) {
+      read = ReadOrMend(first + i, bytes);
+      if (read.code() == Code::kIo && DeviceAnswers(disk_, *file_, file_bytes()))
+        return Status(Code::kCorrupt, read.message()).At(read.location());
+    }
+    TF_TRY(read);
   }
   return {};
 }
@@ -266,7 +270,12 @@ std::size_t SectorReader::DataSectorsIn(std::uint64_t group) const {
   return std::min<std::uint64_t>(kGroupDataSectors, data_sectors_ - group * kGroupDataSectors);
 }
 
-Status SectorReader::Mend(std::uint64_t sector, std::span<char> out) const {
+Status SectorReader::ReadOrMend(std::uint64_t sector, std::span<char> out) const {
+  // A device fails a whole read for one sector, and a second try may also get other bytes.
+  const Status alone = ReadExactly(*file_, OffsetOf(sector), out);
+  if (!MayBeDamage(alone)) TF_TRY(alone);
+  if (alone.ok() && IsSound(sector, out)) return {};
+
   const std::uint64_t group = sector / kGroupDataSectors;
   const std::size_t count = DataSectorsIn(group) + kParitySectors;
   const std::size_t index = sector % kGroupDataSectors;
@@ -277,11 +286,13 @@ Status SectorReader::Mend(std::uint64_t sector, std::span<char> out) const {
     if (i == index) continue;
     read = ReadExactly(*file_, group * kGroupBytes + i * kSectorBytes, SectorOf(others.span(), i));
   }
-  if (!IsDamage(read)) TF_TRY(read);
+  if (!MayBeDamage(read)) TF_TRY(read);
   if (read.ok()) XorOthers(others.span(), index, out);
   if (!read.ok() || !IsSound(sector, out)) {
-    return Error(Code::kCorrupt, "the sector at byte {} of {} is bad, and parity cannot mend it{}",
-                 OffsetOf(sector), path(), read.ok() ? "" : ": " + read.message())
+    const Status& cause = alone.code() == Code::kIo ? alone : read;
+    return Error(cause.ok() ? Code::kCorrupt : cause.code(),
+                 "the sector at byte {} of {} is bad, and parity cannot mend it{}",
+                 OffsetOf(sector), path(), cause.ok() ? "" : ": " + cause.message())
         .At({.file = path(), .offset = OffsetOf(sector), .length = kSectorBytes});
   }
   ++mended_count_;
@@ -300,7 +311,7 @@ Result<bool> SectorReader::Scrub(std::uint64_t group, File* writable) const {
   const AlignedBuffer scratch(kSectorBytes);
 
   const Status all = ReadExactly(*file_, offset, sectors.span());
-  if (!IsDamage(all)) TF_TRY(all);
+  if (!MayBeDamage(all)) TF_TRY(all);
   if (all.ok()) {
     bool is_whole = true;
     for (std::size_t i = count; i < count + kParitySectors; ++i) {
@@ -320,7 +331,7 @@ Result<bool> SectorReader::Scrub(std::uint64_t group, File* writable) const {
   for (std::size_t i = 0; i < count + kParitySectors; ++i) {
     const std::span<char> right = SectorOf(sectors.span(), i);
     const Status read = ReadExactly(*file_, offset + i * kSectorBytes, scratch.span());
-    if (!IsDamage(read)) TF_TRY(read);
+    if (!MayBeDamage(read)) TF_TRY(read);
     if (read.ok() && std::ranges::equal(scratch.span(), right)) continue;
     TF_TRY(writable->Write(offset + i * kSectorBytes, right));
   }

@@ -81,7 +81,8 @@ class SectorWriter {
 };
 
 // Reads a finished file. Damage beyond parity is kCorrupt, with its location, and fails only the
-// reads that need it. Any thread may call it.
+// reads that need it. A failed read is damage only if the device answers elsewhere. Any thread may
+// call it.
 class SectorReader {
  public:
   // Takes the file under either name, even while it is being renamed.
@@ -126,7 +127,8 @@ class SectorReader {
   bool IsSound(std::uint64_t sector, std::span<const char> bytes) const;
   // Fills `out` with sound data sectors of one group, from `first` on.
   Status ReadSectors(std::uint64_t first, std::span<char> out) const;
-  Status Mend(std::uint64_t sector, std::span<char> out) const;
+  // kIo if a failed read is why it cannot.
+  Status ReadOrMend(std::uint64_t sector, std::span<char> out) const;
   std::size_t DataSectorsIn(std::uint64_t group) const;
 
   Disk& disk_;

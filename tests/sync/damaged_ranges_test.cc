@@ -1,0 +1,81 @@
+// Damage to older history is reported and mended, and costs no more than the damaged versions.
+
+#include "sync/range_rig.h"
+
+namespace tallyfold {
+namespace {
+
+using sealed::Kind;
+using std::chrono::seconds;
+
+bool EndsFirstRange(const sealed::ListedFile& file) {
+  return file.description.kind == Kind::kRecords && file.description.last == Version{3};
+}
+
+TEST(Ranges, RecordsThatWereDamagedBeforeAResyncAreRememberedAndNotCutToTheNewFloor) {
+  for (const bool fetches_at_once : {true, false}) {
+    WithRig([&](RangeRig& rig) {
+      ASSERT_OK(rig.Hold(0, 3));
+      ASSERT_OK(rig.Rejoin(6, 8));
+      ASSERT_OK(rig.Bridge());
+      const sealed::Catalog catalog = rig.Catalog();
+      const auto records = std::ranges::find_if(catalog.listed(), EndsFirstRange);
+      ASSERT_OK(
+          WriteRawFile(rig.node.disk(), rig.PathsWith(NameOf(records->identity)).at(0), "noise"));
+      ASSERT_TRUE(rig.Await(
+          [&] { return !rig.engine().ReadAt(Version{1}).ok() && !rig.statistics().is_whole(); }));
+      ASSERT_OK(rig.engine().Discard(Keeping::kWhatCanBeSealed));
+      ASSERT_OK(rig.Hold(14, 14));
+      ASSERT_OK(fetches_at_once ? rig.FetchLost() : Status());
+      rig.node.runtime().Sleep(seconds(5));
+      ASSERT_OK(rig.Bridge());
+      ASSERT_TRUE(rig.Mend());
+      EXPECT_OK(rig.engine().ReadAt(Version{1}));
+    });
+  }
+}
+
+TEST(Ranges, MendedRecordsKeepTheirCertificate) {
+  WithRig([](RangeRig& rig) {
+    ASSERT_OK(rig.Hold(0, 3));
+    ASSERT_OK(rig.Rejoin(6, 8));
+    ASSERT_OK(rig.Bridge());
+    const sealed::Catalog catalog = rig.Catalog();
+    const auto records = std::ranges::find_if(catalog.listed(), EndsFirstRange);
+    rig.Remove(NameOf(records->identity));
+    ASSERT_TRUE(rig.Await([&] { return !rig.statistics().is_whole(); }));
+    ASSERT_TRUE(rig.Mend());
+    ASSERT_NE(records->certificate, "");
+    const sealed::Catalog mended = rig.Catalog();
+    EXPECT_EQ(
+        std::ranges::count(mended.listed(), records->certificate, &sealed::ListedFile::certificate),
+        1);
+  });
+}
+
+TEST(Ranges, DamageToWhatIsSetAsideIsReportedAndItsTablesAreMadeAgain) {
+  WithRig([](RangeRig& rig) {
+    ASSERT_OK(rig.Hold(0, 3));
+    ASSERT_OK(rig.Rejoin(6, 8));
+    const auto lose = [&](Kind kind) {
+      const sealed::Catalog catalog = rig.Catalog();
+      for (const sealed::ListedFile& file : catalog.listed()) {
+        if (file.is_set_aside && file.description.kind == kind) rig.Remove(NameOf(file.identity));
+      }
+      rig.node.Close();
+      EXPECT_TRUE(HasCode(VerifyDirectory(rig.node.options(), rig.node.disk(), rig.node.runtime()),
+                          Code::kCorrupt));
+      ASSERT_OK(rig.node.Open());
+      rig.node.runtime().Sleep(seconds(20));
+    };
+    lose(Kind::kTable);
+    rig.ExpectVerifies();
+    lose(Kind::kRecords);
+    ASSERT_EQ(rig.statistics().lost_history.size(), 1);
+    EXPECT_TRUE(rig.statistics().lost_history[0].is_set_aside);
+    EXPECT_TRUE(rig.statistics().is_whole());
+  });
+}
+
+}  // namespace
+}  // namespace tallyfold
