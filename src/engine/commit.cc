@@ -273,6 +273,9 @@ Status Committer::Amend(const std::function<void(OverallMarker&)>& change) {
   change(marker);
   TF_CHECK(marker.commit_point() == marker_.commit_point());
   TF_TRY(WriteMarker(marker));
+  // A stamp that finds no room must not stop the deletions that free some.
+  const Status stamped = stamper_.Raise(marker);
+  if (stamped.code() != Code::kDiskFull) TF_TRY(Latch(stamped));
   Publish(std::move(marker));
   return {};
 }

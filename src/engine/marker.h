@@ -173,6 +173,7 @@ class MarkerFiles {
   // The higher valid copy at the time of Read.
   const std::optional<OverallMarker>& found() const { return found_; }
   std::uint32_t format() const { return format_; }  // Of the copy that was found.
+  std::uint64_t sequence() const { return sequence_; }
   bool copy_lost() const { return copy_lost_; }
   // Whether Read found this marker in both copies, and in this release's format. It is then
   // durable, since no copy is written until the other has been synced.

@@ -390,6 +390,9 @@ TEST(Horizons, AnImageFromBeforeTheLogsWentDeletesNoSealedFileOnItsVolumeAndHeal
     ASSERT_OK(rig.engine().Compact());
     const std::vector<std::string> newer = PathsWith(rig, ".sealed", "/a");
     RestoreImage(rig, old);
+    ExpectHalt(rig, Code::kLocked, "tallyfold adopt /a/");
+    ASSERT_OK(AdoptFolders(CrashRig::kDirectory, {"/a/transactions", "/a/state_07"}, rig.files(),
+                           [](const std::string&) { return Status(); }));
 
     CrashRig other(rig.runtime(), rig.options());
     ASSERT_OK(Follow(other, rig.model(), rig.model().tip()));

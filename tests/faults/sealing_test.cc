@@ -406,6 +406,9 @@ TEST(Sealing, AnOldImageDeletesNothingThatANewerOneSealedOnItsVolume) {
     ExpectWhollySealed(rig);
     const Paths newer = PathsWith(rig, ".sealed", "/a");
     RestoreImage(rig, old);
+    ExpectHalt(rig, Code::kLocked, "tallyfold adopt /a/");
+    ASSERT_OK(AdoptFolders(CrashRig::kDirectory, {"/a/transactions", "/a/state_07"}, rig.files(),
+                           [](const std::string&) { return Status(); }));
     Restart(rig);
     ExpectWhollySealed(rig, 2);
     EXPECT_THAT(PathsWith(rig, ".sealed", "/a"), testing::IsSupersetOf(newer));

@@ -1,6 +1,7 @@
 // A stamp never locks its owner out, and never admits a copy that would cut a committed version.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <algorithm>
 
@@ -143,6 +144,47 @@ TEST(Stamp, EitherCopyAloneAdmitsTheOwnerAndNoOlderCopy) {
 }
 
 // On a copy-on-write file system even a stamp that is there cannot be raised.
+TEST(Stamp, ACopyFromBeforeASealingIsRefusedThoughNothingWasCommittedSince) {
+  CrashRig::Run(kSmall, [](CrashRig& rig) {
+    ASSERT_OK(BootOutside(rig, 3));
+    const DiskImage copy = rig.Image();
+    ASSERT_OK(rig.engine().Compact());
+    ExpectCopyIsRefused(rig, copy);
+    rig.RecoverAndCheck();
+  });
+}
+
+TEST_P(Stamps, PowerCutInASealingLocksNobodyOut) {
+  RunSweep(
+      {.rig = kSmall,
+       .fault = {.kind = Kind::kPowerCut, .operations = Operations::kChanges, .path = "stamp."},
+       .before = [](CrashRig& rig) { return BootOutside(rig, 2); },
+       .during = [](CrashRig& rig) { return rig.engine().Compact(); }});
+}
+
+// Known issue: An upgrade after a downgrade to an earlier patch release can cut an outside store
+TEST(Stamp, ACopyThatIsWrittenOverADowngradedDirectoryIsRefused) {
+  CrashRig::Run({.history = kSmall.history, .damages_files = true}, [](CrashRig& rig) {
+    ASSERT_OK(BootOutside(rig, 2));
+    rig.Stop();
+    ASSERT_OK(Downgrade(rig, 3));
+    DiskImage copy = rig.Image("/");
+    std::erase_if(copy, [](const auto& file) {
+      const std::string& path = file.first;
+      return path.starts_with("/a/") && !path.ends_with("owner") && !path.ends_with("claim");
+    });
+    // Release 0.3.1 would commit these, and leave each claim as it was.
+    ASSERT_OK(rig.Recover());
+    ASSERT_OK(rig.CommitBlocks(2));
+    rig.Stop();
+    ASSERT_OK(RemoveStamps(rig));
+    for (const auto& [path, bytes] : copy) ASSERT_OK(WriteRawFile(rig.files(), path, bytes));
+    const Status opened = rig.Open();
+    ASSERT_TRUE(opened.ok() || opened.code() == Code::kLocked);
+    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(opened.ok()) << "the store is cut", "the store is cut");
+  });
+}
+
 TEST(Stamp, AFullVolumeServesReadsAndCommitsNothing) {
   for (const bool has_stamp : {false, true}) {
     CrashRig::Run(kSmall, [&](CrashRig& rig) {

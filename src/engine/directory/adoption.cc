@@ -34,12 +34,16 @@ Result<StampFiles> ReadToOverwrite(Disk& disk, const std::string& folder) {
 }
 
 std::string DescribeRisk(const Folder& folder, const std::optional<Stamp>& stamp,
-                         const CommitPoint& kept) {
+                         const CommitPoint& kept, bool was_sealed_since) {
   std::string risk = "any later version in it";
   if (!folder.is_store()) {
     risk = "the history in it, when retention or a command says so";
   } else if (!kept) {
     risk = "every version in it";
+  } else if (was_sealed_since) {
+    risk =
+        "any later version in it, and lose every earlier one that the other has sealed or pruned "
+        "since";
   } else if (stamp && stamp->progress && stamp->progress->version > *kept) {
     risk =
         fmt::format("versions {} to {} in it", Number(*kept) + 1, Number(stamp->progress->version));
@@ -73,7 +77,9 @@ Result<std::size_t> AdoptFolders(const std::string& directory,
     TF_ASSIGN(Stamp stamp, StampFor(disk, folder, found ? &*found : nullptr));
     if (files.stamp()) stamp.mounted = files.stamp()->mounted;
     if (!risks.empty()) risks += '\n';
-    risks += DescribeRisk(folder, files.stamp(), found ? found->commit_point() : std::nullopt);
+    TF_ASSIGN(const bool is_behind, WasSealedSince(disk, directory, files.stamp(), found));
+    risks += DescribeRisk(folder, files.stamp(), found ? found->commit_point() : std::nullopt,
+                          is_behind);
     writes.emplace_back(std::move(files), std::move(stamp));
   }
   if (!writes.empty()) TF_TRY(confirm(risks));

@@ -6,6 +6,7 @@
 #include <filesystem>
 
 #include "base/check.h"
+#include "base/text.h"
 #include "disk/files.h"
 #include "engine/directory/folders.h"
 #include "log/log.h"
@@ -73,12 +74,21 @@ Result<bool> IsInOthersUse(Disk& disk, const Folder& folder, const std::optional
   return LeadsTo(disk, StoreFolderOf(places, folder.store), folder.facts.id);
 }
 
+std::uint64_t LayoutDigest(const OverallMarker& marker) {
+  std::string layout = ToHex(marker.catalog);
+  PutFixed64(layout, Number(marker.floor));
+  for (const Horizon& horizon : marker.horizons) PutFixed64(layout, Number(horizon.version));
+  return Checksum(layout);
+}
+
 Result<bool> CutsNothingCommitted(Disk& disk, const Folder& folder,
                                   const std::optional<Stamp>& stamp,
                                   const std::optional<OverallMarker>& found) {
   const Stamp::Kind kind = stamp ? stamp->kind : Stamp::Kind::kUnknown;
   const std::optional<Progress> marked = folder.ProgressIn(found ? &*found : nullptr);
   if (kind == Stamp::Kind::kReleased) return true;
+  TF_ASSIGN(const bool is_behind, WasSealedSince(disk, folder.directory, stamp, found));
+  if (is_behind) return false;
   if (kind == Stamp::Kind::kCommitted && stamp->progress == marked) return true;
   if (!marked || (stamp && stamp->progress && stamp->progress->version > marked->version)) {
     return false;
@@ -194,14 +204,37 @@ Result<std::vector<Folder>> ListPlacedArchiveFolders(const EngineOptions& option
   return folders;
 }
 
+Result<Stamp::Layout> LayoutOf(Disk& disk, const std::string& directory,
+                               const OverallMarker* marker, const Stamp::Layout& last) {
+  if (marker == nullptr || !marker->commit_point() ||
+      (marker->catalog == Hash{} && marker->floor == Version{0}))
+    return Stamp::Layout{};
+  const std::uint64_t digest = LayoutDigest(*marker);
+  if (last.digest == digest) return last;
+  TF_ASSIGN(const MarkerFiles files, MarkerFiles::Read(disk, directory));
+  // The marker's other copy has the number before.
+  return Stamp::Layout{digest, std::max<std::uint64_t>(files.sequence(), 1) - 1};
+}
+
+Result<bool> WasSealedSince(Disk& disk, const std::string& directory,
+                            const std::optional<Stamp>& stamp,
+                            const std::optional<OverallMarker>& found) {
+  if (!stamp || stamp->layout.since == 0 || !found || stamp->layout.digest == LayoutDigest(*found))
+    return false;
+  TF_ASSIGN(const MarkerFiles files, MarkerFiles::Read(disk, directory));
+  return files.sequence() < stamp->layout.since;
+}
+
 Result<Stamp> StampFor(Disk& disk, const Folder& folder, const OverallMarker* marker) {
   // A relative path would name another directory to a reader that works somewhere else.
   TF_ASSIGN(const PathFacts own, disk.Stat(folder.directory));
   std::error_code failed;
   const std::string full = std::filesystem::absolute(folder.directory, failed);
+  TF_ASSIGN(const Stamp::Layout layout, LayoutOf(disk, folder.directory, marker));
   return Stamp{.directory = !failed && LeadsTo(disk, full, own.id) ? full : folder.directory,
                .progress = folder.ProgressIn(marker),
-               .mounted = folder.facts.is_mount_point};
+               .mounted = folder.facts.is_mount_point,
+               .layout = layout};
 }
 
 Result<bool> MayWrite(Disk& disk, const Folder& folder, const std::optional<Stamp>& stamp,

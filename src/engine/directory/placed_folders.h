@@ -16,6 +16,8 @@
 //     whose last frame the store has
 //   is released                      a discard has begun
 //
+// The marker must also know of the last sealing or pruning that the stamp does.
+//
 // A folder with no stamp must end exactly at the marker. All else is kLocked, until the operator
 // has the directory adopt the folder (adoption.cc). An archive's own marker lies beside its stores,
 // so of a placed archive only the path is compared.
@@ -61,6 +63,13 @@ Result<std::vector<Folder>> ListPlacedArchiveFolders(const EngineOptions& option
 
 // The stamp that the folder's directory gives it, at this marker.
 Result<Stamp> StampFor(Disk& disk, const Folder& folder, const OverallMarker* marker);
+// Of the directory's durable marker. It does no I/O if `last` still holds.
+Result<Stamp::Layout> LayoutOf(Disk& disk, const std::string& directory,
+                               const OverallMarker* marker, const Stamp::Layout& last = {});
+// Whether the stamp tells of sealing or pruning that came after the directory's marker.
+Result<bool> WasSealedSince(Disk& disk, const std::string& directory,
+                            const std::optional<Stamp>& stamp,
+                            const std::optional<OverallMarker>& found);
 // The rule above, for one folder.
 Result<bool> MayWrite(Disk& disk, const Folder& folder, const std::optional<Stamp>& stamp,
                       const std::optional<OverallMarker>& found);

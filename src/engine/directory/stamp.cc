@@ -51,6 +51,12 @@ std::string Encode(const Copy& copy) {
   std::string bytes;
   PutFixed64(bytes, Checksum(body));
   PutBytes(bytes, body);
+  // Release 0.4.0 takes this for padding, and writes zeros over it.
+  std::string layout;
+  PutFixed64(layout, copy.stamp.layout.digest);
+  PutFixed64(layout, copy.stamp.layout.since);
+  PutFixed64(bytes, Checksum(layout, Checksum(body)));
+  bytes += layout;
   bytes.resize(RoundUp(bytes.size(), kPageBytes));
   return bytes;
 }
@@ -74,6 +80,13 @@ Result<Copy> ReadCopy(Disk& disk, const std::string& path) {
                       .progress = ReadProgress(reader),
                       .mounted = reader.ReadBool()}};
   TF_TRY(reader.Finish("a folder's stamp"));
+  const std::uint64_t layout_checksum = file.ReadFixed64();
+  if (layout_checksum == 0) return copy;
+  Reader layout(file.ReadRaw(2 * sizeof(std::uint64_t)));
+  if (layout_checksum != Checksum(layout.rest(), checksum)) {
+    return Error(Code::kCorrupt, "{} fails its checksum", path);
+  }
+  copy.stamp.layout = {layout.ReadFixed64(), layout.ReadFixed64()};
   return copy;
 }
 

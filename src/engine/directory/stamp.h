@@ -34,6 +34,16 @@ struct Stamp {
   std::optional<Progress> progress;  // The store's, if the directory has a commit point.
   bool mounted = false;              // The stamp is on a volume, and not under its mount point.
 
+  // Sealing and pruning delete files at an unchanged progress. `digest` stands for the marker's
+  // catalog, floor and horizons, which it has had in both copies since that sequence number.
+  struct Layout {
+    std::uint64_t digest = 0;
+    std::uint64_t since = 0;  // Zero if it is not known.
+
+    friend bool operator==(const Layout&, const Layout&) = default;
+  };
+  Layout layout;
+
   friend bool operator==(const Stamp&, const Stamp&) = default;
 };
 

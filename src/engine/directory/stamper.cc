@@ -91,11 +91,16 @@ Status Stamper::WithdrawLowerStamps(const OverallMarker& marker) {
 Status Stamper::WriteAll(Stamp::Kind kind, const OverallMarker* marker) {
   raised_ = false;
   if (held_.empty()) return {};
+  TF_ASSIGN(layout_, LayoutOf(site_->disk, site_->options.directory, marker, layout_));
   std::vector<Status> outcomes(held_.size());
   TF_TRY(site_->writers->TryEach(held_.size(), [&](std::size_t index) {
     Held& held = held_[index];
     held.stamp.kind = kind;
     held.stamp.progress = held.folder.ProgressIn(marker);
+    // A restart alone changes no stamp.
+    const Stamp::Layout found = held.files.stamp().value_or(Stamp{}).layout;
+    const bool still_holds = found.digest == layout_.digest && found.since <= layout_.since;
+    held.stamp.layout = still_holds ? found : layout_;
     outcomes[index] = Write(held).During("stamping " + held.folder.store);
     return outcomes[index].code() == Code::kDiskFull ? Status() : outcomes[index];
   }));

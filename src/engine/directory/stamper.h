@@ -53,6 +53,7 @@ class Stamper {
   const Site* site_;
   std::vector<Held> held_;
   std::vector<Folder> inner_;  // Those that may have been moved in with a stamp.
+  Stamp::Layout layout_;
   bool raised_ = false;
 };
 
