@@ -247,7 +247,7 @@ Time Sequencer::Drive(Time now) {
   const std::size_t relays = std::min(roster_.relays(), Fed().size());
   yielder_.DriveOrdering(relays > 0 ? Fed().first(relays) : Fed(),
                          kTimePerByte * (oldest != nullptr ? BlockBytes(*oldest->block) : 0),
-                         inherited_.empty() ? Duration{} : retriever_.OverdueFor(now), now);
+                         inherited_.empty() ? StuckFor(now) : retriever_.OverdueFor(now), now);
   if (now >= review_at_) Review(now);
 
   OrdererStatus& status = context_.status;
@@ -258,6 +258,14 @@ Time Sequencer::Drive(Time now) {
 
   const bool waits_to_cut = inherited_.empty() && !intake_.empty() && WindowHasRoom(now);
   return std::min({heartbeat_at_, review_at_, waits_to_cut ? NextCut() : Time::max()});
+}
+
+Duration Sequencer::StuckFor(Time now) {
+  const Slot* const next = SlotAt(Next(certified()));
+  if (next == nullptr || next->voted_at.size() >= context_.genesis.quorum()) return {};
+  const Duration waited = now - std::max(next->ordered_at, progressed_at_) -
+                          Duration(kTimePerByte * BlockBytes(*next->block));
+  return waited > kLongestCrawl * context_.timing.takeover ? waited : Duration{};
 }
 
 Sequencer::Slot* Sequencer::SlotAt(Version version) {

@@ -90,6 +90,8 @@ class Sequencer {
   Version certified() const {
     return certificate_ ? certificate_->header.version : inherited_version_;
   }
+  // How long a quorum has not voted on the next block, once that is too long for a slow one.
+  Duration StuckFor(Time now);
   bool WindowHasRoom(Time now);
 
   bool EndIfClosed(NodeId validator, Term its_term);

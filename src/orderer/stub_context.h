@@ -62,7 +62,8 @@ struct StubContext {
   Runtime& runtime;
   Messenger messenger;
   WorkerPool workers;
-  HandoverExchange handovers{view->chain(), timing, runtime, messenger};
+  HandoverExchange handovers{view->chain(), timing, runtime, messenger,
+                             options.epochs.opening_mark};
   Seats seats;
   Pacer pacer{timing};               // What it knows of the links outlasts a term.
   Time had_spares_at = Time::min();  // When it last had well over a quorum that could vote.

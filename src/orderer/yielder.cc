@@ -51,7 +51,7 @@ void Yielder::DriveOrdering(std::span<const NodeId> fed, Duration allowance, Dur
   if (is_due && !gives_way()) {
     missed_bar_ = bar;
     context_.Log(Severity::kWarning, "asks a standby to take over: {}",
-                 overdue_for > bar ? "a block that it must order again is slow to come"
+                 overdue_for > bar ? "a block is slow to come, or to reach a quorum"
                                    : fmt::format("it needs {} ms to reach a quorum",
                                                  RoundTrip(now) / milliseconds(1)));
   }

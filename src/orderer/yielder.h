@@ -14,7 +14,8 @@
 // passes blocks.
 //
 // No probe shows a thin way in, since its echo passes blocks. So the time for which an inherited
-// block has been overdue counts like a probe's.
+// block has been overdue counts like a probe's. So does a long wait for any block's certificate,
+// since a route may pass small packets and no others.
 
 #include <cstdint>
 #include <map>
@@ -36,7 +37,8 @@ class Yielder {
   void OnPace(NodeId from, const wire::Pace& pace, Time now);
 
   // `fed` are the validators that the stub sends blocks to, and `allowance` is the time that one
-  // block may take on a good link. `overdue_for` is zero unless it still lacks an inherited block.
+  // block may take on a good link. `overdue_for` is zero unless it still lacks an inherited block,
+  // or has long had no certificate for one that it sent.
   void DriveOrdering(std::span<const NodeId> fed, Duration allowance, Duration overdue_for,
                      Time now);
   void DriveStandingBy(Time now);

@@ -60,7 +60,8 @@ class Context {
   std::shared_ptr<const EpochView> view;
   Genesis genesis;      // The view's. `options` has that of epoch 0.
   Messenger messenger;  // See there for other threads.
-  HandoverExchange handovers{view->chain(), timing, runtime, messenger};
+  HandoverExchange handovers{view->chain(), timing, runtime, messenger,
+                             options.epochs.opening_mark};
 
   Epoch epoch() const { return view->epoch(); }
   NodeId self() const { return view->self(); }

@@ -102,6 +102,7 @@ Time Protocol::Drive() {
   seat_probe_.Drive(now, relay_.LiveStub(now).has_value());
   const Time fetch_at = fetcher_->Drive(now);
   census_.Drive(now);
+  if (!lifecycle_.halt() && committer_.attached()) dead_end_watch_.Drive(now);
   storage_.SetLate(CommitsAreLate(now));
   storage_.SetUrgent(context_.is_validator() && relay_.LiveStub(now) &&
                      relay_.news()->quorum_is_bare);

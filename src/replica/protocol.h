@@ -9,6 +9,7 @@
 #include "replica/clients/submitter.h"
 #include "replica/commit/ancestor_check.h"
 #include "replica/commit/committer.h"
+#include "replica/commit/dead_end_watch.h"
 #include "replica/commit/fetcher.h"
 #include "replica/commit/relay.h"
 #include "replica/commit/stall_watch.h"
@@ -76,6 +77,7 @@ class Protocol {
   Census census_;
   Lifecycle lifecycle_;
   StallWatch stall_watch_;
+  DeadEndWatch dead_end_watch_{context_, census_, committer_};
   Submitter submitter_;
   FreshReads reads_;
   Lifecycle::Standing standing_;

@@ -119,6 +119,22 @@ TEST_P(Handover, TwoThinStubsDoNotTradeTheTermBackAndForth) {
   });
 }
 
+TEST_P(Handover, AStubWhoseBlocksAreAllLostGivesWayEvenToOneThatWasThin) {
+  Run([](Scenario& s, Duration /*usual*/) {
+    SetUplinks(s, {{kStub, kThin}});
+    RunLoad(s, seconds(6));
+    SetUplinks(s, {});
+    RunLoad(s, seconds(10));
+    ASSERT_TRUE(s.StubStatusOf(kStandby).ordering);
+    s.network().SetFilter([](NodeId from, NodeId, const wire::Message* message) {
+      const auto* const bulletin = std::get_if<wire::Bulletin>(message);
+      const bool is_large = Is<wire::Supply>(message) || (bulletin != nullptr && bulletin->block);
+      return from != kStandby || !is_large;
+    });
+    EXPECT_LT(TimeToPay(s), seconds(20));
+  });
+}
+
 // Returns the time that a numbered block of 500 KB takes to be acknowledged.
 Duration TimeLargeBlock(Scenario& s) {
   Submission block;

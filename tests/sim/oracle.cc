@@ -119,6 +119,7 @@ void Oracle::GiveUpAbove(Version version, const std::set<NodeId>& holders) {
   orders_.clear();
   unwatched_ = holders;
   for (const NodeId holder : holders) {
+    if (Number(holder) >= validators_.size()) continue;
     Validator& known = validators_.at(Number(holder));
     known.excused = true;
     // Its reports are not seen, so it is taken to hold whatever is acknowledged.

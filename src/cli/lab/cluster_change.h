@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "cli/operator/departure.h"
 #include "cli/operator/member_change.h"
 
 namespace tallyfold {
@@ -21,6 +22,7 @@ class ClusterChange {
   // The new keys wait in the member's directory, where a change that was cut short finds them.
   static Result<ClusterChange> OfKey(const Path& directory, const std::string& name);
 
+  Status CheckHistoryStays() const { return tallyfold::CheckHistoryStays(target_, proposal_); }
   Status Submit(Duration timeout) const;
   // Gives the member its new keys, once the change holds and the member has stopped.
   Status Rekey() const;

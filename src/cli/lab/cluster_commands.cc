@@ -49,6 +49,7 @@ struct ClusterArguments {
   Duration timeout = 10min;
   bool allow_faults = false;
   bool no_wait = false;
+  bool last_copy = false;
   bool json = false;
 };
 
@@ -383,6 +384,15 @@ Status Add(const ClusterArguments& arguments) {
   return AwaitValidating(cluster.directory, name, arguments.timeout);
 }
 
+// A newcomer may still be copying the older history.
+Status AwaitOtherHolders(const ClusterChange& change) {
+  const Clock::time_point deadline = Clock::now() + 60s;
+  for (;; std::this_thread::sleep_for(200ms)) {
+    Status status = change.CheckHistoryStays();
+    if (status.ok() || Clock::now() > deadline) return status;
+  }
+}
+
 Status Remove(const ClusterArguments& arguments) {
   TF_ASSIGN(const Cluster cluster, Cluster::Open(arguments.directory));
   TF_ASSIGN(const Member* member, cluster.FindLocal(arguments.name));
@@ -390,6 +400,7 @@ Status Remove(const ClusterArguments& arguments) {
   if (member->role == Role::kValidator) {
     TF_ASSIGN(const ClusterChange change,
               ClusterChange::OfMembers(cluster.directory, {}, {arguments.name}));
+    if (!arguments.last_copy) TF_TRY(AwaitOtherHolders(change));
     TF_TRY(SubmitOnceHeard(cluster.directory, change, arguments.timeout));
   }
   TF_TRY(cluster.Stop({member}));
@@ -530,6 +541,8 @@ void AddClusterCommands(Command program) {
   Command add = declare("add", "Add a member to the running cluster, and print its name", Add);
   add.Add("--role", arguments->role, "What it is").OneOf({"validator", "follower"}).Required();
   Command remove = declare("remove", "Take a node out of the running cluster, and stop it", Remove);
+  remove.AddFlag("--last-copy", arguments->last_copy,
+                 "Give up history that only this validator holds");
   Command rotate =
       declare("rotate", "Give a validator new keys, or a follower a new TLS key", Rotate);
   for (Command* command : {&remove, &rotate}) {

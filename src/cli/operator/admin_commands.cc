@@ -19,6 +19,8 @@
 #include "node/host/fault_seams.h"
 #include "replica/lifecycle/second_halt_record.h"
 #include "replica/side_files.h"
+#include "rpc/cards/courier.h"
+#include "rpc/messages.h"
 #include "rpc/services/node_status.h"
 #include "tallyfold/directory.h"
 #include "tallyfold/v1/admin.grpc.pb.h"
@@ -215,11 +217,19 @@ std::string ToText(const v1::Header& header) {
       ToHex(header.accumulator_root()));
 }
 
+// A vote gives a place in the list of the certificate's own epoch.
 std::vector<std::string> Signers(const Network& network, const v1::Certificate& certificate) {
+  CardBook& book = *network.cards;
+  const Result<Header> header = FromMessage(certificate.header());
+  const auto knows_epoch = [&] { return book.chain().NamedBy(*header) != nullptr; };
+  if (header.ok() && !knows_epoch()) SeekNews(book, knows_epoch);
+  const MemberChain chain = book.chain();
+  const ValidatorSet* const set = header.ok() ? chain.NamedBy(*header) : nullptr;
   std::vector<std::string> names;
   for (const v1::Certificate::Vote& vote : certificate.votes()) {
-    if (vote.validator() >= network.members.size()) continue;
-    names.push_back(network.members[vote.validator()].endpoint.name);
+    const bool is_known = set != nullptr && vote.validator() < set->validators.size();
+    names.push_back(is_known ? network.NameOf(set->validators[vote.validator()])
+                             : fmt::format("validator {}", vote.validator()));
   }
   return names;
 }

@@ -8,6 +8,7 @@
 #include "base/text.h"
 #include "cli/common/rules_options.h"
 #include "cli/common/target_options.h"
+#include "cli/operator/departure.h"
 #include "cli/operator/member_change.h"
 #include "cli/program.h"
 #include "node/host/console.h"
@@ -25,6 +26,7 @@ struct MembersArguments {
   std::string keys;
   bool json = false;
   bool yes = false;
+  bool last_copy = false;
 };
 
 void PrintMembers(const Network& network, bool json) {
@@ -90,6 +92,7 @@ Status Propose(const MembersArguments& arguments) {
     return Error(Code::kInvalid, "give --add, --remove, --rules or --registrar");
   }
   TF_TRY(proposal.ToNextChange(network).status());
+  if (!arguments.last_copy) TF_TRY(CheckHistoryStays(target, proposal));
   TF_TRY(WriteNewFile(arguments.file, proposal.Format()));
   PrintLine(proposal.Describe(network));
   return {};
@@ -117,6 +120,7 @@ Status Sign(const MembersArguments& arguments) {
 Status SubmitFiles(const MembersArguments& arguments) {
   TF_ASSIGN(const Proposal proposal, Proposal::Load(arguments.files));
   TF_ASSIGN(const Target target, ResolveNewest(arguments.target));
+  if (!arguments.last_copy) TF_TRY(CheckHistoryStays(target, proposal));
   TF_ASSIGN(const Version version, SubmitProposal(target, proposal, arguments.target.timeout));
   if (arguments.json) {
     PrintJson({{"epoch", Number(proposal.epoch)}, {"version", Number(version)}});
@@ -164,6 +168,10 @@ void AddMembersCommands(Command program) {
   Command submit = declare("submit", "Make a signed proposal take effect", SubmitFiles);
   submit.Add("proposal", arguments->files, "The signed copies").Named("FILE").Required();
   submit.AddFlag("--json", arguments->json, "Print JSON");
+  for (Command* command : {&propose, &submit}) {
+    command->AddFlag("--last-copy", arguments->last_copy,
+                     "Give up history that only a leaver holds");
+  }
 
   declare("rekey", "Give a stopped validator the keys that replaced its own", TakeNewKeys)
       .Add("--keys", arguments->keys, "Where `keygen` put them")

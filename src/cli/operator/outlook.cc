@@ -25,17 +25,6 @@ TlsIdentity SurveyorOf(const Target& target) {
   return own.ok() ? *std::move(own) : target.client.identity;
 }
 
-Holding HoldingOf(const v1::NodeStatus& status) {
-  Holding holding{.custody = static_cast<Custody>(status.history().custody())};
-  if (status.history().has_held()) {
-    const v1::VersionRange& held = status.history().held();
-    holding.versions = {Version{held.first()}, Version{held.last()}};
-  }
-  for (const v1::VersionRange& held : status.history().older())
-    holding.older.push_back({Version{held.first()}, Version{held.last()}});
-  return holding;
-}
-
 Result<Header> HeaderOf(const Member& member, Version version, const TlsIdentity& asker) {
   Client client({.nodes = {member.endpoint},
                  .identity = asker,
@@ -67,6 +56,17 @@ ReadBackProgress::Stage ReadBackOn(const Member& member, const TlsIdentity& aske
 }
 
 }  // namespace
+
+Holding HoldingOf(const v1::NodeStatus& status) {
+  Holding holding{.custody = static_cast<Custody>(status.history().custody())};
+  if (status.history().has_held()) {
+    const v1::VersionRange& held = status.history().held();
+    holding.versions = {Version{held.first()}, Version{held.last()}};
+  }
+  for (const v1::VersionRange& held : status.history().older())
+    holding.older.push_back({Version{held.first()}, Version{held.last()}});
+  return holding;
+}
 
 std::vector<Sighting> SurveyNetwork(const Target& target) {
   const TlsIdentity surveyor = SurveyorOf(target);

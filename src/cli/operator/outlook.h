@@ -13,6 +13,9 @@
 
 namespace tallyfold {
 
+// It has no versions if the member did not answer.
+Holding HoldingOf(const v1::NodeStatus& status);
+
 // Looks at every member of the target's network. The result points into it.
 std::vector<Sighting> SurveyNetwork(const Target& target);
 

@@ -7,7 +7,9 @@
 #include <set>
 
 #include "base/check.h"
+#include "base/coding.h"
 #include "base/text.h"
+#include "disk/files.h"
 #include "node/config/card_files.h"
 #include "node/config/toml_file.h"
 #include "node/host/process.h"
@@ -125,6 +127,15 @@ Result<NodeId> Network::Find(std::string_view name) const {
                members.front().endpoint.name);
 }
 
+std::string Network::NameOf(const PublicKey& key) const {
+  for (const std::vector<Member>* const known : {&members, &entries}) {
+    const auto member = std::ranges::find(*known, std::optional(key), &Member::key);
+    if (member != known->end()) return member->endpoint.name;
+  }
+  const std::string name = cards->Find(key).name;
+  return name.empty() ? "key." + ToHex(key.view().substr(0, 8)) : name;
+}
+
 void Network::Learn(const News& news) {
   cards->Learn(news);
   members = cards->Members();
@@ -137,6 +148,23 @@ std::size_t Network::Count(Role role) const {
 
 BlockLimit Network::block_limit() const {
   return BlockLimit(least_memory_bytes.value_or(BlockLimit::kUsualMemoryBytes));
+}
+
+std::uint64_t Network::OpeningMark() const {
+  std::string facts;
+  if (opening_file) PutHash(facts, opening_file->hash());
+  if (opening.generated_accounts > 0)
+    facts += fmt::format("accounts {} {},", opening.generated_accounts, opening.generated_balance);
+  if (opening.generated_records > 0)
+    facts +=
+        fmt::format("records {} {},", opening.generated_records, opening.generated_record_bytes);
+  for (const auto& [name, balance] : opening.accounts)
+    PutBytes(facts, fmt::format("a{} {}", balance, name));
+  for (const auto& [name, sequence] : opening.clients)
+    PutBytes(facts, fmt::format("c{} {}", sequence, name));
+  for (const auto& [name, value] : opening.records)
+    PutBytes(facts, fmt::format("r{} {}", Checksum(value), name));
+  return Checksum(facts) | 1;
 }
 
 Result<Genesis> Network::ToGenesis() const {
@@ -182,7 +210,8 @@ Result<Network> LoadNetwork(const Path& genesis, const Path& followers) {
     reader.ReadAll(followers_file, Role::kFollower);
     TF_TRY(followers_file.Finish());
   }
-  network.cards = std::make_shared<CardBook>(checked->Founders(), network.entries);
+  network.cards =
+      std::make_shared<CardBook>(checked->Founders(), network.entries, network.OpeningMark());
   TF_ASSIGN(const News given, LoadNews(genesis.parent_path() / kCardsFile));
   network.Learn(given);
   return network;

@@ -20,6 +20,8 @@ class OpeningFile {
   // From `file` and `file_sha256`. Nothing if the table has neither.
   static std::optional<OpeningFile> NamedIn(TomlTable& table, const Rules& rules);
 
+  const Hash& hash() const { return hash_; }
+
   // By default it is sorted in the temporary directory, and in little memory.
   void SortIn(Path directory, std::uint64_t memory_bytes);
 

@@ -149,7 +149,7 @@ std::vector<NodeId> CardGossip::ChooseBetweenRounds(const std::vector<Member>& m
 
 std::vector<NodeId> CardGossip::ChooseForRound(const std::vector<Member>& members,
                                                const std::vector<PeerTraffic>& traffic) {
-  std::vector<NodeId> reached, unlinked, untold;
+  std::vector<NodeId> reached, unlinked, untold, followers;
   const std::lock_guard lock(mutex_);
   for (const NodeId other : Others(members)) {
     const std::uint32_t index = Number(other);
@@ -157,6 +157,8 @@ std::vector<NodeId> CardGossip::ChooseForRound(const std::vector<Member>& member
     // A follower need not be reachable.
     if (has_failed || members[index].role != Role::kFollower) {
       (has_failed ? unlinked : reached).push_back(other);
+    } else {
+      followers.push_back(other);
     }
     if (untold_.contains(other)) untold.push_back(other);
   }
@@ -174,6 +176,8 @@ std::vector<NodeId> CardGossip::ChooseForRound(const std::vector<Member>& member
   if (!unlinked.empty() || lacks_a_card || rounds_ % kRoundsBetweenIdleQuestions == 0) {
     choose(reached, rounds_ == 0 ? kAskedAtStart : 1);
   }
+  // A follower may be the only one whose address has stayed the same.
+  if (!unlinked.empty()) choose(followers, 1);
   ++rounds_;
   return {chosen.begin(), chosen.end()};
 }

@@ -13,6 +13,7 @@
 #include "base/text.h"
 #include "disk/batch_reader.h"
 #include "engine/cold/cold_volume.h"
+#include "node/config/ledger_note.h"
 #include "node/config/member_setup.h"
 #include "node/config/pin_place.h"
 #include "node/config/storage_checks.h"
@@ -95,6 +96,9 @@ class MemberProcess {
       runtime_.Log(Severity::kError,
                    dates.During("members and clients will refuse this one").message());
     }
+    TF_TRY(CheckLedgerNote(setup_.config, setup_.network));
+    if (const Status noted = WriteLedgerNote(setup_.config, setup_.network); !noted.ok())
+      runtime_.Log(Severity::kWarning, noted.message());
     TF_ASSIGN(Genesis genesis, setup_.network.ToGenesis());
     TF_ASSIGN(const BlockLimit limit, BlockLimitOf(setup_));
     if (limit.least_memory_bytes() < genesis.block_limit.least_memory_bytes()) {
@@ -264,11 +268,14 @@ class MemberProcess {
   }
 
   EpochHost Epochs() {
-    return {.known = setup_.network.cards->chain(), .link = [this](const MemberChain& chain) {
-              std::vector<NodeId> numbers = members_.Enter(chain);
-              gossip_.Wake();
-              return numbers;
-            }};
+    return {.known = setup_.network.cards->chain(),
+            .link =
+                [this](const MemberChain& chain) {
+                  std::vector<NodeId> numbers = members_.Enter(chain);
+                  gossip_.Wake();
+                  return numbers;
+                },
+            .opening_mark = setup_.network.OpeningMark()};
   }
 
   // A stub that stands by is doing its job.

@@ -85,7 +85,23 @@ void Committer::Enter() {
 
 bool Committer::IsVoid(const Proof& proof) const {
   return fence().Voids(proof.header.version, proof.certificate->term) ||
-         context_.view->IsRetired(proof.certificate->header);
+         context_.view->IsRetired(proof.certificate->header) ||
+         (std::ranges::count(disowned_, proof.certificate->header) > 0 &&
+          chain_.Find(wire::IdOf(proof.certificate->header)) == nullptr);
+}
+
+void Committer::DisownNewest() {
+  ++disownings_;
+  if (reported_.certified >= certified()) reported_ = {};
+  const Version kept = std::max(chain_.tip().version, reported_.certified);
+  disowned_.push_back(newest_->header);
+  newest_.reset();
+  for (auto& [version, proof] : std::exchange(proofs_, {})) {
+    const Header& header = proof.certificate->header;
+    if (header.version > kept) disowned_.push_back(header);
+    AddProof(std::move(proof));
+  }
+  Adopt(committed_);
 }
 
 void Committer::Attach(Engine& engine) {
@@ -158,6 +174,9 @@ bool Committer::AddCommitted(const Committed& committed) {
   }
   Confirmation confirmation = *DecodeConfirmation(committed.certificate);
   const auto certificate = std::make_shared<Certificate>(std::move(confirmation.certificate));
+  if (certificate->header.version >= reported_.certified)
+    reported_ = {committed.header.version, certificate->header.version};
+  std::erase(disowned_, certificate->header);
   AddProof({committed.header, certificate, std::move(confirmation.path), true});
   AddProof({certificate->header, certificate, {}, true});
   return true;

@@ -114,6 +114,17 @@ class Committer {
   bool outdated() const { return outdated_; }  // The pipeline holds blocks that were replaced.
   bool has_synced() const { return synced_ > chain_.base().version; }
 
+  // Of the commit points that members have proved to it, the one with the latest certificate.
+  struct Reported {
+    Version committed{};
+    Version certified{};
+  };
+  Reported reported() const { return reported_; }
+  // Gives up the certificates beyond its blocks, but not that one if a later one is known. Each is
+  // ignored until its block comes, or a member shows it as that of its own commit point.
+  void DisownNewest();
+  std::uint64_t disownings() const { return disownings_; }
+
  private:
   struct Report {
     Term term{};
@@ -157,6 +168,9 @@ class Committer {
   Order order_;
   std::map<NodeId, Report> reports_;  // From each validator's last answer.
   std::optional<BlockId> missing_;
+  std::vector<Header> disowned_;
+  std::uint64_t disownings_ = 0;
+  Reported reported_;
   LatencyHistogram latency_;
 
   std::shared_ptr<Pipeline> pipeline_;

@@ -162,11 +162,14 @@ Facts Lifecycle::Gather() const {
 }
 
 // Once too many have closed for any quorum to be heard, the change is all that is left to reach.
+// So it is if a permit names it, since the quorum that is left may need a closer, who answers
+// nobody.
 CommitPoint Lifecycle::Target() const {
   if (!startup_) return std::nullopt;
   const std::size_t spare = context_.genesis.validators.size() - context_.genesis.quorum();
   for (const Handover& change : context_.handovers.closings()) {
-    if (!startup_->target() && change.closings.size() > spare &&
+    const bool is_permitted = voter_.permit() && voter_.permit()->version == change.version();
+    if (!startup_->target() && (is_permitted || change.closings.size() > spare) &&
         voter_.MayClose(change.certificate))
       return change.version();
   }

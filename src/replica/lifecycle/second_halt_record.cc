@@ -3,14 +3,28 @@
 #include <utility>
 
 #include "disk/files.h"
+#include "tallyfold/directory.h"
 
 namespace tallyfold::replica {
+namespace {
+
+// A disk's own faults end with it, as their record would have if that disk had taken it.
+bool IsOfReplacedDisk(Disk& disk, const std::string& directory,
+                      const std::optional<HaltRecord>& halt) {
+  if (!halt || halt->reason != HaltReason::kRecurringFault) return false;
+  const Result<std::optional<Identity>> identity = ReadIdentity(directory, disk);
+  return identity.ok() && !*identity;
+}
+
+}  // namespace
 
 Result<std::optional<HaltRecord>> ReadEitherHaltRecord(Disk& disk, const std::string& directory,
                                                        const std::string& second) {
   TF_ASSIGN(std::optional<HaltRecord> first, ReadHaltRecord(disk, directory));
   if (first || second.empty()) return first;
-  return ReadHaltRecord(disk, second);
+  TF_ASSIGN(std::optional<HaltRecord> halt, ReadHaltRecord(disk, second));
+  if (IsOfReplacedDisk(disk, directory, halt)) halt.reset();
+  return halt;
 }
 
 // It looks first, since a read-only folder refuses even to remove what is not there.
@@ -25,7 +39,10 @@ SecondHaltRecord::SecondHaltRecord(Context& context, std::string directory)
 }
 
 Result<std::optional<HaltRecord>> SecondHaltRecord::Read() const {
-  return ReadHaltRecord(context_.disk, directory_);
+  TF_ASSIGN(std::optional<HaltRecord> halt, ReadHaltRecord(context_.disk, directory_));
+  if (!IsOfReplacedDisk(context_.disk, context_.options.engine.directory, halt)) return halt;
+  TF_TRY(ClearHaltRecord(context_.disk, directory_));
+  return std::nullopt;
 }
 
 void SecondHaltRecord::WriteSoon(HaltRecord halt) {

@@ -23,6 +23,7 @@ class SecondHaltRecord {
  public:
   SecondHaltRecord(Context& context, std::string directory);
 
+  // It removes the record of a faulty disk once the data directory is empty.
   Result<std::optional<HaltRecord>> Read() const;
   // These two return at once. The first does nothing if the record is there already.
   void WriteSoon(HaltRecord halt);

@@ -59,7 +59,11 @@ std::optional<NodeId> CommitTarget::CheckLower(Version own,
 }
 
 bool CommitTarget::DropIfVoid() {
-  if (!version_ || !committer_.fence().Voids(*version_, certified_in_)) return false;
+  // Healing again also ends the term of a stub that began from such a certificate.
+  const bool has_disowned =
+      std::exchange(disownings_, committer_.disownings()) != committer_.disownings();
+  if (!has_disowned && (!version_ || !committer_.fence().Voids(*version_, certified_in_)))
+    return false;
   version_.reset();
   return true;
 }

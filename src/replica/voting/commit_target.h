@@ -39,6 +39,7 @@ class CommitTarget {
   CommitPoint version_;
   Term certified_in_{};
   Term term_{};
+  std::uint64_t disownings_ = committer_.disownings();
 };
 
 }  // namespace tallyfold::replica

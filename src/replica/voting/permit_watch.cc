@@ -8,6 +8,11 @@ namespace {
 // What should become of a permit.
 std::optional<Permit> Revise(std::optional<Permit> permit, const PermitWatch::Standing& standing) {
   if (!permit || permit->epoch > standing.epoch) return permit;
+  if (standing.keeps_permit && Next(permit->epoch) == standing.epoch &&
+      permit->version == standing.floor && !permit->closes && !permit->goes_back) {
+    permit->epoch = standing.epoch;
+    permit->fence = {};
+  }
   if (permit->epoch < standing.epoch || permit->version < standing.floor) return std::nullopt;
   if (permit->closes || (permit->goes_back && permit->intended() != standing.settled))
     return permit;

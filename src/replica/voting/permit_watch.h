@@ -21,6 +21,8 @@ class PermitWatch {
     Fence settled;    // That of a permit that goes back, once it is durably agreed, or dropped.
     Epoch epoch{};
     Version floor{};
+    // The floor is the change that its permit led it to close on, and added no validator (M5).
+    bool keeps_permit = false;
   };
 
   explicit PermitWatch(Context& context);

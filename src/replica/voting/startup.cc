@@ -12,10 +12,14 @@ Startup::Startup(Context& context, Committer& committer, Voter& voter, Occasion 
     healer_.emplace(context, committer, voter, target_, occasion);
     return;
   }
+  BeginHearing();
+}
+
+void Startup::BeginHearing() {
   const wire::Ask ask = target_.NewAsk();
-  hearing_ = {ask,
-              {context.genesis, context.self(), ask, 2 * context.timing.retry,
-               context.timing.takeover / 4}};
+  const Timing& timing = context_.timing;
+  hearing_ = {ask, {context_.genesis, context_.self(), ask, 2 * timing.retry, timing.takeover / 4}};
+  disownings_ = committer_.disownings();
 }
 
 void Startup::OnAnswer(NodeId from, const wire::Answer& answer) {
@@ -30,6 +34,8 @@ void Startup::OnSupply(const wire::Supply& supply) {
 void Startup::Drive(Time now) {
   if (healer_) return healer_->Drive(now);
   if (target() && !target_.DropIfVoid()) return;
+  // The answers that it has would bring that certificate back.
+  if (disownings_ != committer_.disownings()) BeginHearing();
   auto& [ask, canvass] = *hearing_;
   canvass.RejectIf([this](NodeId /*from*/, const wire::Answer& answer) {
     return wire::IsGivenUp(answer, committer_.fence());

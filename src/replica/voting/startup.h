@@ -43,6 +43,8 @@ class Startup {
     Canvass<wire::Answer> canvass;
   };
 
+  void BeginHearing();
+
   Context& context_;
   const Committer& committer_;
   const Voter& voter_;
@@ -50,6 +52,7 @@ class Startup {
   // One of these two is set.
   std::optional<Healer> healer_;
   std::optional<Hearing> hearing_;
+  std::uint64_t disownings_ = 0;  // When the hearing began.
 };
 
 }  // namespace tallyfold::replica

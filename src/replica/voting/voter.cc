@@ -130,7 +130,7 @@ void Voter::Drive(bool may_vote, Version known) {
   permit_.Drive(context_.runtime.Now(),
                 {blank_on_disk_ || blank(), held(), known,
                  fences_.durable() && !fences_.goes_back() ? heeded_ : Fence{}, record_.epoch,
-                 has_entered() ? context_.view->floor() : Version{0}});
+                 has_entered() ? context_.view->floor() : Version{0}, KeepsPermit()});
   DriveClosing(context_.runtime.Now());
   DrivePin();
 

@@ -156,6 +156,7 @@ class Voter {
   bool PinsRival() const;
   bool SecureHandover(Time now);
   void EnterRecord();
+  bool KeepsPermit() const;
   void DriveClosing(Time now);
   std::optional<Handover> ChangeToClose() const;
 
@@ -222,6 +223,7 @@ class Voter {
       context_.epoch() == Epoch{0};  // Durably, of the epoch that the node is in.
   bool term_is_unused_ = false;      // As in an answer.
   bool keeps_seat_ = false;          // While it heals only because it has entered an epoch.
+  std::optional<Header> closed_by_permit_;
   int closings_sent_ = 0;
   Time send_closing_at_ = Time::min();
   std::map<NodeId, Time> show_closing_at_;

@@ -114,6 +114,7 @@ void Voter::DriveClosing(Time now) {
     closing->closings = {{context_.self(), context_.options.key->Sign(message)}};
     context_.Log(Severity::kInfo, "closing epoch {} at version {}", Number(context_.epoch()),
                  Number(closing->version()));
+    if (permit() && permit()->version == closing->version()) closed_by_permit_ = closing->header();
     pin_.SetClosing(*std::move(closing));
   }
   if (!closed() || now < send_closing_at_) return;
@@ -182,6 +183,17 @@ bool Voter::SecureHandover(Time now) {
   pin_.Drive(now);
   const std::optional<Handover>& saved = pin_.saved().handover;
   return saved && saved->record.epoch >= chain.epoch();
+}
+
+// The permit's command has not asked an added validator what it holds.
+bool Voter::KeepsPermit() const {
+  if (!closed_by_permit_ || !has_entered() || context_.epoch() == Epoch{0}) return false;
+  const MemberChain& chain = context_.view->chain();
+  const ValidatorSet& earlier = chain.At(chain.floor());
+  return closed_by_permit_ == context_.view->floor_certificate()->header &&
+         std::ranges::all_of(chain.newest().validators, [&](const PublicKey& key) {
+           return earlier.PlaceOf(key).has_value();
+         });
 }
 
 // Its logged blocks up to the change may be the last copies.

@@ -26,7 +26,8 @@ struct News {
 // the network's files. Any thread may call it.
 class CardBook {
  public:
-  CardBook(ValidatorSet founders, std::vector<Member> entries);
+  // The mark is as EpochHost has it.
+  CardBook(ValidatorSet founders, std::vector<Member> entries, std::uint64_t opening_mark = 0);
 
   const Hash& ledger() const { return ledger_; }
   // Cards of keys that leave the list are kept, so that listing one again revives no certificate.
@@ -80,6 +81,7 @@ class CardBook {
   void ApplyLocked(const Member& member, Endpoint& endpoint) const;
 
   const Hash ledger_;
+  const std::uint64_t opening_mark_;
   std::function<void(const News&)> keep_;
   mutable std::mutex mutex_;  // Guards everything below.
   std::vector<Member> entries_;

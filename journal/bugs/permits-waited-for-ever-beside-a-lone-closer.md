@@ -1,0 +1,14 @@
+# Permits waited for ever beside a lone closer
+
+**Found by** an independent model tester of members.
+
+**How it showed.** Only one of four validators had committed and closed a change. Two came back empty, and one was gone. Permits for the change's version were given, and nothing committed.
+
+**Cause.** A closer answers no healer, so the empty ones heard no quorum and had no version to fetch. A change became the target only once more than F had closed.
+
+**Fix.** A change that a permit names is the target too.
+
+That alone failed: the epoch ended, which dropped the permits, and the new one waited for a second round. A validator now keeps the permit that led it to close, unless the change adds a validator.
+The command has not asked a newcomer what it holds, so such a change still takes new permits, as the status and the manual say. No model has permits and healing together, so only the simulation checks this rule.
+
+**Test.** `DeadEnds.PermitsLeadEmptyValidatorsToAChangeThatOnlyOneHasClosed`.

@@ -1,0 +1,83 @@
+#include "cli/operator/departure.h"
+
+#include <algorithm>
+
+#include "cli/operator/outlook.h"
+
+namespace tallyfold {
+namespace {
+
+using Ranges = std::vector<VersionRange>;
+
+Ranges RangesOf(const Holding& holding) {
+  Ranges ranges = holding.older;
+  if (holding.versions) ranges.push_back(*holding.versions);
+  return ranges;
+}
+
+void Subtract(Ranges& ranges, const VersionRange& held) {
+  for (const VersionRange& range : std::exchange(ranges, {})) {
+    if (range.first < held.first)
+      ranges.push_back({range.first, std::min(range.last, Previous(held.first))});
+    if (range.last > held.last)
+      ranges.push_back({std::max(range.first, Next(held.last)), range.last});
+  }
+}
+
+// One that does not answer may hold whatever the others lack. Of one that prunes, only that counts.
+Ranges AtStake(const Holding& leaver, std::span<const Holding> staying) {
+  if (leaver.versions && leaver.custody != Custody::kPrunes) return RangesOf(leaver);
+  Ranges lacked;
+  for (const Holding& member : staying) {
+    for (const VersionRange& gap : member.Gaps(member.custody == Custody::kKeeps))
+      lacked.push_back(gap);
+  }
+  for (const VersionRange& gap : leaver.Gaps(/*keeps_all=*/true)) Subtract(lacked, gap);
+  return lacked;
+}
+
+Ranges Stranded(const Holding& leaver, std::span<const Holding> staying) {
+  Ranges ranges = AtStake(leaver, staying);
+  // The genesis file gives version 0 again.
+  Subtract(ranges, {Version{0}, Version{0}});
+  for (const Holding& member : staying) {
+    const bool is_as_good =
+        member.custody == Custody::kPrunes && leaver.custody == Custody::kPrunes;
+    if (member.custody != Custody::kKeeps && !is_as_good) continue;
+    for (const VersionRange& held : member.older) Subtract(ranges, held);
+    Subtract(ranges, {member.versions->first, Version{UINT64_MAX}});
+  }
+  return ranges;
+}
+
+}  // namespace
+
+Status CheckHistoryStays(const Target& target, const Proposal& proposal) {
+  const auto leaves = [&](const Member& member) {
+    return member.key &&
+           std::ranges::count(proposal.removed, *member.key, &Proposal::Party::key) > 0 &&
+           std::ranges::count(proposal.added, member.endpoint.name, &Proposal::Party::name) == 0;
+  };
+  if (target.network.cards->epoch() >= proposal.epoch ||
+      std::ranges::none_of(target.network.members, leaves))
+    return {};
+  const std::vector<Sighting> members = SurveyNetwork(target);
+  std::vector<Holding> staying;
+  for (const Sighting& sighting : members) {
+    const Holding holding = HoldingOf(sighting.status);
+    if (!leaves(*sighting.member) && holding.versions) staying.push_back(holding);
+  }
+  if (staying.empty()) return {};
+  for (const Sighting& sighting : members) {
+    if (!leaves(*sighting.member)) continue;
+    const Ranges stranded = Stranded(HoldingOf(sighting.status), staying);
+    if (stranded.empty()) continue;
+    return Error(Code::kDenied,
+                 "{0} may hold the last copy of {1}, which no member that stays is sure to keep. "
+                 "Wait until one has copied that, or back {0} up and give --last-copy",
+                 sighting.member->endpoint.name, RangeText(stranded.front()));
+  }
+  return {};
+}
+
+}  // namespace tallyfold

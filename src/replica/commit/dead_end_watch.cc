@@ -1,0 +1,63 @@
+#include "replica/commit/dead_end_watch.h"
+
+#include <algorithm>
+
+namespace tallyfold::replica {
+namespace {
+
+constexpr int kRounds = 10;
+
+}  // namespace
+
+void DeadEndWatch::Drive(Time now) {
+  const Duration takeover = context_.timing.takeover;
+  const BlockId tip = committer_.chain().tip();
+  if (committer_.certified() <= tip.version || tip != tip_ || epoch_ != context_.epoch()) {
+    tip_ = tip;
+    epoch_ = context_.epoch();
+    halted_holders_.clear();
+    rounds_gone_ = 0;
+    ask_at_ = now + takeover;
+  }
+  if (now < ask_at_) return;
+  ask_at_ = now + takeover;
+  if (WasGivenUp(now - 2 * takeover)) {
+    context_.Log(Severity::kWarning,
+                 "giving up the certificate of version {}, which no member holds",
+                 Number(committer_.certified()));
+    rounds_gone_ = 0;
+    return committer_.DisownNewest();
+  }
+  for (const NodeId member : census_.Members()) census_.Ask(member);
+}
+
+bool DeadEndWatch::WasGivenUp(Time since) {
+  // Nothing gives up a handover (M7), and only going back gives up the certificate in a marker.
+  bool may_be_held = tip_.version < context_.view->floor() || !committer_.directly_certified();
+  const Committer::Reported reported = committer_.reported();
+  const bool is_hearsay = reported.certified < committer_.certified();
+  const Version sought =
+      is_hearsay ? committer_.certified() : std::max(reported.committed, Next(tip_.version));
+  std::size_t emptied = 0;
+  for (const NodeId member : census_.Members()) {
+    const std::optional<Holding> answer = census_.AnswerSince(member, since);
+    if (!answer) {
+      may_be_held = true;
+      continue;
+    }
+    const bool is_halted = answer->custody == Custody::kHalted;
+    if (answer->versions && answer->versions->last >= sought) {
+      may_be_held = true;
+      if (is_halted) halted_holders_.insert(member);
+    } else if (!is_halted && halted_holders_.contains(member)) {
+      ++emptied;
+    }
+  }
+  // One that is only opening its stores shows no versions either, but not for long.
+  const bool is_gone = !may_be_held && (emptied > 0 || is_hearsay || !context_.is_validator()) &&
+                       emptied == halted_holders_.size();
+  rounds_gone_ = is_gone ? rounds_gone_ + 1 : 0;
+  return rounds_gone_ >= kRounds;
+}
+
+}  // namespace tallyfold::replica

@@ -1,0 +1,93 @@
+// Runbooks that once left a sound quorum waiting for ever.
+
+#include <gmock/gmock.h>
+
+#include "disk/files.h"
+#include "sim/changes.h"
+#include "sim/revival.h"
+
+namespace tallyfold::sim {
+namespace {
+
+using namespace std::chrono_literals;
+using Ending = Cluster::Ending;
+
+const std::vector<NodeId> kQuorum = {kA, kB, kC};
+
+TEST(DeadEnds, PermitsLeadEmptyValidatorsToAChangeThatOnlyOneHasClosed) {
+  RunWithNewcomers(0, [](Scenario& s) {
+    s.BringAll();
+    s.AwaitServing(s.replicas(), s.Pay(kA));
+    const Version change = CloseOnly(s, {kD}, s.replicas()).version;
+    s.StopAll(Ending::kPowerCut);
+    s.Heal();
+    Empty(s, {kB, kC});
+    GivePermits(s, {kB, kC, kD}, {change, kSecondEra});
+    s.Bring({kB, kC, kD, kStub});
+    EXPECT_GT(Write(s, kD), change);
+  });
+}
+
+// A trial of 20 versions stays on kD, and the others commit 10 of their own. All then start.
+void MeetALongerRun(Scenario& s) {
+  PutBack(s, kQuorum, Version{1}, Version{20});
+  ASSERT_OK(RemoveAll(s.disk(kFollower), kData));
+  s.oracle().GiveUpAbove(Version{1}, {kD});
+  s.Bring({kA, kB, kC, kStub});
+  for (int block = 0; block < 9; ++block) Write(s, kA);
+  s.AwaitServing(kQuorum, Version{10});
+  s.StopAll(Ending::kClean);
+  // Everyone passes the trial's certificate on.
+  s.oracle().GiveUpAbove(Version{10}, {kA, kB, kC, kD, kStub, kFollower});
+  for (const NodeId member : {kStub, kD, kA, kB, kFollower}) s.Start(member);
+  s.Sleep(2s);
+  s.Start(kC);
+  s.AwaitState(kD, ReplicaState::kHalted);
+  s.Sleep(20s);
+}
+
+TEST(DeadEnds, TheOthersGoOnOnceAContradictedValidatorIsEmptied) {
+  for (std::uint64_t seed = 1; seed <= 3; ++seed) {
+    const auto body = [](Scenario& s) {
+      MeetALongerRun(s);
+      s.Stop(kD, Ending::kClean);
+      Empty(s, {kD});
+      ASSERT_OK(RemoveFile(s.disk(kD), kPinPath));
+      s.Bring({kA, kB, kC, kD});
+      s.AwaitServing(s.replicas(), Write(s, kA));
+      EXPECT_EQ(s.CommittedAt(kD), Version{11});
+    };
+    Scenario::Run(body, seed);
+  }
+}
+
+TEST(DeadEnds, NoCertificateIsGivenUpWhileItsHolderIsOnlyAway) {
+  Scenario::Run([](Scenario& s) {
+    MeetALongerRun(s);
+    s.Stop(kD, Ending::kClean);
+    s.Sleep(30s);
+    EXPECT_EQ(s.StatusOf(kA).certified, Version{20});
+  });
+}
+
+TEST(DeadEnds, AHandoverOfAnotherOpeningStateIsIgnored) {
+  Handover foreign;
+  RunWithNewcomers(0, [&](Scenario& s) {
+    s.BringAll();
+    Change(s, kA, s.replicas());
+    foreign = s.chain().HandoverInto(Epoch{1});
+  });
+  const auto mark = [](ReplicaOptions& options) { options.epochs.opening_mark = 2; };
+  Scenario::Run({.stubs = 2, .adjust_replica = mark, .members_change = true}, [&](Scenario& s) {
+    s.Bring({kA, kB, kC, kStub});
+    s.Pay(kA, 3);
+    s.network().Inject(kStandby, kA, wire::Encode(wire::Handovers{{foreign}, 1}, Epoch{1}));
+    s.Sleep(1s);
+    EXPECT_THAT(s.Log(), testing::HasSubstr("ignoring the handovers"));
+    EXPECT_EQ(s.StatusOf(kA).epoch, Epoch{0});
+    s.Pay(kA);
+  });
+}
+
+}  // namespace
+}  // namespace tallyfold::sim
