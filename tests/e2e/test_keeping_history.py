@@ -79,3 +79,16 @@ def test_history_is_dropped_beside_an_unfinished_restore(mount, make_cluster, tm
     assert f"to {last}" in dropped.stdout
     cluster.run(*restore, "--version", 60)
     assert set_aside(tmp_path / "volume") == []
+
+
+def test_a_restore_lifts_a_halt_for_damage(make_cluster, tmp_path):
+    cluster = make_cluster(validators=1)
+    rewrite_records(cluster, 5, 1, 10)
+    cluster.run("backup", "create", "--to", tmp_path / "backups", "--since", 0)
+    cluster.stop("v0")
+    shutil.rmtree(data_of(cluster, "v0") / "transactions")
+    cluster.manage("start", "v0", code=None)
+    cluster.wait_for_state("v0", "halted")
+    cluster.stop("v0")
+    cluster.run("restore", "--from", tmp_path / "backups", "--node", "v0", "--yes")
+    assert not json.loads(cluster.run("halt", "show", "--json", "--node", "v0").stdout)["halted"]

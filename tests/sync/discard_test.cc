@@ -176,6 +176,23 @@ TEST(Discard, NeitherCopiesNorStartsCountTowardsTheRetainedSize) {
   });
 }
 
+TEST(Discard, HistoryThatIsImportedLaterStaysIfItFitsTheRetainedSize) {
+  WithRig([](RangeRig& rig) {
+    for (const std::uint64_t first : {8, 9, 10, 11, 12}) ASSERT_OK(rig.Rejoin(first, first + 1));
+    ASSERT_OK(rig.Bridge());
+    ASSERT_OK(rig.engine().Compact());
+    rig.node.options().retained_bytes = rig.statistics().sealed.disk_bytes - 1;
+    ASSERT_OK(rig.node.Open());
+    rig.node.runtime().Sleep(std::chrono::seconds(5));
+    ASSERT_OK(rig.WithPeer([&](SyncSession& session) {
+      return FillHistory(session, rig.engine(), {.despite_retention = true, .from = Version{6}});
+    }));
+    ASSERT_OK(rig.ledger->Feed(rig.engine(), Version{14}));
+    rig.node.runtime().Sleep(std::chrono::seconds(30));
+    rig.ExpectHolds({Span(6, 14)});
+  });
+}
+
 TEST(Discard, ARestoreOnAHalfFullDiskKeepsWhatTheBackupLacks) {
   const auto body = [](RangeRig& rig) {
     ASSERT_OK(Create(rig.node, *rig.ledger, {.since = Version{0}}));

@@ -242,7 +242,7 @@ class BackupCommand {
       TF_ASSIGN(const std::uint64_t pin_mark, MarkOfNamedPin());
       TF_ASSIGN(awaited, replica::SettleRestoredNode(*disk_, directory, restored, options.go_back,
                                                      pin_mark, Epoch{handovers.size()}));
-      return {};
+      return LiftHaltForDamage(directory);
     };
     TF_ASSIGN(const Restored restored, RestoreBackup(context_, options));
     EndBar();
@@ -432,6 +432,19 @@ class BackupCommand {
     TF_ASSIGN(const NodeConfig config, LoadNodeConfig(*target_->config));
     if (config.pin.empty()) return std::uint64_t{0};
     return replica::MarkPinToOverride(*disk_, *runtime_, config.pin);
+  }
+
+  // That damage has been replaced. Any other halt is evidence, and stays for the operator.
+  Status LiftHaltForDamage(const std::string& directory) const {
+    std::string second;
+    if (arguments_.data.empty()) {
+      TF_ASSIGN(const NodeConfig config, LoadNodeConfig(*target_->config));
+      second = SecondHaltDirectoryOf(config);
+    }
+    const auto halt = replica::ReadEitherHaltRecord(*disk_, directory, second);
+    if (!halt.ok() || !*halt || (*halt)->reason != HaltReason::kDamaged) return {};
+    TF_TRY(ClearHaltRecord(*disk_, directory));
+    return replica::ClearSecondHaltRecord(*disk_, second);
   }
 
   Result<EngineOptions> Destination() const {

@@ -56,8 +56,9 @@ Version Retention::FloorForSize(const OverallMarker& marker, std::uint64_t limit
         low = middle + 1;
       }
     }
+    floor_for_size_ = std::max(floor_for_size_, Version{low});
   }
-  return floor_for_size_ = std::max(floor_for_size_, Version{low});
+  return floor_for_size_;
 }
 
 // Each version that is served counts once, and nothing that is set aside does, so a discard never
