@@ -1,15 +1,21 @@
 """`submit` ends well only if all that it signed has run, and can resume a signed file."""
 
+import select
+
 import pytest
 from covers import cover, public_key, sha256
 from harness import (
     DENIED,
     INVALID,
+    MISMATCH,
     PATIENCE_SECONDS,
     PRUNED,
+    UNAVAILABLE,
     block_lines,
     json_lines,
     open_account,
+    spawn,
+    tallyfold,
     transfer,
 )
 from test_payments import prune_past
@@ -86,3 +92,44 @@ def test_a_signed_file_is_resumed_after_its_start_is_pruned(ledger):
     assert outcomes(ledger, first + second, code=PRUNED) == []
     assert outcomes(ledger, first + second, "--resume-after", 3) == [None] * 3 + ["ok"] * 2
     assert ledger.balance("bob") == 3
+
+
+def test_signing_a_file_again_pays_its_plain_lines_once(ledger):
+    batch, plain = own("A/pay", 1), open_account("new", 0)
+    late = outcomes(ledger, [cover("A", batch, 1), *batch, plain])
+    assert late == ["expired", "unsigned", "ok"]
+    assert outcomes(ledger, [cover("A", batch, 2**62), *batch, plain]) == ["ok"] * 3
+
+
+def test_nothing_is_sent_after_a_conflict_in_a_signed_batch(ledger):
+    signed(ledger, "A", own("A/pay", 1))
+    reused = own("A/pay", 1, operation=transfer("A/cash", "bob", 2))
+    lines = block_lines([[cover("A", reused, 2**62), *reused, open_account("new", 0)]])
+    assert "replayed" not in ledger.run("submit", "-", input=lines, code=MISMATCH).stdout
+    assert ledger.balance("new") is None
+
+
+@pytest.mark.parametrize("gives_up", [True, False])
+@pytest.mark.parametrize("how", ["--sign", "--as-blocks"])
+def test_a_run_stops_if_going_back_gives_up_its_lines(ledger, tmp_path, cleanup, how, gives_up):
+    file, backups = tmp_path / "file.jsonl", tmp_path / "backups"
+    ledger.run("backup", "create", "--to", backups)
+    file.write_text(block_lines([[transfer("bob", "bob", 0)] * 5000, [open_account("last", 0)]]))
+    options = [how, key_file(ledger, "A"), "--client", "A/pay"] if how == "--sign" else [how]
+    options += ["--cluster", ledger.directory, "--timeout", f"{PATIENCE_SECONDS}s"]
+    run = spawn("submit", *options, file)
+    cleanup.callback(run.kill)
+    # The first request's lines fill the pipe, which holds the run before its second.
+    assert select.select([run.stdout], [], [], PATIENCE_SECONDS)[0]
+    version = 1 if gives_up else ledger.converge()["version"]
+    if not gives_up:
+        ledger.run("backup", "create", "--to", backups)
+    ledger.down()
+    back = ("--go-back", "--version", version, "--yes", "--last-copy")
+    ledger.run("restore", "--from", backups, "--node", "v0", *back)
+    tallyfold("permit", "--config", ledger.directory / "v0/node.toml", "--version", version)
+    ledger.up()
+    ledger.submit([[]] * 5, "--as-blocks")
+    errors = run.communicate(timeout=PATIENCE_SECONDS)[1]
+    expected = (UNAVAILABLE, None) if gives_up else (0, 0)
+    assert (run.returncode, ledger.balance("last")) == expected, errors

@@ -7,6 +7,7 @@
 #include "cli/common/input.h"
 #include "merkle/sha256.h"
 #include "settlement/block_file.h"
+#include "settlement/transaction.h"
 
 namespace tallyfold {
 namespace {
@@ -32,12 +33,16 @@ Result<BlockSpool> BlockSpool::Read(const std::string& path, std::size_t max_lin
   BlockFileReader reader(*input, max_line_keys);
   BlockSpool spool;
   Sha256Stream hash;
+  Sha256Stream hash_with_covers;
   for (;;) {
     const Result<std::optional<ByteList>> block = reader.Next();
     TF_TRY(block.status().During(path));
     if (!*block) break;
     // Canonical transactions say where they end, so no two lists of them have the same bytes.
-    hash.Add((*block)->bytes());
+    hash_with_covers.Add((*block)->bytes());
+    for (std::size_t index = 0; index < (*block)->size(); ++index) {
+      if (const std::string_view each = (**block)[index]; !IsCover(each)) hash.Add(each);
+    }
     PutVarint(spool.last_piece_, reader.line_number());
     PutByteList(spool.last_piece_, **block);
     if (spool.last_piece_.size() >= kPieceBytes) {
@@ -46,6 +51,7 @@ Result<BlockSpool> BlockSpool::Read(const std::string& path, std::size_t max_lin
     }
   }
   spool.hash_ = hash.Finish();
+  spool.hash_with_covers_ = hash_with_covers.Finish();
   spool.file_hash_ = file_hash.Finish();
   return spool;
 }

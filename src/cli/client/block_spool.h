@@ -19,8 +19,9 @@ class BlockSpool {
  public:
   static Result<BlockSpool> Read(const std::string& path, std::size_t max_line_keys);
 
-  // SHA-256 of the transactions, however they were spelled or split into lines.
+  // SHA-256 of the transactions, however they were spelled, split into lines, or signed.
   const Hash& hash() const { return hash_; }
+  const Hash& hash_with_covers() const { return hash_with_covers_; }
   // SHA-256 of the file's bytes.
   const Hash& file_hash() const { return file_hash_; }
 
@@ -33,6 +34,7 @@ class BlockSpool {
   std::vector<ScratchFile::Piece> spilled_;
   std::string last_piece_;
   Hash hash_;
+  Hash hash_with_covers_;
   Hash file_hash_;
 };
 

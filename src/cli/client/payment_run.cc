@@ -80,7 +80,7 @@ Status PaymentRun::SendBlock(const ByteList& transactions) {
     TF_ASSIGN(const ProvedLedger::Sequences fresh, ledger_.LastSequences({}));
     newest_block_ = std::max(newest_block_, fresh.version);
   }
-  TF_ASSIGN(const v1::SubmitReply reply, Send(transactions, /*as_block=*/true));
+  TF_ASSIGN(const v1::SubmitReply reply, Send(transactions, NewRequestId(), /*as_block=*/true));
   newest_block_at_ = std::chrono::steady_clock::now();
   newest_block_ = Version{reply.version()};
   for (const v1::Receipt& receipt : reply.receipts()) {
@@ -162,7 +162,9 @@ Status PaymentRun::Finish() {
       status = CheckCanSign(transactions[index]);
       if (!status.ok()) break;
       const std::size_t end = index + 1 + BatchSize(transactions[index]);
+      const bool may_conflict = IsCover(transactions[index]) && IsUsed(transactions[index + 1]);
       while (index < end) fresh.Add(transactions[index++]);
+      if (may_conflict) break;
     }
     if (!fresh.empty()) status = SendNumbered(fresh);
   }
@@ -285,6 +287,10 @@ Status PaymentRun::SendNumbered(const ByteList& lines) {
     const bool is_repeat = !places.emplace(place.version, place.index).second;
     TF_ASSIGN(const Receipt checked, FromMessage(receipt));
     // A version says nothing of this, since the ledger may have gone back since the run began.
+    if (IsCover(transactions[index]) &&
+        reply.receipts(static_cast<int>(index) + 1).outcome() == v1::OUTCOME_CONFLICT) {
+      had_run[index] = false;
+    }
     const bool is_earlier =
         is_repeat || had_run[index] || receipt.origin() == v1::Receipt::ORIGIN_OTHER_REQUEST;
     Report(checked, OutcomeName(checked.outcome), is_earlier && !LeftItsNumber(receipt));
@@ -309,7 +315,8 @@ Status PaymentRun::CheckOwnCovers(const Request& request, const v1::SubmitReply&
 // An outage may outlast the covers, or this machine's clock may be behind the ledger's.
 Result<v1::SubmitReply> PaymentRun::SendRenewing(const ByteList& lines, Request& request) {
   cover_expired_at_.reset();
-  Result<v1::SubmitReply> first = Send(request.transactions, /*as_block=*/false);
+  const RequestId id = NewRequestId();
+  Result<v1::SubmitReply> first = Send(request.transactions, id, /*as_block=*/false);
   if (start_.signers.empty() || !cover_expired_at_) return first;
   v1::Key key;
   key.set_time(true);
@@ -317,7 +324,7 @@ Result<v1::SubmitReply> PaymentRun::SendRenewing(const ByteList& lines, Request&
   if (!then.ok() || then->entry.time() < request.expires) return first;
   ledger_time_ms_ = then->entry.time();
   request = Sign(lines);
-  Result<v1::SubmitReply> second = Send(request.transactions, /*as_block=*/false);
+  Result<v1::SubmitReply> second = Send(request.transactions, id, /*as_block=*/false);
   // Doubt about the first ends only once every number is used.
   if (first.ok() || (second.ok() && std::ranges::none_of(second->receipts(), LeftItsNumber))) {
     return second;
@@ -326,14 +333,15 @@ Result<v1::SubmitReply> PaymentRun::SendRenewing(const ByteList& lines, Request&
   return first;
 }
 
-Result<v1::SubmitReply> PaymentRun::Send(const ByteList& transactions, bool as_block) {
+Result<v1::SubmitReply> PaymentRun::Send(const ByteList& transactions, RequestId id,
+                                         bool as_block) {
   TF_TRY(Print());
   v1::SubmitRequest request;
   for (std::size_t index = 0; index < transactions.size(); ++index) {
     TF_ASSIGN(const Transaction transaction, DecodeTransaction(transactions[index]));
     ToMessage(transaction, *request.add_transactions());
   }
-  request.set_request_id(static_cast<std::uint64_t>(NewRequestId()));
+  request.set_request_id(static_cast<std::uint64_t>(id));
   request.set_as_block(as_block);
   if (as_block) request.set_after_version(Number(newest_block_));
   const auto check = [&](const v1::SubmitReply& claimed) -> Status {
@@ -348,16 +356,22 @@ Result<v1::SubmitReply> PaymentRun::Send(const ByteList& transactions, bool as_b
     }
     return {};
   };
-  const auto deliver = [&] {
+  const auto deliver = [&]() -> Result<Ending> {
+    const Status kept = tally_.printed > 0 ? ledger_.CheckNothingGivenUp(*era_) : Status();
+    if (!kept.ok()) {
+      return Error(Code::kUnavailable,
+                   "the ledger may have gone back, and given up some of the {} lines above: {}",
+                   tally_.printed, kept.message());
+    }
     request.set_era(*era_);
     return Submit(client_, request, check);
   };
   if (!era_) TF_TRY(LearnEra().During("nothing was sent"));
-  Ending ending = deliver();
+  TF_ASSIGN(Ending ending, deliver());
   // The run gives nothing up, so its request may follow the ledger into a new era.
   if (const auto* const doubt = std::get_if<InDoubt>(&ending);
       doubt != nullptr && doubt->cause.code() == Code::kNotFound && LearnEra().ok()) {
-    ending = deliver();
+    TF_ASSIGN(ending, deliver());
     if (const auto* const refused = std::get_if<Refused>(&ending)) ending = InDoubt{refused->cause};
   }
   tally_.refused = std::holds_alternative<Refused>(ending);

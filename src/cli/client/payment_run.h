@@ -7,7 +7,7 @@
 // - Nothing is sent after a conflict, since the numbers then no longer mean what the file meant.
 // - Nor after a line whose own number is used and pruned, which may be a conflict, unless the
 //   caller says that an earlier run got past it.
-// - Nothing is sent after a line could not be printed.
+// - Nothing is sent after a line could not be printed, or the ledger has given one up.
 // - A cover of the file's goes with its whole batch, even if that has run, unless it is pruned or
 //   vouched for.
 // - A cover that the run makes has no line. None is made for a client that the keys cannot sign
@@ -26,6 +26,7 @@
 
 #include "cli/client/proved_ledger.h"
 #include "protocol/cover_signing.h"
+#include "protocol/origins.h"
 
 namespace tallyfold {
 
@@ -82,7 +83,7 @@ class PaymentRun {
   Status SendNumbered(const ByteList& lines);
   Status CheckOwnCovers(const Request& request, const v1::SubmitReply& reply) const;
   Result<v1::SubmitReply> SendRenewing(const ByteList& lines, Request& request);
-  Result<v1::SubmitReply> Send(const ByteList& transactions, bool as_block);
+  Result<v1::SubmitReply> Send(const ByteList& transactions, RequestId id, bool as_block);
   Status LearnEra();
   void ReportWithoutOutcome(bool is_own);
   void Report(const Receipt& receipt, std::string_view outcome, bool replayed);

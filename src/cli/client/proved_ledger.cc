@@ -283,6 +283,19 @@ Status ProvedLedger::CheckLeadsTo(const Header& older, const Header& newer) {
   return leads ? Status() : OtherHistory(older.version);
 }
 
+Status ProvedLedger::CheckNothingGivenUp(std::uint64_t era) {
+  if (!shown_ || era <= shown_in_era_) return {};
+  acknowledged_ = {};
+  TF_ASSIGN(const Sequences fresh, SecondedSequences({}));
+  if (fresh.header_hash == HeaderHash(*shown_)) return {};
+  if (fresh.version <= shown_->version) return OtherHistory(shown_->version);
+  v1::Key key;
+  key.set_time(true);
+  TF_ASSIGN(const ProvedEntry newest, EntryAt(fresh.version, key));
+  if (fresh.header_hash != HeaderHash(newest.header)) return OtherHistory(fresh.version);
+  return CheckLeadsTo(*shown_, newest.header);
+}
+
 Status ProvedLedger::CheckBlockReply(const ByteList& transactions, Version after,
                                      const v1::SubmitReply& reply, std::size_t node) {
   TurnTo(node, transactions);
@@ -427,6 +440,10 @@ Status ProvedLedger::Fetch(Version version, std::uint32_t first_index, std::uint
   // Moving the reply leaves its strings where they are, and `proved` points into them.
   TF_ASSIGN(page_reply_, leaves_.Call(&Ledger::GetLeaves, page_request_, check));
   page_ = std::move(proved);
+  if (!shown_ || version > shown_->version) {
+    TF_ASSIGN(shown_, FromMessage(page_reply_.confirmation().header()));
+    shown_in_era_ = EraOf(Term{page_reply_.confirmation().certificate().term()});
+  }
   return {};
 }
 

@@ -63,6 +63,8 @@ class ProvedLedger {
   Result<bool> Writes(const Header& header, const v1::Key& key, std::uint32_t end = UINT32_MAX);
   // kMismatch unless the two are of one history.
   Status CheckLeadsTo(const Header& older, const Header& newer);
+  // kMismatch if the ledger, now in that era, has given up a transaction that this has shown.
+  Status CheckNothingGivenUp(std::uint64_t era);
 
   // For each client, a number that is known to be used, or zero.
   using UsedNumbers = std::map<std::string, std::uint64_t, std::less<>>;
@@ -100,7 +102,9 @@ class ProvedLedger {
   bool denied_by_trusted_ = false;
   bool spares_opening_ = false;
   std::size_t clients_per_read_ = 256;
-  Version acknowledged_{};  // The newest that a checked reply has named.
+  Version acknowledged_{};       // The newest that a checked reply has named.
+  std::optional<Header> shown_;  // The newest whose transactions were fetched.
+  std::uint64_t shown_in_era_ = 0;
 
   v1::GetLeavesRequest page_request_;
   v1::GetLeavesReply page_reply_;

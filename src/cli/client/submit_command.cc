@@ -216,9 +216,12 @@ Exit SubmitNumbered(const SubmitArguments& arguments, BlockSpool& spool, const C
   const Result<std::uint64_t> count = CheckNumbering(spool, names.front(), limit);
   TF_TRY(count.status().During(arguments.file));
 
-  // Releases before 0.3.0 ran a file under the hash of its bytes. It goes on under whichever name
-  // it has got further with.
-  if (is_default_name && *count > 0) names.push_back(ToHex(spool.file_hash()));
+  // Releases before 0.3.0 ran a file under the hash of its bytes, and 0.4.0 hashed its covers too.
+  // It goes on under whichever name it has got furthest with.
+  if (is_default_name && *count > 0) {
+    names.push_back(ToHex(spool.file_hash()));
+    if (spool.hash_with_covers() != spool.hash()) names.push_back(ToHex(spool.hash_with_covers()));
+  }
   const std::vector<std::string_view> views(names.begin(), names.end());
   TF_ASSIGN(const ProvedLedger::Sequences newest, ledger.LastSequences(views));
   const auto used = std::ranges::max_element(newest.last);
