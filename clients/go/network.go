@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/BurntSushi/toml"
@@ -61,6 +62,8 @@ func LoadNetwork(directory string) (Network, error) {
 		Ledger: genesis.Ledger, Validators: genesis.Validator, Identity: identity,
 		Endpoints: append(followers.Follower, genesis.Validator...), Stubs: genesis.Stub,
 	}
+	// The text is ASCII, so this undoes a byte-order mark and UTF-16.
+	cards = slices.DeleteFunc(cards, func(b byte) bool { return b == 0 || b >= 0x80 })
 	for _, line := range strings.Fields(string(cards)) {
 		digits, isHandover := strings.CutPrefix(line, handoverMark)
 		if data, err := hex.DecodeString(digits); err == nil && isHandover {

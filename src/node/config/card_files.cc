@@ -16,8 +16,10 @@ constexpr std::string_view kHandoverMark = "handover:";
 Result<News> LoadNews(const Path& path) {
   News news;
   if (!Exists(path)) return news;
-  TF_ASSIGN(const std::string text, ReadLocalFile(path));
-  const std::vector<std::string> lines = absl::StrSplit(text, absl::ByAnyChar("\r\n"));
+  TF_ASSIGN(std::string text, ReadLocalFile(path));
+  // The text is ASCII, so this undoes a byte-order mark and UTF-16.
+  std::erase_if(text, [](unsigned char byte) { return byte == 0 || byte >= 0x80; });
+  const std::vector<std::string> lines = absl::StrSplit(text, absl::ByAnyChar(" \t\r\n"));
   for (const std::string_view line : lines) {
     const bool is_handover = line.starts_with(kHandoverMark);
     const Result<std::string> bytes = FromHex(line.substr(is_handover ? kHandoverMark.size() : 0));

@@ -9,8 +9,8 @@ namespace {
 
 using Request = v1::GetBatchRequest;
 
-// Twice the longest legal key, whose own check gives the better message.
-constexpr std::size_t kMostKeyBytes = 8 << 10;
+// Above the longest legal key, a hold's, whose own check gives the better message.
+constexpr std::size_t kMostKeyBytes = 16 << 10;
 // Long keys are taken fewer at a time.
 constexpr std::size_t kMostTakenBytes = 64 << 10;
 

@@ -152,7 +152,9 @@ def _read_toml(path: StrPath) -> dict[str, Any]:
 
 def _read_cards(path: Path, mark: str) -> list[bytes]:
     with _naming(path):
-        lines = path.read_text(errors="replace").split() if path.exists() else []
+        saved = path.read_bytes() if path.exists() else b""
+    # The text is ASCII, so this undoes a byte-order mark and UTF-16.
+    lines = saved.decode("ascii", "ignore").replace("\0", "").split()
     whole = (line for line in lines if re.fullmatch(mark + "([0-9a-f]{2})+", line))
     return [bytes.fromhex(line.removeprefix(mark)) for line in whole]
 
