@@ -11,6 +11,7 @@ package tallyfold
 // chooses numbers and may need those for its replays.
 
 import (
+	"bytes"
 	"context"
 	"crypto"
 	"crypto/ed25519"
@@ -23,6 +24,7 @@ import (
 )
 
 const (
+	maxSigners       = 16
 	coverLifeMs      = 60_000
 	blanksPerRequest = 1000 // Within every network's limit on a block.
 )
@@ -74,6 +76,9 @@ func (s *Sender) newRequest(batch []encoded, now uint64) (request, error) {
 	cover := &api.Cover{Count: uint64(len(batch)), Expires: max(now, ledgerTime(time.Now())) + coverLifeMs}
 	for _, signer := range s.signers {
 		key, _ := signer.Public().(ed25519.PublicKey)
+		if len(cover.Keys) == maxSigners || slices.ContainsFunc(cover.Keys, func(other []byte) bool { return bytes.Equal(other, key) }) {
+			return request{}, fail(ErrInvalid, "a sender has %d signers at most, each with its own key", maxSigners)
+		}
 		cover.Keys = append(cover.Keys, key)
 	}
 	message := coverMessage(s.client.ledger, cover, batch)
@@ -290,7 +295,12 @@ func (s *Sender) sendBlanks(ctx context.Context, first, count, era, now uint64) 
 	if err != nil {
 		return verdict{}, err
 	}
-	return s.send(ctx, &submission{request: request, era: era})
+	v, err := s.send(ctx, &submission{request: request, era: era})
+	if len(s.signers) > 0 && errors.Is(err, ErrInvalid) { // A ledger without the rules takes no cover.
+		request.transactions = batch
+		return s.send(ctx, &submission{request: request, era: era})
+	}
+	return v, err
 }
 
 // send tries the nodes until one gives a reply that it can prove.

@@ -169,6 +169,11 @@ func (s *Sender) finish(ctx context.Context, sub *submission) ([]*Receipt, error
 			// An early one holds up nothing, since its gap must be filled first.
 			if sub.ending, err = s.deliver(ctx, sub); err == nil || errors.Is(err, ErrEarly) {
 				s.open = nil
+			} else if errors.Is(err, ErrPruned) {
+				// Nor does one whose numbers are all used, though nobody can say for what.
+				if last, _, _ := s.lastSequence(ctx); last+1 >= sub.end() {
+					s.open, s.next = nil, 0
+				}
 			}
 		}
 		if err != nil {

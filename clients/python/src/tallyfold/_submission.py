@@ -335,7 +335,8 @@ class Courier:
             try:
                 cover = self._sign(blanks, (), deadline)
             except NoCoverError:
-                if self._standing.owner is not None:
+                # Unsigned blanks run under an unowned name. Elsewhere they let ledger time move on.
+                if self._standing.accepts(self._covers.keys):
                     raise
             try:
                 took_all &= None not in self._send(

@@ -1,0 +1,11 @@
+# A Go sender could be blocked for good
+
+**Found by** an independent model tester who checked a record of clients' requests.
+
+**How it showed.** A refused cover never settled, and neither did a replay whose receipts were pruned.
+
+**Cause.** The empty writes that give a submission up had the same kind of cover. A doubt blocked its sender even once its numbers were proved used.
+
+**Fix.** A repeated key is refused before anything is sent, and empty writes go again with no cover. A pruned replay blocks nothing. It stays a doubt, since nothing shows any more what used its numbers, and any other error would say that it did not run.
+
+**Test.** `test_go_senders.py`.
