@@ -15,6 +15,7 @@ import secrets
 import threading
 import uuid
 from collections.abc import Callable, Iterable, Sequence
+from contextlib import suppress
 from functools import partial
 from typing import TypeVar
 
@@ -339,6 +340,8 @@ class Submitter:
         except errors.TallyfoldError as error:
             if isinstance(error, errors.EarlyError):
                 submission.is_set_aside, self._open = True, None
+            elif isinstance(error, errors.PrunedError) and self._is_used_up(submission, deadline):
+                submission.is_set_aside, self._open, self._next_sequence = True, None, None
             return self._in_doubt(submission, error)
         if isinstance(ending, Refused):
             self._refused.append(submission)
@@ -349,6 +352,11 @@ class Submitter:
             self._refused = [each for each in self._refused if each is not submission]
         submission.ending, self._open = ending, None if self._open is submission else self._open
         return ending
+
+    def _is_used_up(self, submission: Submission, deadline: float) -> bool:
+        with suppress(errors.TallyfoldError):
+            return self._courier.last_sequence(submission.name, deadline) >= submission.numbers[-1]
+        return False
 
     def _number_after(self, submission: Submission, ending: Ran | DidNotRun) -> None:
         """Only what tells the caller of a surprise may make the client forget its numbers."""

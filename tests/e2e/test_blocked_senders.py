@@ -1,9 +1,9 @@
-"""Nothing in plain use blocks a Go sender for good."""
+"""Nothing in plain use blocks a sender for good."""
 
 from contextlib import closing
 
 import pytest
-from client_drivers import Go
+from client_drivers import Go, Python
 from harness import open_account
 from test_payments import prune_past
 
@@ -15,10 +15,11 @@ def test_a_cover_that_no_node_takes_ends_as_invalid(make_cluster, options, signe
         assert (go.settle() if ending == "refused" else ending) == "invalid"
 
 
-def test_a_replay_whose_receipts_are_pruned_blocks_nothing(make_cluster):
+@pytest.mark.parametrize("kind", [Go, Python])
+def test_a_replay_whose_receipts_are_pruned_blocks_nothing(make_cluster, kind):
     cluster, first = make_cluster("--retain", 20, validators=1), [open_account("alice", 1)]
     cluster.submit([first], "--client", "payer")
     prune_past(cluster, "payer", 1)
-    with closing(Go(cluster, [])) as go:
-        assert go.submit(first, "payer", 1, "") == "in doubt"
-        assert go.submit([open_account("bob", 1)], "payer", 2, "") == ["ok"]
+    with closing(kind(cluster, [])) as client:
+        assert client.submit(first, "payer", 1, "") == "in doubt"
+        assert client.submit([open_account("bob", 1)], "payer", 2, "") == ["ok"]
