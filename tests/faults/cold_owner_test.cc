@@ -163,7 +163,7 @@ TEST(ColdOwner, EveryVersionReadsDuringAndAfterASlowMove) {
 TEST(ColdOwner, AVolumeThatTakesNoFolderIsNotCalledMissing) {
   CrashRig::Run(FewKeys(), [](CrashRig& rig) {
     ASSERT_OK(SetColdDirectory(rig));
-    Inject(rig, "fail times=forever op=changes path=/cold/");
+    Inject(rig, "fail times=forever effect=none op=changes path=/cold/");
     ASSERT_OK(rig.Boot(1));
     rig.runtime().Sleep(10s);
     EXPECT_TRUE(HasCode(SealedOf(rig).cold_error, Code::kIo));

@@ -105,6 +105,17 @@ Status RaiseStamp(Disk& disk, const sealed::ColdFolder& own, ColdOwner owner) {
 
 }  // namespace
 
+Result<ColdOwner> ColdOwnerAt(Disk& disk, const std::string& directory) {
+  // The roots of all volumes of a kind have the same inode, so a folder within stands for one.
+  constexpr std::uint64_t kHighestRootInode = 256;
+  TF_ASSIGN(const PathFacts own, disk.Stat(directory));
+  if (own.id.inode > kHighestRootInode) return ColdOwner{own.id.inode};
+  const Result<PathFacts> inner = disk.Stat(JoinPath(directory, "metadata"));
+  if (inner.status().code() == Code::kNotFound) return ColdOwner{own.id.inode};
+  TF_TRY(inner.status());
+  return ColdOwner{inner->id.inode};
+}
+
 std::string OwnColdPath(const EngineOptions& options, std::string_view path) {
   if (options.cold_directory.empty()) return {};
   return JoinPath(options.cold_directory, OwnName(options, path));
@@ -120,15 +131,17 @@ bool IsNamedFor(const EngineOptions& options, std::string_view path) {
 
 Result<bool> IsColdFolderOf(Disk& disk, Disk& cold_disk, const std::string& directory,
                             const std::string& path) {
-  TF_ASSIGN(const PathFacts own, disk.Stat(directory));
+  TF_ASSIGN(const ColdOwner own, ColdOwnerAt(disk, directory));
+  TF_ASSIGN(const StampCopy plain, ReadCopy(cold_disk, path, kColdStampName));
   TF_ASSIGN(const StampCopy full, ReadCopy(cold_disk, path, kColdOwnerName));
-  if (full.owner) return full.owner == ColdOwner{own.id.inode};
-  // Release 0.4.0 left only the name, which depends on how the node spells its path.
+  if (full.owner && plain.bytes.status().code() != Code::kNotFound) return full.owner == own;
+  // A handover or release 0.4.0 leaves only the name, which depends on how the node spells its
+  // path.
   std::error_code ignored;
-  const std::filesystem::path plain =
+  const std::filesystem::path whole =
       (std::filesystem::absolute(directory, ignored) / "").lexically_normal();
   const auto spellings = std::to_array<std::string>(
-      {directory, plain, plain.parent_path(), std::filesystem::canonical(directory, ignored)});
+      {directory, whole, whole.parent_path(), std::filesystem::canonical(directory, ignored)});
   return std::ranges::any_of(spellings, [&](const std::string& spelling) {
     return path.ends_with(NameEnd(spelling, path));
   });

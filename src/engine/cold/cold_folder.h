@@ -21,7 +21,9 @@
 
 namespace tallyfold {
 
-enum class ColdOwner : std::uint64_t {};  // The inode of a data directory.
+// An inode that tells a data directory from a copy of its files.
+enum class ColdOwner : std::uint64_t {};
+Result<ColdOwner> ColdOwnerAt(Disk& disk, const std::string& directory);
 
 // Where these options put the folder that was at `path`, of which only the last 16 digits count.
 // Empty if they name no cold directory.

@@ -119,6 +119,8 @@ Status ColdMover::Look(Round& round, ColdOwner owner) {
     if (file.is_cold() && !present.contains(file.identity)) round.missing.push_back(file);
   }
   if (IsNamedFor(site_.options, folder.path)) return CheckColdStamp(*disk_, folder, owner);
+  // A command that was given only the data directory does not know the node's name.
+  if (site_.options.cold_owner.empty()) return {};
   return Error(
       Code::kMismatch,
       "{} is another node's, which may delete its files: set a cold path, and copy it there",
@@ -127,8 +129,7 @@ Status ColdMover::Look(Round& round, ColdOwner owner) {
 
 Status ColdMover::Work(Round& round) {
   const bool claims = std::exchange(round.claims, false);
-  TF_ASSIGN(const PathFacts directory, site_.disk.Stat(site_.options.directory));
-  const ColdOwner owner{directory.id.inode};
+  TF_ASSIGN(const ColdOwner owner, ColdOwnerAt(site_.disk, site_.options.directory));
   Status looked = Look(round, owner);
   if (!stopping_) site_.cold->SetInReach(looked.ok());
   if (round.only_looks) return looked;

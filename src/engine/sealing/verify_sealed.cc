@@ -217,8 +217,9 @@ Status CheckNothingBorrowed(const Site& site, const sealed::Catalog& catalog) {
   if (is_own) return {};
   return Error(Code::kLocked,
                "{} reads its old history from the cold folder of another data directory, which may "
-               "delete it. To make it whole, copy {} into it, under the same name",
-               directory, folder);
+               "delete it. To make it whole, copy {} into it, under the same name. If it has "
+               "replaced that directory, remove {} instead",
+               directory, folder, JoinPath(folder, kColdStampName));
 }
 
 }  // namespace
