@@ -140,7 +140,8 @@ class Importer {
   Status CheckIsOwn(const FoundArchive& archive) const {
     const EngineOptions level{.directory = archive.directory};
     TF_TRY(CheckStoreFolders(level, disk_, archive.marker));
-    return CheckFoldersAreOwn(level, disk_, archive.marker, FolderUse::kReading);
+    TF_TRY(CheckFoldersAreOwn(level, disk_, archive.marker, FolderUse::kReading));
+    return CheckArchiveIsUnused(level, disk_);
   }
 
   EngineOptions OptionsOf(const FoundArchive& archive) const {

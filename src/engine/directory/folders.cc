@@ -4,6 +4,7 @@
 #include "base/text.h"
 #include "disk/files.h"
 #include "engine/directory/reserve.h"
+#include "engine/history/archive.h"
 #include "engine/history/certificates.h"
 #include "engine/history/opening_proof.h"
 #include "engine/repair/lost_files.h"
@@ -205,6 +206,8 @@ Status RemoveArchive(const EngineOptions& options, Disk& disk, const Identity& o
   TF_ASSIGN(const MarkerFiles files, MarkerFiles::Read(disk, archive.directory));
   if (files.found() && files.found()->identity != own) return {};
 
+  TF_ASSIGN(std::unique_ptr<DirectoryLock> lock, disk.Lock(archive.directory));
+  TF_TRY(CheckArchiveIsUnused(archive, disk));
   TF_TRY(RemoveArchive(archive, disk, own));
   TF_TRY(RemoveOtherCatalogs(disk, archive.directory, {}));
   for (const std::string& name : StoreNames()) {
@@ -214,6 +217,7 @@ Status RemoveArchive(const EngineOptions& options, Disk& disk, const Identity& o
   TF_TRY(RemoveFile(disk, JoinPath(archive.directory, kReserveName)));
   TF_TRY(RemoveFile(disk, JoinPath(archive.directory, kOpeningProofName)));
   TF_TRY(RemoveOwnFiles(disk, archive.directory, IsMarkerFileName));
+  lock.reset();
   return RemoveIfEmpty(disk, archive.directory);
 }
 

@@ -49,7 +49,7 @@ Status EmptyStoreFiles(const EngineOptions& options, Disk& disk);
 Status RemoveUnsealedFiles(const EngineOptions& options, Disk& disk);
 Status RemoveUnsealedFilesIn(Disk& disk, const std::string& folder);
 // Removes the archive's files, and the folders that this leaves empty. It spares an archive whose
-// marker names another ledger or validator set.
+// marker names another ledger or validator set. kLocked if something else uses the folder.
 Status RemoveArchive(const EngineOptions& options, Disk& disk, const Identity& own);
 
 }  // namespace tallyfold

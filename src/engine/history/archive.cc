@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "engine/directory/folders.h"
+#include "engine/directory/placed_folders.h"
 
 namespace tallyfold {
 
@@ -30,6 +31,19 @@ bool ArchiveMayBeAway(const EngineOptions& archive_options, Disk& disk) {
   if (disk.Stat(directory).status().code() == Code::kNotFound) return false;
   const Result<MarkerFiles> files = MarkerFiles::Read(disk, directory);
   return !(files.ok() && files->found()) && !ArchiveHoldsData(archive_options, disk);
+}
+
+Status CheckArchiveIsUnused(const EngineOptions& archive_options, Disk& disk) {
+  const std::string& directory = archive_options.directory;
+  TF_ASSIGN(const std::vector<std::string> names, disk.List(directory));
+  for (const std::string& name : names) {
+    // Only a node writes these, and no release has put them in an archive.
+    if (name == "votes" || name == "halt.spare" || name == "halted")
+      return Error(Code::kLocked, "{} is the data directory of a node", directory);
+  }
+  Status own = CheckFoldersAreOwn(archive_options, disk, std::nullopt, FolderUse::kReading);
+  if (own.code() != Code::kLocked) return own.code() == Code::kNotFound ? Status() : own;
+  return Error(Code::kLocked, "{} holds a store that a data directory uses", directory);
 }
 
 }  // namespace tallyfold

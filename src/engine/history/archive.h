@@ -18,4 +18,8 @@ bool ArchiveHoldsData(EngineOptions archive_options, Disk& disk);
 // Whether its name is there with nothing behind it, like a link or a mount point with no volume.
 bool ArchiveMayBeAway(const EngineOptions& archive_options, Disk& disk);
 
+// kLocked if what lies there is a node's data directory, or has a store that any data directory
+// uses, its holder included (H6). The name `archive` alone does not make it an archive.
+Status CheckArchiveIsUnused(const EngineOptions& archive_options, Disk& disk);
+
 }  // namespace tallyfold

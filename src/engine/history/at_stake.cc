@@ -19,6 +19,12 @@ bool IsOwnVolume(Disk& disk, const std::string& directory) {
   return parent.ok() && parent->id.device != facts->id.device;
 }
 
+bool IsBare(Disk& disk, const FoundArchive& archive) {
+  if (archive.attached || archive.marker) return false;
+  const auto stores = ListStoresWithData({.directory = archive.directory}, disk);
+  return stores.ok() && stores->empty();
+}
+
 }  // namespace
 
 Result<std::vector<FoundArchive>> FindArchives(Disk& disk, const std::string& directory) {
@@ -31,6 +37,11 @@ Result<std::vector<FoundArchive>> FindArchives(Disk& disk, const std::string& di
     FoundArchive found{holder.directory, level.directory, attached};
     const Status listed = disk.List(level.directory).status();
     if (listed.ok()) {
+      if (!attached && CheckArchiveIsUnused(level, disk).code() == Code::kLocked) {
+        // A folder that only leads to it is no archive either.
+        while (!archives.empty() && IsBare(disk, archives.back())) archives.pop_back();
+        return archives;
+      }
       const Result<MarkerFiles> files = MarkerFiles::Read(disk, level.directory);
       if (files.status().code() == Code::kOverloaded) return files.status();
       if (files.ok()) found.marker = files->found();
