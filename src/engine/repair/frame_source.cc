@@ -22,13 +22,19 @@ View ViewForRepair(StoreSet& stores) {
 }
 
 Result<std::string> FrameSource::Frame(LedgerPart part, Version version) {
+  Result<std::string> frame = Make(part, version);
+  if (frame.ok() && part == LedgerPart::kAccumulator) {
+    last_made_ = version;
+    last_made_frame_ = *frame;
+  }
+  return frame;
+}
+
+Result<std::string> FrameSource::Make(LedgerPart part, Version version) {
   const Result<VersionSummary> summary = LocalSummary(part, version);
   if (summary.ok() && part == LedgerPart::kAccumulator) {
     const Result<LedgerVersion> rebuilt = FromRecords(summary->header);
-    if (rebuilt.ok()) {
-      last_made_ = version;
-      return last_made_frame_ = rebuilt->accumulator_frame;
-    }
+    if (rebuilt.ok()) return rebuilt->accumulator_frame;
   } else if (summary.ok() && (part == LedgerPart::kMetadata || summary->transaction_count == 0)) {
     return LedgerVersion{.summary = *summary}.EncodeFrame(part, ledger_.codec());
   }

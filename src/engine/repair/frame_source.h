@@ -32,6 +32,7 @@ class FrameSource {
   std::size_t pruned_answers() const { return pruned_answers_; }
 
  private:
+  Result<std::string> Make(LedgerPart part, Version version);
   // Takes the summary from a store other than `part`.
   Result<VersionSummary> LocalSummary(LedgerPart part, Version version);
   Result<LedgerVersion> FromRecords(const Header& header);
@@ -46,7 +47,7 @@ class FrameSource {
   std::size_t pruned_answers_ = 0;
   bool last_failed_ = false;
   Status silence_;
-  // The accumulator's frame that was last made from records. The next one follows from it, and a
+  // The accumulator's frame that was last given out. The next one follows from it, and a
   // repair that is only checking its source has not stored it.
   std::optional<Version> last_made_;
   std::string last_made_frame_;

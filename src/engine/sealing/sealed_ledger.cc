@@ -55,8 +55,9 @@ Result<sealed::Boundary> SealedLedger::EndOf(Version version) {
   if (GoTo(file)) {
     if (const auto summary = Take(cursor_->Summarise(version))) return summary->end;
   }
-  // Another range's file may start lower.
-  if (const ListedFile* const next = FileOf(Next(version));
+  // The first file of the part above starts without the shards' roots.
+  const sealed::Catalog& part = catalog().Part(view_.PartAt(version).id);
+  if (const ListedFile* const next = part.Find(Kind::kRecords, 0, Next(version));
       next != nullptr && next->description.first == Next(version) && GoTo(next)) {
     if (const auto start = Take(cursor_->Start())) return *start;
   }
@@ -193,8 +194,13 @@ Result<VersionSummary> SummaryAt(const View& view, Version version) {
     return VersionSummary{.header = found->end.header,
                           .transaction_count = found->transaction_count};
   };
-  Result<VersionSummary> summary = view.stores->ledger().Summary(version, from_files);
-  if (!summary.ok()) TF_TRY(files.Logs(version).status());
+  // A log that is asked for a version that it never had would call itself damaged.
+  const auto before_logs = [&]() -> Result<std::optional<VersionSummary>> {
+    const std::optional<VersionSummary> found = from_files();
+    if (!found) TF_TRY(files.Logs(version).status());
+    return found;
+  };
+  Result<VersionSummary> summary = view.stores->ledger().Summary(version, before_logs);
   // A floor that was restored without its records has them once a range is joined to it.
   if (summary.ok() && !summary->has_records && view.FloorAt(version) < version) {
     return from_files().value_or(*summary);

@@ -79,10 +79,10 @@ void Ledger::StagePacked(const LedgerVersion& version, RecordFrames frames) {
   cache_.Skip(version.summary);
 }
 
-Result<VersionSummary> Ledger::Summary(
-    Version version, const std::function<std::optional<VersionSummary>()>& proved) {
+Result<VersionSummary> Ledger::Summary(Version version, const SummarySource& proved) {
   if (std::optional<VersionSummary> cached = cache_.FindSummary(version)) return *cached;
-  if (const std::optional<VersionSummary> found = proved ? proved() : std::nullopt) {
+  TF_ASSIGN(const std::optional<VersionSummary> found, proved ? proved() : std::nullopt);
+  if (found) {
     cache_.AddSummary(*found);
     return *found;
   }

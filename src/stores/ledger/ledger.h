@@ -65,8 +65,9 @@ class Ledger {
   void StagePacked(const LedgerVersion& version, RecordFrames frames);
 
   // If the cache lacks it, `proved` is asked before the logs, and what that gives is cached too.
-  Result<VersionSummary> Summary(
-      Version version, const std::function<std::optional<VersionSummary>()>& proved = nullptr);
+  // If it fails, the logs are not asked.
+  using SummarySource = std::function<Result<std::optional<VersionSummary>>()>;
+  Result<VersionSummary> Summary(Version version, const SummarySource& proved = nullptr);
   Result<Hash> StateRoot(Version version);
   // A run of several is read from the metadata alone, so it is for use after VerifyLedger.
   Result<std::vector<Hash>> StateRoots(Version first, std::size_t count);

@@ -64,16 +64,18 @@ Status Examine(LogStore& store, const Progress& marked) {
   return Error(Code::kMismatch, "{} belongs to another ledger or store", store.name());
 }
 
-// The end of the frames that are whole from `position` on, up to version `limit`.
-Result<std::optional<Progress>> WholeFrames(const Log& log, std::uint64_t position, Version limit) {
+// The end of the frames that are whole from `start` on, up to version `limit`. There are none
+// unless they start with its version: a sync starts the logs again, so a copy from before that has
+// other frames at the same positions.
+Result<std::optional<Progress>> WholeFrames(const Log& log, const Tip& start, Version limit) {
   std::optional<Progress> last;
   if (!log.tip()) return last;
-  LogScanner scanner(log, position);
+  LogScanner scanner(log, start.log_position);
   while (!last || last->version < limit) {
     const Result<std::optional<Frame>> frame = scanner.Next();
     if (IsDamage(frame.status())) break;
     TF_TRY(frame.status());
-    if (!*frame) break;
+    if (!*frame || (!last && (*frame)->info.version() != start.version)) break;
     last = (*frame)->info.progress;
   }
   return last;
@@ -247,7 +249,7 @@ class Repairer {
     TF_TRY(MendStack(index, opened, StackCheck::kSuspects));
     const Tip origin = shards_[index]->OriginOver(base);
     TF_ASSIGN(const std::optional<Progress> keep,
-              WholeFrames(shards_[index]->log(), origin.log_position, limit));
+              WholeFrames(shards_[index]->log(), origin, limit));
     const Version version = keep ? keep->version : origin.version;
     if (version < repair_.floor) {
       return Error(Code::kCorrupt, "its log is damaged below the history floor");
@@ -401,7 +403,7 @@ class Repairer {
     TF_TRY(Examine(merkle, marked));
     std::optional<Progress> keep;
     if (const Result<FrameInfo> floor = merkle.log().Find(log_floor_); keep_frames && floor.ok()) {
-      TF_ASSIGN(keep, WholeFrames(merkle.log(), floor->position, marked.version));
+      TF_ASSIGN(keep, WholeFrames(merkle.log(), {log_floor_, floor->position}, marked.version));
     }
     const Version first = keep ? Next(keep->version) : log_floor_;
     if (const Status read = ForEachCrown(first, [](Version, const Crown&) { return Status(); });
