@@ -5,6 +5,7 @@ from contextlib import closing
 import pytest
 from client_drivers import Go, Python
 from harness import open_account
+from known_issues import known_issue, promised
 from test_payments import prune_past
 
 
@@ -15,11 +16,28 @@ def test_a_cover_that_no_node_takes_ends_as_invalid(make_cluster, options, signe
         assert (go.settle() if ending == "refused" else ending) == "invalid"
 
 
-@pytest.mark.parametrize("kind", [Go, Python])
-def test_a_replay_whose_receipts_are_pruned_blocks_nothing(make_cluster, kind):
-    cluster, first = make_cluster("--retain", 20, validators=1), [open_account("alice", 1)]
-    cluster.submit([first], "--client", "payer")
+FIRST = [open_account("alice", 1)]
+
+
+@pytest.fixture
+def pruned(make_cluster):
+    cluster = make_cluster("--retain", 20, validators=1)
+    cluster.submit([FIRST], "--client", "payer")
     prune_past(cluster, "payer", 1)
-    with closing(kind(cluster, [])) as client:
-        assert client.submit(first, "payer", 1, "") == "in doubt"
+    return cluster
+
+
+@pytest.mark.parametrize("kind", [Go, Python])
+def test_a_replay_whose_receipts_are_pruned_blocks_nothing(pruned, kind):
+    with closing(kind(pruned, [])) as client:
+        assert client.submit(FIRST, "payer", 1, "") == "in doubt"
         assert client.submit([open_account("bob", 1)], "payer", 2, "") == ["ok"]
+
+
+@known_issue("A replay whose receipts are pruned stays in doubt")
+def test_such_a_replay_ends(pruned):
+    with closing(Go(pruned, [])) as client:
+        ending = client.submit(FIRST, "payer", 1, "")
+        ending = client.settle() if ending == "in doubt" else ending
+    with promised():
+        assert ending != "in doubt"
