@@ -135,6 +135,8 @@ Status Upkeep::DropBelowHorizons() {
   }
   for (Store* store : stores_.stores()) TF_TRY(store->commit_log()->DropBelowHorizon());
   dropped_below_ = marker->horizons;
+  // Sealed files may be lost, or move to a volume that goes away.
+  if (marker->horizon() > Version{0}) Report("keeping the proof of version 0", KeepOpening());
   return {};
 }
 

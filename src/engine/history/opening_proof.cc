@@ -42,20 +42,9 @@ Result<Kept> ReadKept(const Site& site) {
   return Kept{*header, std::move(nodes)};
 }
 
-}  // namespace
-
-Result<OpeningProof> ProveOpening(const Site& site, const View& view, const Header& anchor) {
-  const Version floor = view.floor();
-  TF_ASSIGN(const VersionSummary oldest, SummaryAt(view, floor));
-  Kept kept{oldest.header};
-  if (floor > Version{0}) {
-    TF_ASSIGN(kept, ReadKept(site));
-    // Any more may be of a history that the ledger has since gone back on.
-    kept.nodes.resize(std::min(kept.nodes.size(), LevelsOf(oldest.header.accumulator_size)));
-  }
+// Takes the nodes that are not kept from the stores.
+Result<OpeningProof> ProveWith(const View& view, const Header& anchor, const Kept& kept) {
   OpeningProof proof{.header = kept.header, .anchor = anchor};
-  if (anchor.version == Version{0}) return proof;
-
   AccumulatorNodes stored(view, anchor);
   TF_TRY(stored.StartAt(anchor.accumulator_size - 1));
   const NodeSource source = [&](AccumulatorNode node) -> Result<Hash> {
@@ -66,6 +55,25 @@ Result<OpeningProof> ProveOpening(const Site& site, const View& view, const Head
   const TreeHead tree{anchor.accumulator_size, anchor.accumulator_root};
   if (!VerifyInclusion(tree, 0, HeaderLeafHash(proof.header), proof.path).ok()) return NoProof();
   return proof;
+}
+
+}  // namespace
+
+Result<OpeningProof> ProveOpening(const Site& site, const View& view, const Header& anchor) {
+  if (anchor.version == Version{0}) return OpeningProof{.header = anchor, .anchor = anchor};
+  Result<Kept> kept = ReadKept(site);
+  if (kept.ok()) {
+    if (Result<OpeningProof> proof = ProveWith(view, anchor, *kept); proof.ok()) return proof;
+  }
+  if (view.Holds(Version{0})) {
+    TF_ASSIGN(const VersionSummary first, SummaryAt(view, Version{0}));
+    return ProveWith(view, anchor, {first.header});
+  }
+  TF_TRY(kept.status());
+  TF_ASSIGN(const VersionSummary oldest, SummaryAt(view, view.floor()));
+  // Any more may be of a history that the ledger has since gone back on.
+  kept->nodes.resize(std::min(kept->nodes.size(), LevelsOf(oldest.header.accumulator_size)));
+  return ProveWith(view, anchor, *kept);
 }
 
 bool OpeningProofIsDamaged(Disk& disk, const std::string& directory) {

@@ -1,6 +1,6 @@
 #pragma once
 
-// Keeps the proof of version 0 when that version has gone.
+// Keeps the proof of version 0 for when that version has gone, or its sealed file cannot be read.
 //
 // No certificate vouches for the opening state. Only version 0's header does, which is the
 // accumulator's first leaf. That leaf's path needs one node of each level, the second from the
