@@ -82,6 +82,13 @@ std::vector<VersionRange> Holding::Gaps(bool keeps_all) const {
   return gaps;
 }
 
+bool Holding::HasAnyOf(const VersionRange& range) const {
+  const auto meets = [&](const VersionRange& held) {
+    return held.first <= range.last && range.first <= held.last;
+  };
+  return (versions && meets(*versions)) || std::ranges::any_of(older, meets);
+}
+
 std::vector<HeldRange> CountHolders(std::span<const Holding> members, Version newest) {
   std::map<Version, std::ptrdiff_t> changes{{Version{0}, 0}};
   const auto count = [&](const VersionRange& held, bool grows) {

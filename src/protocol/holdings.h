@@ -42,6 +42,7 @@ struct Holding {
 
   // Oldest first, and with the versions below all that it holds if it `keeps_all`.
   std::vector<VersionRange> Gaps(bool keeps_all) const;
+  bool HasAnyOf(const VersionRange& range) const;
   // Whether what it holds could be fetched from it, as far as it knows.
   bool IsSound() const {
     return versions && (custody == Custody::kKeeps || custody == Custody::kPrunes);

@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "merkle/sparse_tree.h"
+#include "sync/spans.h"
 
 namespace tallyfold {
 namespace {
@@ -41,12 +42,16 @@ Status SetPaths(std::span<HistoryVersion> versions, const Snapshot& anchor) {
 }  // namespace
 
 Result<Offer> EngineSource::Describe(Duration) {
+  const EngineStatistics statistics = engine_.statistics();
   const std::optional<Committed> newest = engine_.committed();
-  const CommitPoint floor = engine_.floor();
-  if (!newest || !floor) return Error(Code::kNotReady, "no version is committed");
-  return Offer{.floor = *floor,
-               .newest = *newest,
-               .has_older = engine_.statistics().archive_unopened || engine_.held().size() > 1};
+  const std::vector<VersionSpan> spans = ReadableSpans(statistics);
+  if (!newest || spans.empty()) return Error(Code::kNotReady, "no version is committed");
+  const auto offered = std::span(spans).last(std::min(spans.size(), kMostOfferedSpans));
+  return Offer{
+      .floor = spans.back().first,
+      .newest = *newest,
+      .may_gain = statistics.archive_unopened || spans.size() > 1 || spans != statistics.held,
+      .older = {offered.begin(), std::prev(offered.end())}};
 }
 
 Result<SnapshotHead> EngineSource::Lease(const VersionRequest& request, Duration) {
@@ -165,7 +170,7 @@ Result<HistoryBatch> EngineSource::ReadHistoryUntil(const HistoryRequest& reques
 
 Result<AnchoredRecords> EngineSource::ReadRecords(const VersionRequest& request, Duration) {
   // Version 0 has no records but its header, which outlasts it.
-  if (request.version == Version{0} && engine_.FloorAt(Version{0}) > Version{0}) {
+  if (request.version == Version{0} && request.anchor > Version{0}) {
     TF_ASSIGN(OpeningProof opening, engine_.ProveOpening(request.anchor));
     return AnchoredRecords{.version = {.header = opening.header}, .path = std::move(opening.path)};
   }

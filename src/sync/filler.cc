@@ -2,7 +2,7 @@
 
 #include <algorithm>
 #include <map>
-#include <set>
+#include <tuple>
 #include <utility>
 
 #include "base/check.h"
@@ -21,22 +21,19 @@ constexpr std::uint64_t kLeastBytesPerKey = 8;
 struct Gap {
   CommitPoint after;  // The newest version that is held below it.
   Version before{};
-
-  bool MayStartAt(Version version) const { return after < version && version < before; }
 };
 
-// Fills one gap, up to and with the version that follows it. One thread may use it.
+// Fills one span of a gap. One thread may use it.
 class GapFiller {
  public:
-  GapFiller(SyncSession& session, Intake& intake, const Header& anchor, std::uint64_t key_count,
-            std::uint64_t largest_loan_bytes)
+  GapFiller(SyncSession& session, Intake& intake, Version last, const Header& anchor,
+            std::uint64_t key_count, std::uint64_t largest_loan_bytes)
       : session_(session),
         intake_(intake),
         anchor_(anchor),
+        last_(last),
         key_count_(key_count),
         fetcher_(session, intake, anchor, key_count, largest_loan_bytes) {}
-
-  void EndAt(Version last) { last_ = last; }
 
   // The engine holds that version.
   Status ContinueAfter(Version version) {
@@ -131,7 +128,7 @@ class GapFiller {
   SyncSession& session_;
   Intake& intake_;
   const Header anchor_;
-  Version last_ = anchor_.version;
+  const Version last_;
   const std::uint64_t key_count_;
   const RangeFetcher fetcher_;
   std::uint64_t span_ = kFirstSpan;
@@ -149,46 +146,79 @@ std::optional<Gap> NextGap(const Engine& engine, Version passed) {
   return std::nullopt;
 }
 
-// A new start costs a copy of the state, so it takes the word of a few sources for the lowest floor
-// only if that leaves nothing of the gap. Success means that no source holds any more of it.
+// Two or more versions of a gap that one source offers, counting those that bound the gap.
+struct Piece {
+  VersionSpan span;
+  Version anchor{};  // The first version above the gap that both that source and the engine hold.
+
+  // The lowest comes first, and the longest of those.
+  auto rank() const { return std::tuple(span.first, ~Number(span.last), anchor); }
+};
+
+CommitPoint FirstShared(std::span<const VersionSpan> ours, std::span<const VersionSpan> theirs,
+                        Version least) {
+  for (const VersionSpan& one : ours) {
+    for (const VersionSpan& other : theirs) {
+      const Version first = std::max({one.first, other.first, least});
+      if (first <= std::min(one.last, other.last)) return first;
+    }
+  }
+  return std::nullopt;
+}
+
+std::vector<Piece> PiecesOf(VersionSpan gap, const std::vector<Offer>& offers,
+                            std::span<const VersionSpan> held) {
+  std::vector<Piece> pieces;
+  for (const Offer& offer : offers) {
+    const std::vector<VersionSpan> offered = offer.spans();
+    const CommitPoint anchor = FirstShared(held, offered, gap.last);
+    for (const auto& [first, last] : offered) {
+      const VersionSpan span{std::max(first, gap.first), std::min(last, gap.last)};
+      if (anchor && span.first < span.last) pieces.push_back({span, *anchor});
+    }
+  }
+  std::ranges::sort(pieces, {}, &Piece::rank);
+  pieces.erase(std::ranges::unique(pieces, {}, &Piece::rank).begin(), pieces.end());
+  return pieces;
+}
+
+// `gap` is what is left of the piece's gap.
+Status FillPiece(SyncSession& session, Engine& engine, Intake& intake, const Gap& gap,
+                 const Piece& piece, const FillOptions& options) {
+  TF_ASSIGN(const Header anchor, engine.HeaderAt(piece.anchor));
+  session.pool().Reconsider();
+  GapFiller filler(session, intake, piece.span.last, anchor, engine.statistics().key_count,
+                   options.largest_loan_bytes);
+  return gap.after >= piece.span.first ? filler.ContinueAfter(*gap.after)
+                                       : filler.StartAt(piece.span.first, options);
+}
+
+// A new start costs a copy of the state, so it takes the word of a few sources for the lowest piece
+// only if that leaves nothing below it. Success means that no source holds any more of the gap.
 Status FillGap(SyncSession& session, Engine& engine, Intake& intake, const Gap& gap,
                const FillOptions& options) {
   SourcePool& pool = session.pool();
   pool.Reconsider();
   session.meter().Begin(SyncPhase::kChoosing, std::nullopt);
+  const VersionSpan whole{gap.after.value_or(options.from), gap.before};
+  const std::vector<VersionSpan> held = engine.held();
   const auto covers_all = [&](const std::vector<Offer>& offers) {
-    return std::ranges::any_of(offers, [&](const Offer& offer) {
-      return offer.floor <= gap.after.value_or(options.from) &&
-             offer.newest.header.version >= gap.before;
-    });
+    return std::ranges::count(PiecesOf(whole, offers, held), whole, &Piece::span) > 0;
   };
   const auto survey = pool.AskForOffers([](const Offer&) { return Status(); }, covers_all);
   if (pool.cancelled()) return survey.error;
-  std::set<Version> floors;
-  for (const Offer& offer : survey.offers) {
-    if (offer.newest.header.version >= gap.before) {
-      floors.insert(std::max(offer.floor, options.from));
-    }
-  }
 
-  TF_ASSIGN(const Header anchor, engine.HeaderAt(gap.before));
-  const auto filler = [&] {
-    pool.Reconsider();
-    return GapFiller(session, intake, anchor, engine.statistics().key_count,
-                     options.largest_loan_bytes);
-  };
-  Status status(Code::kPruned, "no source holds the versions");
-  // A source may hold older ranges than its offer shows.
-  if (gap.after && !floors.empty()) status = filler().ContinueAfter(*gap.after);
-  for (const Version floor : floors) {
-    if (status.code() != Code::kPruned) break;
+  for (const Piece& piece : PiecesOf(whole, survey.offers, held)) {
     const std::optional<Gap> left = NextGap(engine, Previous(gap.before));
-    const bool is_heard = floor == options.from || survey.silent <= survey.offers.size() / 2;
-    if (left && left->before == gap.before && left->MayStartAt(floor) && is_heard) {
-      status = filler().StartAt(floor, options);
-    }
+    if (!left || left->before != gap.before) return {};
+    const bool is_heard =
+        piece.span.first == options.from || survey.silent <= survey.offers.size() / 2;
+    const bool may_start = is_heard && piece.span.first >= options.from;
+    if (left->after >= piece.span.last || (left->after < piece.span.first && !may_start)) continue;
+    Status status = FillPiece(session, engine, intake, *left, piece, options);
+    if (status.ok() && piece.span.last == gap.before) return {};
+    if (status.code() != Code::kPruned) TF_TRY(status);
   }
-  if (status.code() != Code::kPruned) return status;
   if (survey.silent == 0) return {};
   return Error(Code::kUnavailable,
                "it keeps what it has fetched, and waits for a silent source: {}",
@@ -197,13 +227,17 @@ Status FillGap(SyncSession& session, Engine& engine, Intake& intake, const Gap& 
 
 }  // namespace
 
-Status FillHistory(SyncSession& session, Engine& engine, const FillOptions& options) {
+Status FillHistory(SyncSession& session, Engine& engine, FillOptions options) {
   Status obstacle;
   for (std::optional<Gap> gap = NextGap(engine, options.from); gap;
        gap = NextGap(engine, gap->before)) {
     TF_ASSIGN(const std::unique_ptr<Intake> intake,
               engine.OpenIntake([&session] { return session.pool().cancelled(); }));
     if (!gap->after && intake->options().prunes() && !options.despite_retention) continue;
+    if (const auto window = intake->options().retained_versions; window && !gap->after) {
+      const std::uint64_t end = Number(engine.statistics().committed.value_or(Version{0})) + 1;
+      options.from = std::max(options.from, Version{end - std::min(end, *window)});
+    }
     const CommitPoint floor = engine.floor();
     const Status status = FillGap(session, engine, *intake, *gap, options);
     // The next attempt may find the sources back, and their versions kept.
@@ -232,13 +266,7 @@ Status FillSpan(SyncSession& session, Engine& engine, VersionSpan span) {
   }
   TF_ASSIGN(const std::unique_ptr<Intake> intake,
             engine.OpenIntake([&session] { return session.pool().cancelled(); }));
-  TF_ASSIGN(const Header anchor, engine.HeaderAt(gap->before));
-  const FillOptions options;
-  GapFiller filler(session, *intake, anchor, engine.statistics().key_count,
-                   options.largest_loan_bytes);
-  filler.EndAt(span.last);
-  Status filled = gap->after == span.first ? filler.ContinueAfter(span.first)
-                                           : filler.StartAt(span.first, options);
+  Status filled = FillPiece(session, engine, *intake, *gap, {span, gap->before}, {});
   session.ReleaseLease();
   session.meter().Begin(SyncPhase::kIdle, std::nullopt);
   return filled;

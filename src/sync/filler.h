@@ -16,6 +16,7 @@ namespace tallyfold {
 
 struct FillOptions {
   // An engine that prunes otherwise fills only the gaps above the oldest version that it holds.
+  // With this it fills its whole window.
   bool despite_retention = false;
   // It starts no range below this version.
   Version from{};
@@ -29,7 +30,7 @@ struct FillOptions {
 // Success means that there is nothing more to do with these sources: no gap is left that the
 // engine would retain, or no source holds any of it. After an error, call it again later. It must
 // have returned before the engine discards its stores or begins a restore.
-Status FillHistory(SyncSession& session, Engine& engine, const FillOptions& options = {});
+Status FillHistory(SyncSession& session, Engine& engine, FillOptions options = {});
 
 // The same for two or more versions of one gap, counting those that bound it. It is for a source
 // that has lost the others.

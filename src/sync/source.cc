@@ -2,6 +2,12 @@
 
 namespace tallyfold {
 
+std::vector<VersionSpan> Offer::spans() const {
+  std::vector<VersionSpan> all = older;
+  all.push_back({floor, newest.header.version});
+  return all;
+}
+
 std::size_t HistoryVersion::content_bytes() const {
   if (!records) return block->transactions.bytes().size();
   const auto& [transactions, outcomes, events, write_sets] = records->records;

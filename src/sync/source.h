@@ -18,10 +18,16 @@ namespace tallyfold {
 
 // The versions that a source can read.
 struct Offer {
-  Version floor{};
+  Version floor{};  // It can read every version from this one to the newest.
   Committed newest;
-  bool has_older = false;  // It has older versions too, below a gap or in an archive.
+  bool may_gain = false;  // It may yet get more: by filling a gap, mending, or from an archive.
+  std::vector<VersionSpan> older;  // What it can read below the floor, oldest first.
+
+  std::vector<VersionSpan> spans() const;  // All of them, oldest first.
 };
+
+// A source with more offers its newest.
+inline constexpr std::size_t kMostOfferedSpans = 1024;
 
 // An anchor is a version whose header the asker already trusts. Every earlier header is a leaf of
 // its accumulator, so a path to that leaf confirms the earlier version. The anchor's own path is

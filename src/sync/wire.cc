@@ -255,7 +255,12 @@ std::string Encode(const Offer& offer) {
   std::string out;
   PutVersion(out, offer.floor);
   PutCommitted(out, offer.newest);
-  if (offer.has_older) PutByte(out, 1);
+  PutByte(out, offer.may_gain);
+  PutVarint(out, offer.older.size());
+  for (const auto& [first, last] : offer.older) {
+    PutVersion(out, first);
+    PutVersion(out, last);
+  }
   return out;
 }
 
@@ -264,8 +269,14 @@ Result<Offer> DecodeOffer(std::string_view bytes) {
   Offer offer;
   offer.floor = ReadVersion(reader);
   offer.newest = ReadCommitted(reader);
-  offer.has_older = !reader.done();
-  if (offer.has_older && reader.ReadByte() != 1) reader.Fail();
+  offer.may_gain = reader.ReadBool();
+  const std::size_t count = reader.ReadCount();
+  if (count > kMostOfferedSpans) reader.Fail();
+  for (CommitPoint below; offer.older.size() < count && reader.ok();) {
+    const VersionSpan span{ReadVersion(reader), ReadVersion(reader)};
+    if (span.first <= below || span.last < span.first || offer.floor <= span.last) reader.Fail();
+    below = offer.older.emplace_back(span).last;
+  }
   TF_TRY(reader.Finish("offer"));
   return offer;
 }

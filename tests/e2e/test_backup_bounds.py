@@ -125,7 +125,9 @@ def test_a_large_file_is_checked_for_damage_in_any_memory(dear, tmp_path):
     create = ("backup", "create", "--cluster", dear.directory, "--to", snapshot)
     tallyfold(*create)
     dear.submit([[open_account("alice", 1)]])
-    assert peak_mib_of(*create, "--memory", "64MiB") <= 64
+    assert peak_mib_of(*create, "--memory", "64MiB", code=INVALID) <= 64
+    assert peak_mib_of(*create, "--memory", "256MiB") <= 256
+    assert peak_mib_of(*create, "--memory", "64MiB", "--quick") <= 64
 
     (records,) = snapshot.glob("*/records")
     with open(records, "r+b") as file:

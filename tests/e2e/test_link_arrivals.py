@@ -37,7 +37,7 @@ def open_strand(cluster, sender, link_id, lane):
     host, port = listen.rsplit(":", 1)
     tls = ssl.create_default_context(cafile=directory / "v0/tls.crt")
     tls.load_cert_chain(directory / sender / "tls.crt", directory / sender / "tls.key")
-    tls.set_alpn_protocols(["tallyfold-links/1"])
+    tls.set_alpn_protocols(["tallyfold-links/2"])
     end = tls.wrap_socket(socket.create_connection((host, port), 60), server_hostname="tallyfold")
     end.sendall(frame(HELLO, struct.pack(">QB", link_id, lane)))
     end.recv(5)

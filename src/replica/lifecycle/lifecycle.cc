@@ -458,12 +458,12 @@ void Lifecycle::Settle(Time now) {
   if (now < settle_at_ || drop_.under_way() || !census_.IsInformed(now)) return;
   const bool first = settle_at_ == Time::min();
   settle_at_ = now + kSettleRest * context_.timing.takeover;
-  const auto reaches_lower = [floor = storage_.engine()->floor()](const Holding& member) {
-    return member.versions && member.versions->first < floor;
+  const auto fills_a_gap = [gaps = HeldVersions().Gaps(/*keeps_all=*/true)](const Holding& member) {
+    return std::ranges::any_of(gaps, std::bind_front(&Holding::HasAnyOf, &member));
   };
   const std::vector<Holding> holdings = census_.Holdings();
   if (!first && !storage_.HasArchive() && !storage_.HasLostRecords() &&
-      std::ranges::none_of(holdings, reaches_lower))
+      std::ranges::none_of(holdings, fills_a_gap))
     return;
   jobs_.Post([this, peers = context_.LikelySources()] { storage_.Settle(peers); });
 }

@@ -13,7 +13,7 @@ namespace tallyfold::links {
 
 // The ALPN name by which a member asks for a link in place of gRPC. A change to the frames, the
 // pieces or the records needs a new one.
-inline constexpr std::string_view kProtocol = "tallyfold-links/1";
+inline constexpr std::string_view kProtocol = "tallyfold-links/2";
 
 inline constexpr std::string_view kOtherRelease =
     "it runs a release before 0.3.0, or another whose links differ: upgrade every member";

@@ -13,10 +13,11 @@ Status CopyHistory(Disk& disk, Origin& origin, const Folder& folder) {
   const HistoryRange range{
       .after = folder.history.empty() ? folder.manifest->after : folder.history.back().last,
       .anchor = folder.manifest->newest.header,
+      .last = folder.manifest->cut_at.value_or(folder.version),
       .prove_each = true,
       .with_records = folder.manifest->with_records,
       .large_in_turn = true};
-  if (range.after == range.anchor.version) return {};
+  if (range.after >= range.last) return {};
   TF_TRY(origin.Lease(range.after).status());
   return FetchHistory(origin.session(), range, [&](const HistoryBatch& batch) {
     const HistoryFile file{.after = batch.parent.version, .last = batch.last().header.version};
@@ -40,12 +41,6 @@ Status CopySnapshot(Disk& disk, SyncSession& session, const Folder& folder) {
 }
 
 }  // namespace
-
-// Each file is read back. One bad write is no reason to end a run that may have taken hours.
-Status WriteFile(Disk& disk, const std::string& path, std::string_view contents) {
-  const Status written = WriteCheckedFile(disk, path, contents);
-  return written.code() == Code::kIo ? WriteCheckedFile(disk, path, contents) : written;
-}
 
 // The oldest part goes first. That is what a source with a retention window loses first, and blocks
 // restore nothing without the snapshot that they follow.

@@ -1,13 +1,16 @@
 // Creating a backup.
 //
 // A run ends only when the source's newest version has a route (catalog.h) whose files it has read
-// back. Until then it adds a backup, which takes up from the newest version that does have one.
+// back. Until then it adds a backup, which takes up from the newest version that does have one. A
+// source with gaps gives one backup for each span, whose blocks end where the span does.
 //
 //   stopped during          the folder holds       the next run
-//   planning                nothing                plans again
+//   planning                it has no name yet     plans again
 //   copying                 a plan and some files  copies the rest, or keeps what is there if the
 //                                                  source has pruned the rest
 //   renaming the plan       a plan or a manifest   finds nothing left to copy
+
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <array>
@@ -22,6 +25,7 @@
 #include "merkle/ledger_leaves.h"
 #include "sync/backup/backup.h"
 #include "sync/backup/copy.h"
+#include "sync/backup/large_files.h"
 #include "sync/backup/lineage.h"
 #include "sync/backup/origin.h"
 #include "sync/backup/reader.h"
@@ -69,7 +73,7 @@ class Writer {
   Status SaveApart(const Status& refusal) {
     const std::string apart = directory_ = JoinPath(directory_, kAfterGap);
     options_.since.reset();
-    gap_.reset();
+    gaps_.clear();
     TF_TRY(HoldAndSave().status().During(refusal.message()));
     return Error(Code::kMismatch,
                  "{}. The versions up to {} were saved in {}: move that directory out, and use it "
@@ -85,17 +89,10 @@ class Writer {
 
     if (options_.since) {
       TF_TRY(BringUpToDate().status());
-      if (!gap_) TF_TRY(FillGapsSince(*options_.since));
+      if (gaps_.empty()) TF_TRY(FillGapsSince(*options_.since));
     }
     TF_ASSIGN(const Route route, BringUpToDate());
-    if (gap_ && origin_.holder_away()) return HolderAway(gap_->first);
-    if (gap_) {
-      return Error(Code::kPruned,
-                   "versions {} to {} are not backed up, because the source has pruned them. "
-                   "Versions {} to {} were saved in {}",
-                   Number(gap_->first), Number(gap_->last), Number(Next(gap_->last)),
-                   Number(version()), directory_);
-    }
+    if (!gaps_.empty()) return origin_.holder_away() ? HolderAway(gaps_.front().first) : Pruned();
     if (FindUnprovedOpening(context_, folders_, std::array<const Folder*, 1>{route.start}) !=
         nullptr) {
       context_.runtime->Log(Severity::kWarning,
@@ -145,12 +142,10 @@ class Writer {
 
     Status resumed = last.manifest ? origin_.Continues(last.manifest->newest.header) : last.damage;
     if (resumed.ok()) resumed = Finish(/*is_resumed=*/true);
-    if (last.manifest) {
-      resumed = origin_.AsTheRestSeeIt(resumed);
-      if (!IsWorthAnotherPlan(resumed)) return resumed;
-    }
+    if (last.manifest) resumed = origin_.AsTheRestSeeIt(resumed);
+    if (!IsWorthAnotherPlan(resumed)) return resumed;
     TF_TRY(CheckOpenings());
-    return GiveUpLast(resumed);
+    return GiveUpLast();
   }
 
   // What a source with another opening state has pruned is no reason to give up a backup.
@@ -184,20 +179,23 @@ class Writer {
       if (origin_.MayHaveParted(folder)) TF_TRY(origin_.CheckKept(folder));
       break;
     }
-    TF_ASSIGN(const std::string path, SetAside(disk_, last));
-    context_.runtime->Log(Severity::kWarning,
-                          fmt::format("backup: an unfinished one is not known to have the history "
-                                      "that the ledger kept, and was moved to {}",
-                                      path));
+    return SetLastAside("is not known to have the history that the ledger kept");
+  }
+
+  Status SetLastAside(std::string_view why) {
+    TF_ASSIGN(const std::string path, SetAside(disk_, folders_.back()));
+    context_.runtime->Log(
+        Severity::kWarning,
+        fmt::format("backup: an unfinished one {}, and was moved to {}", why, path));
     folders_.pop_back();
     return {};
   }
 
-  // What the source has pruned since it was copied may be the only copy, and is kept.
-  Status GiveUpLast(const Status& cause) {
+  // The source may since have pruned what was copied, so no block is deleted.
+  Status GiveUpLast() {
     Folder copied = folders_.back();
-    if (cause.code() == Code::kPruned && ReadFolder(disk_, copied) && copied.manifest) {
-      std::ignore = CheckFolder(context_, copied, Scrutiny::kChecksums);
+    if (ReadFolder(disk_, copied) && copied.manifest) {
+      TF_TRY(FindUsable(copied));
       const Version after = copied.manifest->after;
       const bool leads_on = copied.history_end > after && FindRoute(folders_, after).ok();
       if (copied.snapshot_usable || leads_on) {
@@ -206,15 +204,29 @@ class Writer {
         return {};
       }
     }
+    TF_TRY(UnlessDamage(copied.damage));
+    if (!copied.history.empty()) return SetLastAside("has blocks that cannot be used");
     TF_TRY(RemoveFolder(disk_, folders_.back()));
     folders_.pop_back();
     return {};
   }
 
+  // A file that cannot be read now may be whole.
+  static Status UnlessDamage(const Status& status) {
+    return status.code() == Code::kCorrupt ? Status() : status;
+  }
+
+  Status FindUsable(Folder& folder) const {
+    TF_TRY(RoomToProve(context_, folder).status());
+    if (folder.snapshot_usable) TF_TRY(UnlessDamage(CheckSnapshot(context_, folder)));
+    return UnlessDamage(
+        CheckBlocks(context_, {&folder, folder.manifest->after, folder.history_end}));
+  }
+
   Result<Route> BringUpToDate() {
     Status failure;
     for (int attempts = 0;; ++attempts) {
-      const std::optional<Route> best = BestRoute();
+      TF_ASSIGN(const std::optional<Route> best, BestRoute());
       TF_ASSIGN(const std::optional<Base> base, BaseOf(best));
       if (best && Suffices(*best)) {
         if (base->header != origin_.newest().header) return origin_.OtherHistory(version());
@@ -229,15 +241,15 @@ class Writer {
   Status FillGapsSince(Version since) {
     Status failure;
     for (int attempts = 0;; ++attempts) {
-      const std::optional<Version> missing = LowestMissing(since);
+      TF_ASSIGN(const std::optional<Version> missing, LowestMissing(since));
       if (!missing) return {};
-      TF_ASSIGN(const Version floor, origin_.LowestFloor(*missing, *missing));
-      if (floor > *missing && origin_.holder_away()) return HolderAway(*missing);
-      if (floor > *missing) {
+      TF_ASSIGN(const VersionSpan span, origin_.BestSpan(*missing, *missing));
+      if (span.first > *missing && origin_.holder_away()) return HolderAway(*missing);
+      if (span.first > *missing) {
         return Error(Code::kPruned,
                      "no backup in {} restores version {}, and the source holds only versions from "
                      "{} on. Its newest version was saved",
-                     directory_, Number(*missing), Number(floor));
+                     directory_, Number(*missing), Number(span.first));
       }
       std::optional<Base> base;
       if (*missing > since) {
@@ -248,7 +260,7 @@ class Writer {
   }
 
   // The lowest version from `since` on that has no route, once the routes have been read back.
-  std::optional<Version> LowestMissing(Version since) {
+  Result<std::optional<Version>> LowestMissing(Version since) {
     for (Version next = since; next <= version();) {
       if (!FindRoute(folders_, next).ok()) return next;
       // One route serves as far as its blocks reach, or until the next snapshot takes over.
@@ -261,29 +273,29 @@ class Writer {
         const Version snapshot = folder.manifest->snapshot->header.version;
         if (snapshot > next) last = std::min(last, Previous(snapshot));
       }
-      const Status read = options_.quick ? Status() : ReadBack(*FindRoute(folders_, last));
-      if (!read.ok())
-        context_.runtime->Log(Severity::kWarning, "backup: doing without: " + read.message());
-      next = read.ok() ? Next(last) : since;
+      TF_ASSIGN(const bool is_whole, ReadBack(*FindRoute(folders_, last)));
+      next = is_whole ? Next(last) : since;
     }
     return std::nullopt;
   }
 
   // Adds a backup. Succeeds also if that fails and another plan may do better, and notes why.
-  Status Attempt(const std::optional<Base>& base, int attempts, Status& failure) {
+  Status Attempt(const std::optional<Base>& base, int& attempts, Status& failure) {
+    if (base && base->version == std::exchange(planned_cut_, std::nullopt)) attempts = 0;
     if (attempts == kMostAttempts) {
       return failure.ok() ? Error(Code::kIo, "{} does not keep what is written to it", directory_)
                           : failure;
     }
     const bool outrun = attempts + 1 == kMostAttempts && failure.code() == Code::kPruned;
-    const Result<Version> floor = origin_.FloorFor(base, outrun);
-    failure = floor.ok() ? AddBackup(base, *floor) : floor.status();
+    const Result<VersionSpan> span =
+        origin_.SpanFor(base, follows_gap() ? Version{0} : options_.since, outrun);
+    failure = span.ok() ? AddBackup(base, *span) : span.status();
     // Each wait for a source that fails takes the whole patience, so only one leads to a new plan.
     const Status cause =
         attempts == 0 || IsWorthAnotherPlan(failure) ? origin_.AsTheRestSeeIt(failure) : failure;
     if (!IsWorthAnotherPlan(cause)) return failure;
     origin_.NotePlanFailed();
-    return !folders_.empty() && !folders_.back().finished ? GiveUpLast(cause) : Status();
+    return !folders_.empty() && !folders_.back().finished ? GiveUpLast() : Status();
   }
 
   bool Suffices(const Route& route) const {
@@ -301,26 +313,43 @@ class Writer {
 
   // The route to the newest version that can be restored. It is read through if the run's result is
   // to rest on it.
-  std::optional<Route> BestRoute() {
+  Result<std::optional<Route>> BestRoute() {
     while (true) {
       const std::vector<VersionRange> ranges = RestorableRanges(folders_);
       if (ranges.empty()) return std::nullopt;
       Route route = *FindRoute(folders_, ranges.back().last);
-      if (options_.quick || (options_.full && !Suffices(route))) return route;
-      const Status read = ReadBack(route);
-      if (read.ok()) return route;
-      context_.runtime->Log(Severity::kWarning, "backup: doing without: " + read.message());
+      if (options_.full && !Suffices(route)) return route;
+      TF_ASSIGN(const bool is_whole, ReadBack(route));
+      if (is_whole) return route;
     }
   }
 
-  Status ReadBack(const Route& route) {
+  // Gives whether the route is whole. One that is not is noted as damaged, and is not found again.
+  Result<bool> ReadBack(const Route& route) {
+    if (options_.quick || IsRead(route)) return true;
+    TF_TRY(RoomToProve(context_, route).status());
+    const Status proved = Prove(route);
+    if (proved.ok()) return true;
+    context_.runtime->Log(Severity::kWarning, "backup: doing without: " + proved.message());
+    return false;
+  }
+
+  bool IsRead(const Route& route) const {
+    return snapshots_read_.contains(route.start->path) &&
+           std::ranges::all_of(route.legs, [this](const Leg& leg) {
+             return blocks_read_.contains({leg.folder->path, leg.after, leg.last});
+           });
+  }
+
+  // A checksum would not do, since it holds of a file from any backup.
+  Status Prove(const Route& route) {
     if (!snapshots_read_.contains(route.start->path)) {
-      TF_TRY(CheckSnapshot(context_, *route.start, Scrutiny::kChecksums));
+      TF_TRY(CheckSnapshot(context_, *route.start));
       snapshots_read_.insert(route.start->path);
     }
     for (const Leg& leg : route.legs) {
       if (blocks_read_.contains({leg.folder->path, leg.after, leg.last})) continue;
-      TF_TRY(CheckBlocks(context_, leg, Scrutiny::kChecksums));
+      TF_TRY(CheckLeg(context_, route, leg));
       blocks_read_.insert({leg.folder->path, leg.after, leg.last});
     }
     return {};
@@ -341,6 +370,18 @@ class Writer {
     return std::nullopt;
   }
 
+  Status Pruned() const {
+    std::vector<std::string> gaps;
+    gaps.reserve(gaps_.size());
+    for (const auto& [first, last] : gaps_)
+      gaps.push_back(fmt::format("{} to {}", Number(first), Number(last)));
+    return Error(Code::kPruned,
+                 "versions {} are not backed up, because the source has pruned them. "
+                 "Versions {} to {} were saved in {}",
+                 fmt::join(gaps, " and "), Number(Next(gaps_.back().last)), Number(version()),
+                 directory_);
+  }
+
   Status HolderAway(Version missing) const {
     return Error(
         Code::kUnavailable,
@@ -349,16 +390,32 @@ class Writer {
         directory_, Number(missing), Number(missing));
   }
 
-  Result<Manifest> Plan(const std::optional<Base>& base, Version floor) {
+  bool follows_gap() const { return directory_ != context_.directory; }
+
+  Result<Manifest> Plan(const std::optional<Base>& base, VersionSpan span) {
+    const Version floor = span.first;
     TF_ASSIGN(Manifest plan, BareManifest());
     plan.piece_bytes = origin_.session().piece_bytes();
     plan.with_records = !context_.execute;
     plan.source_had_eras = source_has_eras_;
     CreateOptions options = options_;
-    const bool follows_gap = directory_ != context_.directory;
-    if (follows_gap) options.since = std::min(floor, version());
+    if (follows_gap()) options.since = std::min(floor, version());
+    if (!base && options.since && options.since < floor) {
+      return Error(Code::kPruned, "the source lacks version {}. The next that it holds is {}",
+                   Number(*options.since), Number(floor));
+    }
+    if (span.last < version()) {
+      plan.cut_at = planned_cut_ = span.last;
+      options.full = false;
+    }
     const auto [after, snapshot] = PlanContents(base, floor, version(), options);
     plan.after = after;
+    // A backup above the base restores nothing now, but will again if its files are put back.
+    for (const Folder& folder : folders_) {
+      if (base && folder.manifest && folder.version > base->version &&
+          origin_.MayHaveParted(folder))
+        TF_TRY(origin_.CheckKept(folder));
+    }
     if (base && base->header && floor <= base->version) TF_TRY(origin_.Continues(*base->header));
 
     if (snapshot) {
@@ -405,15 +462,14 @@ class Writer {
                  last->path);
   }
 
-  Status AddBackup(const std::optional<Base>& base, Version floor) {
+  Status AddBackup(const std::optional<Base>& base, VersionSpan span) {
     Folder folder{.version = version()};
     if (!folders_.empty() && folders_.back().version == version()) {
       folder.number = folders_.back().number + 1;
     }
     folder.path = JoinPath(directory_, folder.name());
-    TF_ASSIGN(folder.manifest, Plan(base, floor));
-    TF_TRY(CreateDirectories(disk_, folder.path));
-    TF_TRY(WriteFile(disk_, folder.PathOf(kPlanFile), EncodeManifest(*folder.manifest)));
+    TF_ASSIGN(folder.manifest, Plan(base, span));
+    TF_TRY(MakeFolder(disk_, folder));
     folders_.push_back(std::move(folder));
     return Finish(/*is_resumed=*/false);
   }
@@ -425,14 +481,15 @@ class Writer {
 
     Folder written = folder;
     if (!ReadFolder(disk_, written)) return Missing(folder.PathOf(kPlanFile));
-    TF_TRY(is_resumed ? CheckFolder(context_, written, Scrutiny::kChecksums) : written.damage);
+    if (is_resumed) TF_TRY(RoomToProve(context_, written).status());
+    TF_TRY(is_resumed ? CheckFolder(context_, written) : written.damage);
     TF_TRY(disk_.Rename(folder.PathOf(kPlanFile), folder.PathOf(kManifestFile)));
     TF_TRY(disk_.SyncDirectory(folder.path));
     NoteGapBefore(after);
     folder = std::move(written);
     folder.finished = true;
     snapshots_read_.insert(folder.path);
-    blocks_read_.insert({folder.path, after, folder.version});
+    blocks_read_.insert({folder.path, after, folder.history_end});
     return {};
   }
 
@@ -441,7 +498,7 @@ class Writer {
     if (!base) return;
     const std::vector<VersionRange> ranges = RestorableRanges(folders_);
     const Version reached = ranges.empty() ? base->version : ranges.back().last;
-    if (saved > Next(reached)) gap_ = {gap_ ? gap_->first : Next(reached), Previous(saved)};
+    if (saved > Next(reached)) gaps_.push_back({Next(reached), Previous(saved)});
   }
 
   const BackupContext& context_;
@@ -453,7 +510,8 @@ class Writer {
   // What this run has read back, by folder. Blocks count from one version to another.
   std::set<std::string> snapshots_read_;
   std::set<std::tuple<std::string, Version, Version>> blocks_read_;
-  std::optional<VersionRange> gap_;
+  std::vector<VersionRange> gaps_;
+  CommitPoint planned_cut_;  // A backup that reaches the end of its span was no failed attempt.
   bool source_has_eras_ = false;
   bool met_unproved_gap_ = false;
 };

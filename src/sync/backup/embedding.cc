@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "sync/archive_import.h"
 #include "sync/backup/backup.h"
+#include "sync/bridge.h"
 #include "sync/engine_source.h"
 #include "sync/filler.h"
 
@@ -69,7 +70,8 @@ Result<Restored> RestoreBackup(const Backups& backups, const RestoreOptions& opt
 Status CopyHistory(Engine& engine, const Engine& source, Runtime& runtime) {
   SyncSession session(runtime, OneSource(std::make_unique<EngineSource>("the engine", source)),
                       {.pool = {.patience = {}}});
-  return FillHistory(session, engine);
+  TF_TRY(FetchBridges(session, engine));
+  return FillHistory(session, engine, {.despite_retention = true});
 }
 
 Status ImportArchives(Engine& engine, const EngineOptions& options, Disk& disk, Runtime& runtime) {

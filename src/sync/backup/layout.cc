@@ -22,6 +22,7 @@ constexpr std::uint32_t kFormatWithEras = 4;
 constexpr std::uint32_t kNewestFormat = 5;
 constexpr std::string_view kHalfWrittenEnd = ".new";
 constexpr std::string_view kFolderStart = "backup-";
+constexpr std::string_view kDraftFolder = "backup.new";
 constexpr std::string_view kHistoryStart = "history-";
 constexpr std::size_t kVersionDigits = 20;
 
@@ -73,6 +74,31 @@ Result<Manifest> ReadManifest(Disk& disk, const Folder& folder) {
     return Error(Code::kMismatch, "{} belongs to {}", path, FolderName(manifest->version()));
   }
   return manifest;
+}
+
+std::string DraftBeside(const Folder& folder) {
+  return JoinPath(ParentOf(folder.path), kDraftFolder);
+}
+
+Status RemoveDraft(Disk& disk, const std::string& draft) {
+  if (disk.Stat(draft).status().code() == Code::kNotFound) return {};
+  TF_TRY(RemoveOwnFiles(
+      disk, draft, [](std::string_view name) { return name == kPlanFile || IsHalfWritten(name); }));
+  return RemoveIfEmpty(disk, draft);
+}
+
+// Two runs cut their files differently, and their folders may have been copied into one. Whatever
+// checks or restores a backup must see the same files.
+void PassOverOverlaps(Folder& folder) {
+  std::sort(folder.chunks.begin(), folder.chunks.end());
+  for (const Prefix& chunk : std::exchange(folder.chunks, {})) {
+    if (folder.chunks.empty() || !folder.chunks.back().Contains(chunk.bits))
+      folder.chunks.push_back(chunk);
+  }
+  Version reached = folder.manifest->after;
+  for (const HistoryFile& file : std::exchange(folder.history, {})) {
+    if (file.after >= reached) reached = folder.history.emplace_back(file).last;
+  }
 }
 
 void NoteMissingFiles(Folder& folder, bool has_records) {
@@ -204,6 +230,12 @@ std::string FolderName(Version version, std::uint64_t number) {
                      number > 1 ? fmt::format("-{}", number) : "");
 }
 
+// One bad write is no reason to end a run that may have taken hours.
+Status WriteFile(Disk& disk, const std::string& path, std::string_view contents) {
+  const Status written = WriteCheckedFile(disk, path, contents);
+  return written.code() == Code::kIo ? WriteCheckedFile(disk, path, contents) : written;
+}
+
 Status Missing(std::string_view path) { return Error(Code::kCorrupt, "{} is missing", path); }
 
 bool ReadFolder(Disk& disk, Folder& folder) {
@@ -225,7 +257,6 @@ bool ReadFolder(Disk& disk, Folder& folder) {
     if (const auto prefix = PrefixNamed(file)) folder.chunks.push_back(*prefix);
     if (const auto history = HistoryFileNamed(file)) folder.history.push_back(*history);
   }
-  std::sort(folder.chunks.begin(), folder.chunks.end());
 
   Result<Manifest> manifest = ReadManifest(disk, folder);
   if (!manifest.ok()) {
@@ -235,6 +266,7 @@ bool ReadFolder(Disk& disk, Folder& folder) {
   folder.manifest = *std::move(manifest);
   folder.snapshot_usable = folder.manifest->snapshot.has_value();
   folder.history_end = folder.manifest->cut_at.value_or(folder.version);
+  PassOverOverlaps(folder);
   NoteMissingFiles(folder, has(kRecordsFile));
   return true;
 }
@@ -242,6 +274,7 @@ bool ReadFolder(Disk& disk, Folder& folder) {
 Result<std::vector<Folder>> ReadFolders(Disk& disk, const std::string& directory) {
   TF_ASSIGN(const std::vector<std::string> names, disk.List(directory));
   std::vector<Folder> folders;
+  std::vector<Folder> emptied;
   std::optional<Identity> first;
   std::map<std::string_view, std::shared_ptr<const std::string>> handovers;
   for (const std::string& name : names) {
@@ -249,7 +282,12 @@ Result<std::vector<Folder>> ReadFolders(Disk& disk, const std::string& directory
     Folder folder{.version = VersionIn(name, kFolderStart.size()),
                   .number = std::max<std::uint64_t>(number, 1),
                   .path = JoinPath(directory, name)};
-    if (folder.name() != name || !ReadFolder(disk, folder)) continue;
+    if (folder.name() != name) continue;
+    if (!ReadFolder(disk, folder)) {
+      TF_ASSIGN(const std::vector<std::string> others, disk.List(folder.path));
+      if (others.empty()) emptied.push_back(std::move(folder));
+      continue;
+    }
     if (folder.manifest) {
       if (!first) first = folder.manifest->identity();
       TF_TRY(CheckSameLedger(folder.manifest->identity(), *first, folder.path));
@@ -258,8 +296,15 @@ Result<std::vector<Folder>> ReadFolders(Disk& disk, const std::string& directory
     }
     folders.push_back(std::move(folder));
   }
-  std::ranges::sort(folders, {},
-                    [](const Folder& folder) { return std::pair(folder.version, folder.number); });
+  const auto place = [](const Folder& folder) { return std::pair(folder.version, folder.number); };
+  std::erase_if(emptied, [&](const Folder& empty) {
+    return std::ranges::any_of(folders, [&](const Folder& other) {
+      return other.finished && place(other) > place(empty);
+    });
+  });
+  for (const Folder& empty : emptied)
+    folders.emplace_back(empty).LoseAll(Missing(empty.PathOf(kManifestFile)));
+  std::ranges::sort(folders, {}, place);
   return folders;
 }
 
@@ -276,12 +321,28 @@ std::uint64_t BytesOf(Disk& disk, const Folder& folder) {
   return total;
 }
 
+Status MakeFolder(Disk& disk, const Folder& folder) {
+  const std::string plan = EncodeManifest(*folder.manifest);
+  if (disk.Stat(folder.path).ok()) return WriteFile(disk, folder.PathOf(kPlanFile), plan);
+  const std::string draft = DraftBeside(folder);
+  TF_TRY(CreateDirectories(disk, draft));
+  TF_TRY(WriteFile(disk, JoinPath(draft, kPlanFile), plan));
+  TF_TRY(disk.Rename(draft, folder.path));
+  return disk.SyncDirectory(ParentOf(draft));
+}
+
 Status RemoveFolder(Disk& disk, const Folder& folder) {
   TF_CHECK(!folder.finished);
   TF_TRY(RemoveHalfWritten(disk, folder));
   TF_TRY(RemoveOwnFiles(disk, folder.path, IsContents));
-  TF_TRY(RemoveFile(disk, folder.PathOf(kPlanFile)));
-  return RemoveIfEmpty(disk, folder.path);
+  // Other people's files keep their place.
+  TF_ASSIGN(const std::vector<std::string> left, disk.List(folder.path));
+  if (left.size() > 1) return RemoveFile(disk, folder.PathOf(kPlanFile));
+  const std::string draft = DraftBeside(folder);
+  TF_TRY(RemoveDraft(disk, draft));
+  TF_TRY(disk.Rename(folder.path, draft));
+  TF_TRY(disk.SyncDirectory(ParentOf(draft)));
+  return RemoveDraft(disk, draft);
 }
 
 Result<std::string> SetAside(Disk& disk, const Folder& folder) {

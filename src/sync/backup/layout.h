@@ -7,7 +7,8 @@
 //   backup-<version>/chunk-*    the snapshot, one proved subtree a file
 //   backup-<version>/history-*  the blocks, each with its header and its path in <version>
 //
-// Further backups of the same version are named backup-<version>-2, and so on.
+// Further backups of the same version are named backup-<version>-2, and so on. A folder has such a
+// name only while it has a plan or a manifest, so an empty one has lost its files.
 
 #include <memory>
 #include <optional>
@@ -36,7 +37,7 @@ struct Manifest {
   // could still prove that version.
   std::optional<SnapshotHead> genesis;
   bool with_records = false;  // Its history has each version's records, in place of its block.
-  // Set if its source pruned the rest before it was whole. Its blocks end at this version.
+  // Set if its source lacked the rest, or pruned it meanwhile. Its blocks end at this version.
   std::optional<Version> cut_at;
   bool source_had_eras = false;  // So the ledger cannot have gone back on it within its era.
   std::optional<Hash> founders;  // Set once the validators have changed.
@@ -69,8 +70,8 @@ struct Folder {
   std::string path;
   bool finished = false;
   std::optional<Manifest> manifest;  // Empty if it is missing or damaged.
-  std::vector<Prefix> chunks;        // Ascending.
-  std::vector<HistoryFile> history;  // Ascending.
+  std::vector<Prefix> chunks;        // Ascending, without those that lie within another.
+  std::vector<HistoryFile> history;  // Ascending, without those that begin within another.
 
   Status damage;  // The first that was found.
   bool snapshot_usable = false;
@@ -92,20 +93,25 @@ struct Folder {
 
 std::string FolderName(Version version, std::uint64_t number = 1);
 
+// Durable on return, and read back.
+Status WriteFile(Disk& disk, const std::string& path, std::string_view contents);
+
 // The damage of a backup that lacks this file.
 Status Missing(std::string_view path);
 
 // Reads the folder's manifest and the names of its files again. A failure is noted as its damage.
-// Returns false if it holds nothing, like one that was made or emptied just before a crash.
+// Returns false if it holds none of a backup's files.
 bool ReadFolder(Disk& disk, Folder& folder);
 
 // Every backup in the directory, oldest first. It fails, naming the backup, if they are not all of
-// one ledger.
+// one ledger. An empty folder counts, as a damaged backup, only if no finished one follows it.
 Result<std::vector<Folder>> ReadFolders(Disk& disk, const std::string& directory);
 
 // The size of the files that can be opened.
 std::uint64_t BytesOf(Disk& disk, const Folder& folder);
 
+// Makes the folder, with its manifest as the plan.
+Status MakeFolder(Disk& disk, const Folder& folder);
 // Removes an unfinished backup, in an order that leaves it recognisable after a crash.
 Status RemoveFolder(Disk& disk, const Folder& folder);
 // Gives an unfinished backup a name that no command reads, and returns its new path.

@@ -1,6 +1,7 @@
 #include "sync/backup/origin.h"
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 #include "base/check.h"
@@ -45,33 +46,39 @@ Result<SnapshotHead> Origin::Lease(Version leased) {
   return LeaseSnapshot(*session_, leased, newest_.header);
 }
 
-Result<Version> Origin::LowestFloor(Version wanted, Version needed) {
-  const auto lowest = [this](const std::vector<Offer>& offers) {
-    std::optional<Version> floor;
+Result<VersionSpan> Origin::BestSpan(Version wanted, std::optional<Version> needed) {
+  const auto rank = [&](const VersionSpan& span) {
+    return std::tuple(std::max(span.first, wanted), ~Number(std::min(span.last, version())),
+                      span.first);
+  };
+  const auto best_of = [&](const std::vector<Offer>& offers) {
+    std::optional<VersionSpan> best;
     for (const Offer& offer : offers) {
-      if (CanServe(offer)) floor = std::min(floor.value_or(offer.floor), offer.floor);
+      if (!CanServe(offer)) continue;
+      for (const VersionSpan& span : offer.spans()) {
+        const bool reaches = span.last >= std::min(needed.value_or(wanted), version());
+        if (reaches && (!best || rank(span) < rank(*best))) best = span;
+      }
     }
-    return floor;
+    return best;
   };
   const auto enough = [&](const std::vector<Offer>& offers) {
-    const std::optional<Version> floor = lowest(offers);
-    return floor && *floor <= wanted;
+    const std::optional<VersionSpan> span = best_of(offers);
+    return span && span->first <= wanted && span->last >= version();
   };
-  const auto may_hold = [&](const Offer& offer) {
-    return offer.has_older || offer.floor <= needed;
-  };
+  const auto may_hold = [&](const Offer& offer) { return offer.may_gain || offer.floor <= needed; };
   const Time deadline = context_.runtime->Now() + context_.sync.pool.patience;
   while (true) {
     const SourcePool::Survey survey =
         session_->pool().AskForOffers([](const Offer&) { return Status(); }, enough);
     if (survey.offers.empty()) return survey.error;
-    const std::optional<Version> floor = lowest(survey.offers);
+    const std::optional<VersionSpan> span = best_of(survey.offers);
     const bool away = survey.silent > 0 || std::ranges::any_of(survey.offers, may_hold);
-    if (floor && (*floor <= needed || !away)) return *floor;
+    if (span && (!needed || span->first <= needed || !away)) return *span;
     const bool waited = context_.runtime->Now() >= deadline;
-    if (floor && (holder_away_ || waited)) {
+    if (span && (holder_away_ || waited)) {
       holder_away_ = true;
-      return *floor;
+      return *span;
     }
     if (waited) {
       return Error(Code::kUnavailable, "no source offers version {} any more", Number(version()));
@@ -80,15 +87,19 @@ Result<Version> Origin::LowestFloor(Version wanted, Version needed) {
   }
 }
 
-Result<Version> Origin::FloorFor(const std::optional<Base>& base, bool outrun) {
-  // A snapshot of the version after the base leaves no gap.
-  const Version needed = base ? Next(base->version) : Version{UINT64_MAX};
-  TF_ASSIGN(const Version floor, LowestFloor(Version{0}, needed));
-  const bool newest_only = outrun && floor > needed;
-  if (!context_.read_current || (floor <= version() && !newest_only)) return floor;
+Result<VersionSpan> Origin::SpanFor(const std::optional<Base>& base, std::optional<Version> since,
+                                    bool outrun) {
+  const auto best = [&] {
+    // A snapshot of the version after the base leaves no gap.
+    return base ? BestSpan(base->version, Next(base->version))
+                : BestSpan(since.value_or(version()), std::nullopt);
+  };
+  TF_ASSIGN(const VersionSpan span, best());
+  const bool newest_only = outrun && base && span.first > Next(base->version);
+  if (!context_.read_current || (span.first <= version() && !newest_only)) return span;
   TF_TRY(ChooseLater());
-  if (newest_only) return version();
-  return LowestFloor(Version{0}, needed);
+  if (newest_only) return VersionSpan{version(), version()};
+  return best();
 }
 
 Status Origin::AsTheRestSeeIt(const Status& error) {
@@ -98,8 +109,8 @@ Status Origin::AsTheRestSeeIt(const Status& error) {
 }
 
 Status Origin::Continues(const Header& header) {
-  TF_ASSIGN(const Version floor, LowestFloor(header.version, header.version));
-  if (floor > header.version) {
+  TF_ASSIGN(const VersionSpan span, BestSpan(header.version, header.version));
+  if (span.first > header.version) {
     return Error(Code::kPruned, "the source has pruned version {}", Number(header.version));
   }
   TF_ASSIGN(const SnapshotHead head, Lease(header.version));
@@ -118,8 +129,8 @@ Status Origin::CheckKept(const Folder& folder) {
     return header == newest_.header ? Status() : OtherHistory(header.version);
   }
   const Version next = Next(header.version);
-  TF_ASSIGN(const Version floor, LowestFloor(next, next));
-  if (floor > next) return UnknownHistory(folder);
+  TF_ASSIGN(const VersionSpan span, BestSpan(next, next));
+  if (span.first > next) return UnknownHistory(folder);
   TF_ASSIGN(const SnapshotHead head, Lease(next));
   return head.header.parent == HeaderHash(header) ? Status() : OtherHistory(header.version);
 }

@@ -27,13 +27,14 @@ class Origin {
   // Comes first, and settles the version that is being saved.
   Status ChooseNewest(Version least);
   Result<SnapshotHead> Lease(Version leased);
-  // The oldest version that any source can give. It asks no further once one has `wanted`. Before
-  // it answers above `needed` it waits, once in a run, for sources that may hold that, and are away
-  // or behind.
-  Result<Version> LowestFloor(Version wanted, Version needed);
-  // The floor to plan from. It raises the version that is being saved, if that has been pruned. A
+  // The offered span that starts nearest above `wanted`, or else reaches furthest from it, of those
+  // that reach `needed`. Before it gives one that starts above `needed` it waits, once in a run,
+  // for sources that may hold that, and are away or behind.
+  Result<VersionSpan> BestSpan(Version wanted, std::optional<Version> needed);
+  // The span to plan from. It raises the version that is being saved, if that has been pruned. A
   // run that pruning has `outrun` at each floor gives up the rest of the window to save anything.
-  Result<Version> FloorFor(const std::optional<Base>& base, bool outrun);
+  Result<VersionSpan> SpanFor(const std::optional<Base>& base, std::optional<Version> since,
+                              bool outrun);
   // A source that fails may hold what the rest have pruned. It has been waited for, and what they
   // still hold must be saved before they prune that too.
   Status AsTheRestSeeIt(const Status& error);

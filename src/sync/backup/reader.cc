@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "base/check.h"
-#include "base/worker_pool.h"
 #include "sync/backup/large_files.h"
 #include "sync/checks.h"
 #include "sync/chunk_fetch.h"
@@ -59,15 +58,6 @@ class FolderSource final : public Source {
 SyncOptions WithErrorsPassed(SyncOptions options) {
   options.pool.pass_errors = true;
   return options;
-}
-
-Status CheckSnapshotChecksums(const BackupContext& context, const Folder& folder) {
-  const std::vector<std::string> files = folder.SnapshotFiles();
-  WorkerPool readers(*context.runtime, "checksums",
-                     RequestsThatFit(context.sync, folder.manifest->piece_bytes));
-  return readers.TryEach(files.size(), [&](std::size_t index) {
-    return CheckChecksum(*context.disk, folder.PathOf(files[index]));
-  });
 }
 
 Status ProveSnapshot(const BackupContext& context, const Folder& folder) {
@@ -205,35 +195,46 @@ Result<Header> BackedUpHeader(const BackupContext& context, const Folder& folder
   return batch.versions[Number(version) - Number(Next(file->after))].header;
 }
 
-Status CheckSnapshot(const BackupContext& context, Folder& folder, Scrutiny scrutiny) {
-  Status status = scrutiny == Scrutiny::kProofs ? ProveSnapshot(context, folder)
-                                                : CheckSnapshotChecksums(context, folder);
+Status CheckSnapshot(const BackupContext& context, Folder& folder) {
+  Status status = ProveSnapshot(context, folder);
   if (!status.ok()) folder.LoseSnapshot(status);
   return status;
 }
 
-Status CheckBlocks(const BackupContext& context, const Leg& leg, Scrutiny scrutiny) {
+Status CheckBlocks(const BackupContext& context, const Leg& leg) {
   Folder& folder = *leg.folder;
   return ForHistoryFiles(context, folder, leg.after, leg.last, [&](const HistoryFile& file) {
-    Status status = scrutiny == Scrutiny::kProofs
-                        ? ProveHistoryFile(*context.disk, folder, file).status()
-                        : CheckChecksum(*context.disk, folder.PathOf(file.name()));
+    Status status = ProveHistoryFile(*context.disk, folder, file).status();
     if (!status.ok()) folder.LoseHistoryAfter(file.after, status);
     return status;
   });
 }
 
-Status CheckRoute(const BackupContext& context, const Route& route, Scrutiny scrutiny) {
-  TF_TRY(CheckSnapshot(context, *route.start, scrutiny));
-  for (const Leg& leg : route.legs) TF_TRY(CheckBlocks(context, leg, scrutiny));
+Status CheckLeg(const BackupContext& context, const Route& route, const Leg& leg) {
+  TF_TRY(CheckBlocks(context, leg));
+  const Folder& before = &leg == route.legs.data() ? *route.start : *std::prev(&leg)->folder;
+  const auto check_seam = [&]() -> Status {
+    TF_ASSIGN(const Header reached, BackedUpHeader(context, before, leg.after));
+    TF_ASSIGN(const Header parent, BackedUpHeader(context, *leg.folder, leg.after));
+    if (parent == reached) return {};
+    return Error(Code::kMismatch, "{} has another history than {}", leg.folder->path,
+                 before.name());
+  };
+  Status status = check_seam();
+  if (!status.ok()) leg.folder->LoseHistoryAfter(leg.after, status);
+  return status;
+}
+
+Status CheckRoute(const BackupContext& context, const Route& route) {
+  TF_TRY(CheckSnapshot(context, *route.start));
+  for (const Leg& leg : route.legs) TF_TRY(CheckLeg(context, route, leg));
   return {};
 }
 
-Status CheckFolder(const BackupContext& context, Folder& folder, Scrutiny scrutiny) {
+Status CheckFolder(const BackupContext& context, Folder& folder) {
   if (!folder.manifest) return folder.damage;
-  if (folder.snapshot_usable) std::ignore = CheckSnapshot(context, folder, scrutiny);
-  std::ignore =
-      CheckBlocks(context, {&folder, folder.manifest->after, folder.history_end}, scrutiny);
+  if (folder.snapshot_usable) std::ignore = CheckSnapshot(context, folder);
+  std::ignore = CheckBlocks(context, {&folder, folder.manifest->after, folder.history_end});
   return folder.damage;
 }
 

@@ -52,18 +52,15 @@ Status ReadHistory(const BackupContext& context, const Folder& folder, Version a
 // The proved header of a version that the folder holds.
 Result<Header> BackedUpHeader(const BackupContext& context, const Folder& folder, Version version);
 
-enum class Scrutiny : std::uint8_t {
-  kChecksums,  // Enough to know that a file is as it was when it was proved and written.
-  kProofs,
-};
-
-// Each reads one part of a folder, notes what is bad as the folder's damage, and returns that.
-Status CheckSnapshot(const BackupContext& context, Folder& folder, Scrutiny scrutiny);
-Status CheckBlocks(const BackupContext& context, const Leg& leg, Scrutiny scrutiny);
+// Each proves one part of a folder, notes what is bad as the folder's damage, and returns that.
+Status CheckSnapshot(const BackupContext& context, Folder& folder);
+Status CheckBlocks(const BackupContext& context, const Leg& leg);
+// The leg is one of the route's, and must follow on from what comes before it there.
+Status CheckLeg(const BackupContext& context, const Route& route, const Leg& leg);
 
 // The same for all that a route needs, up to the first bad file.
-Status CheckRoute(const BackupContext& context, const Route& route, Scrutiny scrutiny);
+Status CheckRoute(const BackupContext& context, const Route& route);
 // The same for both parts of a folder. Returns its damage, old or new.
-Status CheckFolder(const BackupContext& context, Folder& folder, Scrutiny scrutiny);
+Status CheckFolder(const BackupContext& context, Folder& folder);
 
 }  // namespace tallyfold::backup

@@ -193,7 +193,7 @@ class Restorer {
   // Leaves a route whose files have all been read through and found whole.
   Status ProveRoute() {
     while (!route_is_whole_) {
-      Status proved = CheckRoute(context_, route_, Scrutiny::kProofs);
+      Status proved = CheckRoute(context_, route_);
       route_is_whole_ = proved.ok();
       if (route_is_whole_) break;
       Result<Route> other = FindRoute(folders_, version_);

@@ -16,7 +16,7 @@ Status AddUnsaved(const BackupContext& context, std::span<Folder> folders, Versi
     if (const Result<Route> route = FindRoute(folders, last); route.ok()) {
       TF_TRY(RoomToProve(context, *route).status());
       // A route that fails is noted as damaged, and is not found again.
-      if (!CheckRoute(context, *route, Scrutiny::kProofs).ok()) continue;
+      if (!CheckRoute(context, *route).ok()) continue;
       last = Previous(std::max(first, route->snapshot().header.version));
       continue;
     }

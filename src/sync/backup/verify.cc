@@ -68,7 +68,7 @@ Result<std::vector<BackupSummary>> VerifyBackups(const BackupContext& context) {
     TF_ASSIGN(const std::uint64_t room_bytes, backup::RoomToProve(context, folder));
     std::optional<EagerPurging> purging;
     if (backup::NeedsEagerPurging(context, room_bytes)) purging.emplace();
-    if (backup::CheckFolder(context, folder, backup::Scrutiny::kProofs).ok()) {
+    if (backup::CheckFolder(context, folder).ok()) {
       for (const backup::Folder* previous : earlier) {
         TF_TRY(backup::CheckFollows(context, folder, *previous));
       }

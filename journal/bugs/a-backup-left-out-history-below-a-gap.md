@@ -1,0 +1,13 @@
+# A backup left out history below its source's gap, and stopped for good at a lost file
+
+**Found by** independent model testers of sealed history, of catching up and of the operator's tools.
+
+**How it showed.** `backup create --since 0` saved version 0 and what lay above the gap, but not the versions between that the node served. After the source lost a file of records, every run into the same directory exited as `corrupt`, and saved nothing.
+
+**Cause.** A backup planned from the source's one floor to its newest version, and the first request that met the gap ended all the others.
+
+**Fix.** It plans one backup for each span that is offered. The blocks end where the span does, which the manifest could already say of a backup that was cut short. A first backup whose `--since` the source lacks names the next version that it holds.
+
+**Test.** `Spans.ABackupSavesEachAndNamesTheGaps` and `Spans.ALostFileCostsAPeerAndABackupOnlyItsOwnVersions`.
+
+**Cost.** A snapshot for each span.

@@ -1,0 +1,28 @@
+"""A backup directory must refuse the history that followed going back."""
+
+from harness import MISMATCH, open_account, tallyfold
+
+
+def pay(cluster, name, count):
+    cluster.submit([[open_account(f"{name}{i}", 1)] for i in range(count)], "--as-blocks")
+
+
+def test_a_damaged_backup_of_given_up_versions_still_refuses_the_new(make_cluster, tmp_path):
+    cluster, backups = make_cluster(validators=1), tmp_path / "backups"
+    for name in ("kept", "lost"):
+        pay(cluster, name, 10)
+        cluster.run("backup", "create", "--to", backups)
+    [damaged] = backups.glob("backup-*20/history-*")
+    damaged.rename(tmp_path / "off-site")
+    cluster.down()
+    back = ("--version", 10, "--go-back", "--yes", "--last-copy")
+    cluster.run("restore", "--from", backups, "--node", "v0", *back)
+    cluster.manage("permit")
+    cluster.up()
+    pay(cluster, "new", 15)
+
+    created = cluster.run("backup", "create", "--to", backups, code=None)
+    if damaged.parent.exists():
+        (tmp_path / "off-site").rename(damaged)
+    if created.returncode != MISMATCH:
+        tallyfold("restore", "--from", backups, "--data", tmp_path / "drill", "--version", 25)

@@ -1,0 +1,213 @@
+// Whatever one member can serve, a peer can copy and a backup can save.
+
+#include "sync/spans.h"
+
+#include <gmock/gmock.h>
+
+#include "base/check.h"
+#include "disk/files.h"
+#include "sync/backup_rig.h"
+#include "sync/filler.h"
+
+namespace tallyfold {
+namespace {
+
+using Spans = std::vector<VersionSpan>;
+using testing::HasSubstr;
+
+VersionSpan Span(std::uint64_t first, std::uint64_t last) {
+  return {Version{first}, Version{last}};
+}
+
+// Leaves the node with those spans. The last ends at the ledger's newest version.
+Status Hold(TestNode& node, ServingLedger& ledger, const Spans& spans) {
+  TF_TRY(node.Open());
+  TF_TRY(node.engine().BeginRestore(ledger.TargetAt(spans.back().first)));
+  TF_TRY(SyncUpTo(node, ledger.Peers(1), ledger.newest()));
+  for (const VersionSpan& span : std::span(spans).first(spans.size() - 1)) {
+    SyncSession session(node.runtime(), ledger.Peers(1), SmallSyncOptions());
+    TF_TRY(FillSpan(session, node.engine(), span));
+  }
+  return {};
+}
+
+Sources Serve(const std::vector<TestNode*>& nodes) {
+  Sources sources;
+  for (TestNode* const node : nodes) {
+    const auto server =
+        std::make_shared<SyncServer>(node->engine(), node->runtime(), SyncServerOptions{});
+    sources.push_back(NewRemoteSource("peer", [server](std::string_view request, Duration) {
+      return server->OnCall({}, request);
+    }));
+  }
+  return sources;
+}
+
+Status FillFrom(TestNode& node, const std::vector<TestNode*>& peers) {
+  SyncSession session(node.runtime(), Serve(peers), SmallSyncOptions());
+  return FillHistory(session, node.engine());
+}
+
+void ExpectToHold(TestNode& node, const Model& model, const Spans& spans) {
+  ASSERT_OK(node.PowerCycle());
+  ASSERT_EQ(node.engine().held(), spans);
+  for (const auto& [first, last] : spans) {
+    for (Version version = first; version <= last; version = Next(version))
+      EXPECT_TRUE(MatchesAt(node.engine(), model, version));
+  }
+}
+
+void ExpectToRestore(TestNode& node, const Model& model, const Spans& spans) {
+  for (const auto& [first, last] : spans) {
+    EXPECT_TRUE(Restores(node, model, first));
+    EXPECT_TRUE(Restores(node, model, last));
+  }
+}
+
+// The ledger has 300 versions, and has lost the records of 1 to 100.
+void LoseFirstRecords(ServingLedger& ledger) {
+  TestNode& node = ledger.node();
+  ledger.Grow(100);
+  ASSERT_OK(node.engine().Compact());
+  std::vector<std::string> files =
+      *ListFiles(node.disk(), JoinPath(node.options().directory, "transactions"));
+  std::erase_if(files, [](const std::string& path) { return !path.ends_with(".sealed"); });
+  ASSERT_EQ(files.size(), 1);
+  for (int i = 0; i < 200; ++i) ledger.Commit({});
+  ASSERT_OK(node.engine().Compact());
+  ASSERT_GT(node.engine().statistics().sealed.horizon, Version{100});
+  node.Close();
+  ASSERT_OK(node.disk().Stat(files.front()));
+  ASSERT_OK(RemoveAll(node.disk(), files.front()));
+  ASSERT_OK(node.Open());
+  ASSERT_TRUE(Eventually(node.runtime(), [&] { return !node.engine().statistics().is_whole(); }));
+}
+
+TEST(Spans, LostRecordsAreLeftOutUnlessTheLogsHaveThem) {
+  const auto lost = [](std::string_view what, VersionSpan span) {
+    return LostHistory{.what = std::string(what), .first = span.first, .last = span.last};
+  };
+  const EngineStatistics statistics{
+      .held = {Span(0, 20), Span(30, 90)},
+      .sealed = {.horizon = Version{60}},
+      .lost_history = {lost(LostHistory::kRecords, Span(5, 9)), lost("marks", Span(31, 40)),
+                       lost(LostHistory::kRecords, Span(50, 70))}};
+  EXPECT_EQ(ReadableSpans(statistics),
+            (Spans{Span(0, 4), Span(10, 20), Span(30, 49), Span(60, 90)}));
+}
+
+TEST(Spans, AnOfferWhoseSpansAreOutOfOrderIsMalformed) {
+  const auto decode = [](Spans older) {
+    return wire::DecodeOffer(wire::Encode(Offer{.floor = Version{9}, .older = std::move(older)}));
+  };
+  EXPECT_EQ(decode({Span(0, 0), Span(2, 7)})->older, (Spans{Span(0, 0), Span(2, 7)}));
+  for (const Spans& older : {Spans{Span(3, 2)}, {Span(0, 9)}, {Span(0, 4), Span(4, 6)}})
+    EXPECT_TRUE(HasCode(decode(older), Code::kCorrupt));
+}
+
+TEST(Spans, APeerCopiesEachWhereverItsOwnHistoryBegins) {
+  Simulate(1, [](Runtime& runtime) {
+    ServingLedger ledger(runtime, {.accounts = 20, .versions = 40});
+    TestNode holder(runtime, 1);
+    ASSERT_OK(Hold(holder, ledger, {Span(0, 6), Span(12, 15), Span(30, 40)}));
+    for (const std::uint64_t floor : {35, 30, 22}) {
+      TestNode node(runtime, 2);
+      ASSERT_OK(Hold(node, ledger, {Span(floor, 40)}));
+      ASSERT_OK(FillFrom(node, {&holder}));
+      ExpectToHold(node, ledger.model(),
+                   {Span(0, 6), Span(12, 15), Span(std::min<std::uint64_t>(floor, 30), 40)});
+    }
+  });
+}
+
+TEST(Spans, ThoseOfSeveralPeersAreJoined) {
+  Simulate(1, [](Runtime& runtime) {
+    ServingLedger ledger(runtime, {.accounts = 20, .versions = 40});
+    TestNode one(runtime, 1);
+    TestNode other(runtime, 2);
+    TestNode node(runtime, 3);
+    ASSERT_OK(Hold(one, ledger, {Span(0, 10), Span(18, 28), Span(38, 40)}));
+    ASSERT_OK(Hold(other, ledger, {Span(7, 20), Span(28, 40)}));
+    ASSERT_OK(Hold(node, ledger, {Span(39, 40)}));
+    ASSERT_OK(FillFrom(node, {&one, &other}));
+    ExpectToHold(node, ledger.model(), {Span(0, 40)});
+  });
+}
+
+TEST(Spans, ABackupSavesEachAndNamesTheGaps) {
+  Simulate(1, [](Runtime& runtime) {
+    ServingLedger ledger(runtime, {.accounts = 20, .versions = 40});
+    const Spans spans{Span(0, 3),   Span(6, 8),   Span(11, 12), Span(15, 17),
+                      Span(20, 22), Span(25, 27), Span(36, 40)};
+    TestNode holder(runtime, 1);
+    ASSERT_OK(Hold(holder, ledger, spans));
+    for (const bool full : {false, true}) {
+      TestNode node(runtime, 2);
+      const Status made =
+          CreateBackup(ContextOf(node), Serve({&holder}), {.full = full, .since = Version{0}})
+              .status();
+      EXPECT_THAT(made.message(), HasSubstr("--since 4"));
+      EXPECT_THAT(
+          VerifyBackups(ContextOf(node)).status().message(),
+          HasSubstr("0 to 3, 6 to 8, 11 to 12, 15 to 17, 20 to 22, 25 to 27, 36 to 40 can"));
+      ExpectToRestore(node, ledger.model(), spans);
+      ASSERT_OK(Create(node, ledger, {.since = Version{0}}));
+      EXPECT_OK(VerifyBackups(ContextOf(node)));
+    }
+  });
+}
+
+TEST(Spans, ALostFileCostsAPeerAndABackupOnlyItsOwnVersions) {
+  Simulate(1, [](Runtime& runtime) {
+    ServingLedger ledger(runtime, {.accounts = 20, .versions = 0});
+    TestNode earlier(runtime, 3);
+    ASSERT_OK(Create(earlier, ledger));
+    ASSERT_NO_FATAL_FAILURE(LoseFirstRecords(ledger));
+    EXPECT_THAT(CreateBackup(ContextOf(earlier), Serve({&ledger.node()}), {}).status().message(),
+                HasSubstr("--since 1"));
+    ExpectToRestore(earlier, ledger.model(), {Span(101, 300)});
+
+    TestNode node(runtime, 1);
+    ASSERT_OK(node.Open());
+    ASSERT_OK(SyncUpTo(node, Serve({&ledger.node()}), ledger.newest()));
+    ASSERT_OK(FillFrom(node, {&ledger.node()}));
+    ExpectToHold(node, ledger.model(), {Span(101, 300)});
+
+    TestNode keeper(runtime, 2);
+    const Status made =
+        CreateBackup(ContextOf(keeper), Serve({&ledger.node()}), {.since = Version{0}}).status();
+    EXPECT_THAT(made.message(), HasSubstr("The next that it holds is 101"));
+    ASSERT_OK(CreateBackup(ContextOf(keeper), Serve({&ledger.node()}), {.since = Version{101}}));
+    ExpectToRestore(keeper, ledger.model(), {Span(101, 300)});
+  });
+}
+
+TEST(Spans, AnEngineWithAWindowCopiesThatWindow) {
+  Simulate(1, [](Runtime& runtime) {
+    ServingLedger ledger(runtime, {.accounts = 20, .versions = 20});
+    for (const auto& [window, floor] : {std::pair(1000, 0), std::pair(15, 6)}) {
+      TestNode node(runtime, 1);
+      node.options().retained_versions = window;
+      ASSERT_OK(Hold(node, ledger, {Span(10, 20)}));
+      ASSERT_OK(CopyHistory(node.engine(), ledger.node().engine(), runtime));
+      ExpectToHold(node, ledger.model(), {Span(floor, 20)});
+    }
+  });
+}
+
+TEST(Spans, CopyingTakesUpWhatWasSetAside) {
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+    Simulate(seed, [&](Runtime& runtime) {
+      ServingLedger ledger(runtime, {.seed = seed, .accounts = 20, .versions = 20});
+      TestNode node(runtime, seed);
+      ASSERT_OK(Hold(node, ledger, {Span(2, 20)}));
+      ASSERT_OK(node.engine().Discard(Keeping::kEveryVersion));
+      ASSERT_OK(SyncUpTo(node, ledger.Peers(1), ledger.newest()));
+      ASSERT_OK(CopyHistory(node.engine(), ledger.node().engine(), runtime));
+      ExpectToHold(node, ledger.model(), {Span(0, 20)});
+    });
+  }
+}
+
+}  // namespace
+}  // namespace tallyfold
