@@ -16,6 +16,7 @@ namespace {
 // offers are not ordered twice.
 constexpr std::ptrdiff_t kStreamsPerReplica = 4;
 constexpr std::size_t kUnconfirmedOffers = 65'536;
+constexpr std::size_t kUnconfirmedDenials = 256;
 constexpr Duration kLongestWithoutTick = std::chrono::seconds(1);
 
 std::size_t SizeOf(const Original& original) {
@@ -68,6 +69,11 @@ void Intake::OnOffer(NodeId from, wire::Offer offer) {
 
 void Intake::OnRecall(NodeId from, const wire::Recall& recall) {
   if (Stream* const stream = StreamOf(from, recall.stream)) {
+    // Its offers are thrown away unread, so only a recall tells of them.
+    while (!context_.view->genesis().MaySubmit(from) && stream->expected < recall.offered_below &&
+           stream->placements.size() < kUnconfirmedDenials) {
+      Refuse({{from, recall.stream.id}, stream->expected++}, {.denied = true});
+    }
     const bool asks = stream->expected < recall.offered_below && MayInvite(*stream);
     Send({from, recall.stream.id}, *stream, stream->placements.size(),
          asks ? std::optional(stream->expected) : std::nullopt);

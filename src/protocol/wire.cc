@@ -36,7 +36,7 @@ void Fields(auto& /*f*/, Is<Subscribe> auto& /*m*/) {}
 void Fields(auto& f, Is<Stream> auto& m) { f(m.term, m.id, m.first_unplaced); }
 void Fields(auto& f, Is<Offer> auto& m) { f(m.stream, m.number, m.whole_block_after, m.transactions, m.request, m.era, m.keeps_time); }
 void Fields(auto& f, Is<Recall> auto& m) { f(m.stream, m.offered_below); }
-void Fields(auto& f, Is<Placements::Placement> auto& m) { f(m.number, m.block, m.first_index, m.shared, m.over_limit, m.era_ended, m.deferred, m.refusal); }
+void Fields(auto& f, Is<Placements::Placement> auto& m) { f(m.number, m.block, m.first_index, m.shared, m.over_limit, m.era_ended, m.deferred, m.denied, m.refusal); }
 void Fields(auto& f, Is<Appeal> auto& m) { f(m.term); }
 void Fields(auto& f, Is<VersionRange> auto& m) { f(m.first, m.last); }
 void Fields(auto& f, Is<Holding> auto& m) { f(m.versions, m.custody, m.serving, m.older); }

@@ -280,6 +280,7 @@ struct Placements {
     bool over_limit = false;  // It is refused for good, since it costs more than a block may.
     bool era_ended = false;   // It is refused for good, since its era is an earlier one.
     bool deferred = false;    // The epoch is ending, so it must be offered in the next.
+    bool denied = false;      // The stub does not let this member pass on submissions.
     std::string refusal;      // If it is a change that is refused, why.
   };
   Term term{};

@@ -106,6 +106,11 @@ void Submitter::OnPlacements(NodeId from, const wire::Placements& message) {
     } else if (!placement.refusal.empty()) {
       --entry->offers;
       Finish(entry, Status(Code::kInvalid, placement.refusal));
+    } else if (placement.denied) {
+      --entry->offers;
+      Finish(entry,
+             Error(Code::kDenied,
+                   "the ordering stub's followers file does not mark this follower as may_submit"));
     } else if (placement.deferred) {
       --entry->offers;
       epoch_ends_ = true;
