@@ -107,9 +107,7 @@ Status Machine::Start() const {
   return StartProcess(directory_, {"node", "--config", directory_ / kConfigFile, "--allow-faults"});
 }
 
-void Machine::Signal(int signal) const {
-  if (const std::optional<pid_t> pid = RunningProcess(directory_)) kill(*pid, signal);
-}
+void Machine::Signal(int signal) const { SignalProcess(directory_, signal); }
 
 bool Machine::AwaitExit(Duration timeout) const {
   const std::optional<pid_t> pid = RunningProcess(directory_);

@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -78,22 +79,34 @@ bool AwaitExits(std::span<const Path> member_directories) {
   return true;
 }
 
+// A holder in another process namespace shows as zero.
+std::optional<pid_t> LockHolder(const Path& member_directory) {
+  const int file = open(PidPath(member_directory).c_str(), O_RDONLY | O_CLOEXEC);
+  if (file < 0) return std::nullopt;
+  const absl::Cleanup closer = [file] { close(file); };
+  struct flock lock = WholeFileLock();
+  const bool held = fcntl(file, F_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
+  return held ? std::optional(lock.l_pid) : std::nullopt;
+}
+
 }  // namespace
 
 Path LogPath(const Path& member_directory) { return member_directory / "node.log"; }
 
 std::optional<pid_t> RunningProcess(const Path& member_directory) {
-  const int file = open(PidPath(member_directory).c_str(), O_RDONLY | O_CLOEXEC);
-  if (file < 0) return std::nullopt;
-  const absl::Cleanup closer = [file] { close(file); };
-  struct flock lock = WholeFileLock();
-  // A holder in another process namespace shows as zero, which kill would take as "this group".
-  const bool held = fcntl(file, F_GETLK, &lock) == 0 && lock.l_type != F_UNLCK && lock.l_pid > 0;
-  return held ? std::optional(lock.l_pid) : std::nullopt;
+  const std::optional<pid_t> holder = LockHolder(member_directory);
+  return holder > 0 ? holder : std::nullopt;
 }
 
+// An id may be used again at any moment. A descriptor stays with the process that it was opened on.
 void SignalProcess(const Path& member_directory, int signal) {
-  if (const std::optional<pid_t> pid = RunningProcess(member_directory)) kill(*pid, signal);
+  const std::optional<pid_t> pid = RunningProcess(member_directory);
+  if (!pid) return;
+  const auto process = static_cast<int>(syscall(SYS_pidfd_open, *pid, 0));
+  if (process < 0) return;
+  if (RunningProcess(member_directory) == pid)
+    syscall(SYS_pidfd_send_signal, process, signal, nullptr, 0);
+  close(process);
 }
 
 Status StartProcess(const Path& member_directory, const std::vector<std::string>& arguments) {
@@ -123,6 +136,11 @@ Status StartProcess(const Path& member_directory, const std::vector<std::string>
 }
 
 Status StopProcesses(std::span<const Path> member_directories) {
+  for (const Path& directory : member_directories) {
+    if (LockHolder(directory) != 0) continue;
+    return Error(Code::kLocked, "{} runs in another process namespace: stop it from there",
+                 directory.string());
+  }
   SignalAll(member_directories, SIGTERM);
   SignalAll(member_directories, SIGCONT);
   if (AwaitExits(member_directories)) return {};
