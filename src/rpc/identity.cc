@@ -1,5 +1,6 @@
 #include "rpc/identity.h"
 
+#include <absl/strings/str_split.h>
 #include <absl/time/time.h>
 #include <openssl/err.h>
 #include <openssl/evp.h>
@@ -141,6 +142,15 @@ Status CheckKeyKind(const X509& certificate) {
                "gRPC needs a key that is P-256, P-384, or RSA of 2048 bits or more");
 }
 
+// OpenSSL passes over one that does not start its line. A `#` before it shows that this is meant.
+std::size_t CountCertificates(std::string_view pem) {
+  std::size_t count = 0;
+  for (const absl::string_view line : absl::StrSplit(std::string(pem), '\n')) {
+    if (line.find("-----BEGIN CERTIFICATE-----") < line.find('#')) ++count;
+  }
+  return count;
+}
+
 }  // namespace
 
 Status Validity::Check() const {
@@ -181,6 +191,11 @@ Result<std::vector<std::string>> CanonicalCertificates(std::string_view pem) {
   ERR_clear_error();
   if (certificates.empty()) return Error(Code::kInvalid, "this is not a PEM certificate");
   if (!is_whole) return Error(Code::kInvalid, "a PEM certificate after the first is malformed");
+  if (pem.find('\0') != std::string_view::npos || CountCertificates(pem) > certificates.size()) {
+    return Error(Code::kInvalid,
+                 "a PEM certificate does not start its line, or is not in UTF-8: remove any indent "
+                 "or byte order mark before it");
+  }
   return WithoutIssuers(std::move(certificates));
 }
 
