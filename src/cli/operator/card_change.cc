@@ -108,9 +108,14 @@ Result<Card> SignNextCard(const NodeConfig& config, const Member& own, const Car
       return Error(Code::kExists, "{} has that address or certificate", other.endpoint.name);
     }
   }
+  // Its own card may have been put back to before a move, in which case listen.grpc tells.
+  const bool is_at_newest =
+      newest.serial > 0 &&
+      config.grpc_address ==
+          ListenAddressAfter(config.grpc_address, own.endpoint.address, newest.address);
   return SignOwnCard(
       {own.endpoint.cards->ledger(), key, newest.serial, change.joins ? config.name : newest.name},
-      change.address.value_or(own.endpoint.address), identity);
+      change.address.value_or(is_at_newest ? newest.address : own.endpoint.address), identity);
 }
 
 // Moves the key that the member's card names into place, if a renewal has yet to.
@@ -141,11 +146,18 @@ Result<bool> ReloadIfRunning(const ClientOptions& member, std::uint64_t least_se
 
 Result<bool> ChangeCard(const TargetArguments& member, const CardChange& change) {
   if (change.address) TF_TRY(ParseAddress(*change.address).status());
-  TF_ASSIGN(Target target, ResolveMember(member));
-  if (!target.config) {
+  TF_ASSIGN(const Target named, ResolveMember(member));
+  if (!named.config) {
     return Error(Code::kInvalid, "a card is signed on the member's own machine: give its --config");
   }
-  TF_ASSIGN(const NodeConfig config, LoadNodeConfig(*target.config));
+  TF_ASSIGN(const NodeConfig config, LoadNodeConfig(*named.config));
+  // Two commands at once would sign one serial, and delete each other's keys. No card replaces the
+  // signing key, so its file can hold the lock.
+  std::shared_ptr<void> lock;
+  if (!config.signing_key.empty()) {
+    TF_ASSIGN(lock, LockFile(config.signing_key));
+  }
+  TF_ASSIGN(const Target target, ResolveMember(member));
   const Member& own = target.network.members[Number(*target.network.Find(config.name))];
   TF_ASSIGN(const Card card, SignNextCard(config, own, change));
 

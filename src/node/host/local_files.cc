@@ -2,6 +2,7 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -51,6 +52,16 @@ Status WriteAndSync(int file, std::string_view contents, const Path& path) {
     contents.remove_prefix(static_cast<std::size_t>(count));
   }
   return fsync(file) == 0 ? Status() : SystemError("sync", path);
+}
+
+// What root writes in a member's folder must stay readable by that member.
+Status MatchOwner(const Path& path, const Path& model) {
+  struct stat owner{};
+  if (geteuid() == 0 && stat(model.c_str(), &owner) == 0 &&
+      lchown(path.c_str(), owner.st_uid, owner.st_gid) != 0) {
+    return SystemError("set the owner of", path);
+  }
+  return {};
 }
 
 }  // namespace
@@ -117,22 +128,31 @@ Status ReplaceFile(const Path& path, std::string_view contents, Secrecy secrecy)
   const Path fresh = target.string() + ".partial";
   unlink(fresh.c_str());
   TF_TRY(WriteNewFile(fresh, contents, secrecy));
-  struct stat owner{};
-  if (geteuid() == 0 &&
-      (stat(target.c_str(), &owner) == 0 || stat(target.parent_path().c_str(), &owner) == 0) &&
-      lchown(fresh.c_str(), owner.st_uid, owner.st_gid) != 0) {
-    return SystemError("set the owner of", fresh);
-  }
+  TF_TRY(MatchOwner(fresh, Exists(target) ? target : target.parent_path()));
   if (rename(fresh.c_str(), target.c_str()) != 0) return SystemError("replace", target);
   return SyncParent(target);
 }
 
 Status AppendToFile(const Path& path, std::string_view contents) {
-  const int file = open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644);
+  if (const Status made = WriteNewFile(path, ""); made.code() != Code::kExists) {
+    TF_TRY(made);
+    TF_TRY(MatchOwner(path, AbsolutePath(path).parent_path()));
+  }
+  const int file = open(path.c_str(), O_WRONLY | O_APPEND | O_CLOEXEC);
   if (file < 0) return SystemError("write", path);
   const absl::Cleanup closer = [file] { close(file); };
   TF_TRY(WriteAndSync(file, contents, path));
   return SyncParent(path);
+}
+
+Result<std::shared_ptr<void>> LockFile(const Path& path) {
+  const int file = open(path.c_str(), O_RDONLY | O_CLOEXEC);
+  if (file < 0) return SystemError("open", path);
+  std::shared_ptr<void> lock(nullptr, [file](void*) { close(file); });
+  if (flock(file, LOCK_EX | LOCK_NB) == 0) return lock;
+  if (errno != EWOULDBLOCK) return SystemError("lock", path);
+  return Error(Code::kLocked, "another command is using {}: try again when it has ended",
+               path.string());
 }
 
 }  // namespace tallyfold

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <memory>
 #include <string>
 #include <string_view>
 
@@ -31,7 +32,11 @@ Status WriteNewFile(const Path& path, std::string_view contents,
 // The same, but a crash leaves either the file that was there or the new one. If root calls it, the
 // file gets the owner of the old one, or else of its directory.
 Status ReplaceFile(const Path& path, std::string_view contents, Secrecy secrecy = Secrecy::kPublic);
-// Durable on return. It makes the file if need be, and several processes may call it at once.
+// Durable on return. It makes the file if need be, with the owner that ReplaceFile would give it.
+// Several processes may call it at once.
 Status AppendToFile(const Path& path, std::string_view contents);
+
+// Holds the file until the result is destroyed. kLocked if another process does.
+Result<std::shared_ptr<void>> LockFile(const Path& path);
 
 }  // namespace tallyfold

@@ -9,7 +9,6 @@
 #include <utility>
 
 #include "base/check.h"
-#include "rpc/net/address.h"
 
 namespace tallyfold {
 namespace {
@@ -32,6 +31,19 @@ Descriptor Bind(const SocketAddress& address) {
   return listening ? std::move(port) : Descriptor();
 }
 
+std::vector<Descriptor> BindAll(const std::vector<SocketAddress>& addresses) {
+  std::vector<Descriptor> ports;
+  for (const SocketAddress& one : addresses) {
+    Descriptor port = Bind(one);
+    if (port.is_open()) {
+      ports.push_back(std::move(port));
+    } else if (errno == EADDRINUSE && ports.empty()) {
+      break;
+    }
+  }
+  return ports;
+}
+
 }  // namespace
 
 std::size_t WithinFileLimit(std::size_t wanted, std::size_t part) {
@@ -44,20 +56,23 @@ Listener::Listener(IoLoop& loop, std::function<void(Descriptor)> welcome)
     : loop_(loop), welcome_(std::move(welcome)), most_silent_(WithinFileLimit(1'024, 16)) {}
 
 Status Listener::Listen(std::string_view address) {
-  TF_ASSIGN(const std::vector<SocketAddress> addresses, Resolve(address));
-  std::vector<Descriptor> ports;
-  for (const SocketAddress& one : addresses) {
-    Descriptor port = Bind(one);
-    if (port.is_open()) {
-      ports.push_back(std::move(port));
-    } else if (errno == EADDRINUSE && ports.empty()) {
-      break;
-    }
+  TF_ASSIGN(std::vector<SocketAddress> addresses, Resolve(address));
+  // Its own sockets may hold some of the new addresses.
+  if (!addresses_.empty()) SetPorts({});
+  std::vector<Descriptor> ports = BindAll(addresses);
+  if (!ports.empty()) {
+    addresses_ = std::move(addresses);
+    SetPorts(std::move(ports));
+    return {};
   }
-  if (ports.empty()) {
-    return Error(Code::kUnavailable, "cannot listen on {}: it is in use, or not this machine's",
-                 address);
-  }
+  ports = BindAll(addresses_);
+  const bool lost_old = ports.empty() && !addresses_.empty();
+  SetPorts(std::move(ports));
+  return Error(Code::kUnavailable, "cannot listen on {}: it is in use, or not this machine's{}",
+               address, lost_old ? ". Nor can it listen on its old address any more" : "");
+}
+
+void Listener::SetPorts(std::vector<Descriptor> ports) {
   loop_.Run([&] {
     for (const Descriptor& port : ports_) loop_.Unwatch(port.number());
     ports_ = std::move(ports);
@@ -65,7 +80,6 @@ Status Listener::Listen(std::string_view address) {
       loop_.Watch(port.number(), EPOLLIN, [this, number = port.number()] { Accept(number); });
     }
   });
-  return {};
 }
 
 void Listener::Accept(int port) {

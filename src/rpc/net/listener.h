@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "rpc/net/address.h"
 #include "rpc/net/io_loop.h"
 #include "tallyfold/status.h"
 
@@ -27,14 +28,16 @@ class Listener {
   Status Listen(std::string_view address);
 
  private:
+  void SetPorts(std::vector<Descriptor> ports);
   void Accept(int port);
   Descriptor Take(std::list<Descriptor>::iterator silent);
 
   IoLoop& loop_;
   const std::function<void(Descriptor)> welcome_;
   const std::size_t most_silent_;
-  std::vector<Descriptor> ports_;  // One for each of the host's addresses.
-  std::list<Descriptor> silent_;   // Oldest first.
+  std::vector<SocketAddress> addresses_;  // Only Listen uses it.
+  std::vector<Descriptor> ports_;         // One for each of the host's addresses.
+  std::list<Descriptor> silent_;          // Oldest first.
 };
 
 }  // namespace tallyfold

@@ -1,0 +1,85 @@
+"""Renewing, moving and reloading leave a member able to start, and where others look for it."""
+
+import fcntl
+import os
+import shutil
+import socket
+
+import harness
+import pytest
+import tomllib
+from harness import wait_for
+from test_access import edit
+from test_cards import await_card, files_problem, outsider
+
+
+def listen_address(cluster, name):
+    return tomllib.loads((cluster.directory / name / "node.toml").read_text())["listen"]["grpc"]
+
+
+def accepts(host, port):
+    with socket.socket() as probe:
+        return probe.connect_ex((host, int(port))) == 0
+
+
+def test_a_reload_changes_the_host_of_a_port_and_a_refused_one_keeps_it(bank, base_port):
+    config, old = bank.directory / "f0/node.toml", listen_address(bank, "f0")
+    port = old.split(":")[1]
+    edit(config, f'"{old}"', f'"0.0.0.0:{port}"')
+    bank.run("reload", "--node", "f0")
+    assert accepts("127.0.0.2", port)
+
+    with socket.create_server(("127.0.0.1", base_port)):
+        edit(config, f"0.0.0.0:{port}", f"127.0.0.1:{base_port}")
+        bank.run("reload", "--node", "f0", code=harness.INVALID)
+    assert accepts("127.0.0.2", port)
+
+    edit(config, f"127.0.0.1:{base_port}", old)
+    bank.run("reload", "--node", "f0")
+    bank.run("move", "--node", "f0", "--address", f"localhost:{port}")
+    assert accepts("127.0.0.1", port) and not accepts("127.0.0.2", port)
+
+
+def test_a_renewal_beside_another_changes_nothing(bank):
+    own = bank.directory / "f0"
+    before = {path: path.read_text() for path in own.glob("tls*")}
+    with open(own / "signing.key") as key:
+        fcntl.flock(key, fcntl.LOCK_EX)
+        bank.run("renew", "--node", "f0", code=harness.LOCKED)
+    assert {path: path.read_text() for path in own.glob("tls*")} == before
+
+    for _ in range(5):
+        runs = [harness.spawn("renew", "--config", own / "node.toml") for _ in range(2)]
+        for run in runs:
+            run.communicate()
+        assert {0} <= {run.returncode for run in runs} <= {0, harness.LOCKED}
+        harness.tallyfold("config", "check", own / "node.toml")
+
+
+def test_a_renewal_of_files_from_before_a_move_keeps_the_new_address(bank, base_port, tmp_path):
+    own, outside = bank.directory / "f0", outsider(bank, tmp_path)
+    saved = [shutil.copy(path, tmp_path) for path in own.glob("tls.*")]
+    bank.run("move", "--node", "f0", "--address", f"127.0.0.1:{base_port}")
+    bank.run("renew", "--node", "f0")
+    await_card(bank, "f0", "v0")
+    bank.stop("f0")
+    (own / "tls.crt.card").unlink()
+    for path in saved:
+        shutil.copy(path, own)
+    bank.run("renew", "--node", "f0")
+    bank.start("f0")
+    await_card(bank, "f0", "v0")
+    wait_for(lambda: accepts("127.0.0.1", base_port), "it to listen")
+    assert outside.balance("alice", "--node", "f0", "--version", 1) == 1000
+    assert not files_problem(bank, "f0")
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root gives files away")
+def test_the_cards_that_root_saves_belong_to_the_folders_owner(make_cluster, tmp_path):
+    cluster = make_cluster(validators=1)
+    outside = outsider(cluster, tmp_path)
+    os.chown(outside.directory, 4321, 4322)
+    cluster.manage("add", "--role", "validator")
+    outside.run("members", "show")
+    saved = (outside.directory / "members.cards").stat()
+    assert (saved.st_uid, saved.st_gid) == (4321, 4322)
