@@ -79,7 +79,7 @@ AccessList::AccessList(const Membership& membership, NodeId self) {
     Caller& caller = list(endpoint.certificate);
     caller.member_ = NodeId{index};
     caller.guest_ = endpoint.welcome == Welcome::kGuest;
-    caller.listed_ = !caller.guest_;
+    caller.listed_ = !caller.guest_ && !membership.members[index].has_retired;
   }
   for (const std::string& reader : membership.readers) list(reader);
   for (const std::string& submitter : membership.submitters) list(submitter).submits_ = true;

@@ -20,7 +20,8 @@ struct Member {
   bool marked_to_submit = false;
   // An entry must say so, since one from before cards may have a key that is in other hands.
   bool signs_cards = false;
-  bool has_retired = false;  // Only its own process still lists such a member.
+  // Only its own process lists such a member, and those that still need it for its change.
+  bool has_retired = false;
 
   // Whoever runs such a member chooses its payers, and so can move anyone's money.
   bool PassesOnSubmissions() const { return role == Role::kValidator || marked_to_submit; }

@@ -12,6 +12,7 @@
 #include "rpc/cards/courier.h"
 #include "rpc/messages.h"
 #include "rpc/submission.h"
+#include "tallyfold/disk.h"
 #include "tallyfold/v1/ledger.grpc.pb.h"
 
 namespace tallyfold {
@@ -171,9 +172,12 @@ Status Rekey(const TargetArguments& member, const Path& keys) {
   if (!own.key || (own.key != key.public_key() && !HasRetired(book.chain(), *own.key))) {
     return Error(Code::kInvalid, "no change has removed the present key of {}", config.name);
   }
-  const Status asked =
-      Client(target.client).Call(&v1::Ledger::Stub::GetStatus, v1::GetStatusRequest()).status();
-  if (asked.code() != Code::kUnavailable) return Error(Code::kLocked, "stop {} first", config.name);
+  // A call would go wherever the old key's card says, and a thief may have signed that.
+  const std::unique_ptr<Disk> disk = NewRealDisk();
+  const Result<std::unique_ptr<DirectoryLock>> lock = disk->Lock(config.data_dir);
+  if (lock.status().code() == Code::kLocked)
+    return Error(Code::kLocked, "stop {} first", config.name);
+  if (lock.status().code() != Code::kNotFound) TF_TRY(lock.status());
 
   TF_ASSIGN(const Card card,
             SignOwnCard({book.ledger(), key, book.Find(key.public_key()).serial, config.name},

@@ -219,7 +219,7 @@ void LiveMembers::Apply() {
 
 void LiveMembers::IntroduceFollowers() {
   if (!setup_.signing_key || !book_.chain().newest().PlaceOf(*setup_.member().key)) return;
-  if (!files_.membership.members[Number(setup_.self)].signs_cards) return;
+  if (!OwnEntry().signs_cards) return;
   std::string hashes;
   for (const Member& member : book_.Members()) {
     if (member.role == Role::kFollower) hashes += Sha256(member.endpoint.certificate).view();
@@ -247,22 +247,27 @@ void LiveMembers::SaveCardsIfNew() {
   for (const Card& card : cards) saved_.push_back(card.signature);
 }
 
+// Each reading of the files numbers the members anew.
+const Member& LiveMembers::OwnEntry() const {
+  const std::vector<Member>& members = files_.membership.members;
+  const auto own = std::ranges::find_if(members, std::bind_front(IsSameMember, setup_.member()));
+  TF_CHECK(own != members.end());
+  return *own;
+}
+
 // It never signs a card for itself, since the certificate in its files may be one that leaked.
 Status LiveMembers::CheckOwnCard() const {
-  for (const Member& member : files_.membership.members) {
-    const Endpoint& own = member.endpoint;
-    if (!IsSameMember(member, setup_.member())) continue;
-    const Endpoint newest = book_.Current(own);
-    if (newest.certificate != own.certificate) {
-      return Error(Code::kMismatch,
-                   "a later card has replaced the certificate in its files, so the members refuse "
-                   "it: run `tallyfold renew`");
-    }
-    if (newest.address != own.address) {
-      return Error(Code::kMismatch,
-                   "a later card than its own sends the members to {}: run `tallyfold move`",
-                   newest.address);
-    }
+  const Endpoint& own = OwnEntry().endpoint;
+  const Endpoint newest = book_.Current(own);
+  if (newest.certificate != own.certificate) {
+    return Error(Code::kMismatch,
+                 "a later card has replaced the certificate in its files, so the members refuse "
+                 "it: run `tallyfold renew`");
+  }
+  if (newest.address != own.address) {
+    return Error(Code::kMismatch,
+                 "a later card than its own sends the members to {}: run `tallyfold move`",
+                 newest.address);
   }
   return {};
 }

@@ -63,6 +63,7 @@ class LiveMembers {
   bool NeedsLeavers();
   void IntroduceFollowers();
   void SaveCardsIfNew();
+  const Member& OwnEntry() const;
   Status CheckOwnCard() const;
   void NoteProblem(std::string& slot, const Status& status);
 

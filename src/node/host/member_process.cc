@@ -235,12 +235,15 @@ class MemberProcess {
     options.largest_filling_loan_bytes =
         std::min(options.largest_filling_loan_bytes, config.memory_bytes / 5 * 3);
     TF_ASSIGN(replica_, Replica::Start(std::move(options), disk(), runtime_, transport()));
-    members_.Serve({.learn = std::bind_front(&Replica::LearnMembers, replica_.get()),
-                    .has_settled = [this](Version change) {
-                      const ReplicaStatus status = replica_->status();
-                      return status.acknowledged >= change ||
-                             (status.committed && status.committed->version > change);
-                    }});
+    members_.Serve(
+        {.learn = std::bind_front(&Replica::LearnMembers, replica_.get()),
+         .has_settled = [this, known = setup_.network.cards->chain().floor()](Version change) {
+           const ReplicaStatus status = replica_->status();
+           // Nobody still waits for an earlier process to acknowledge a change.
+           const Version enough = change <= known ? change : Next(change);
+           return status.acknowledged >= change ||
+                  (status.committed && status.committed->version >= enough);
+         }});
     // Whatever keeps the node from this will fail the work too, with the right code.
     headroom_.SetCache(
         [this] { static_cast<void>(replica_->MakeRoom(setup_.config.memory_bytes)); });

@@ -54,7 +54,7 @@ Roll CallRoll(std::span<const Member> entries, const std::optional<Member>& own,
   if (chain.epoch() > Epoch{0}) {
     for (const PublicKey& key : chain.At(chain.floor()).validators) {
       if (std::ranges::count(roll.present, std::optional(key), &Member::key) == 0) {
-        roll.leavers.push_back(ValidatorWith(key, listed));
+        roll.leavers.emplace_back(ValidatorWith(key, listed)).has_retired = true;
       }
     }
   }
