@@ -6,6 +6,6 @@
 
 **Cause.** Only the mover asked whose folder it was.
 
-**Fix.** A node leaves the versions of borrowed files out of what it tells its peers, and fails their read-backs. It does the same while the volume is away. `verify` exits as `locked` until the copy holds the folder itself, where commands that only read now look first.
+**Fix.** A node leaves the versions of borrowed files out of what it tells its peers, and fails their read-backs. It does the same while the volume is away. `verify` exits as `locked` until the copy holds the folder itself, where commands that only read now look first. At first they did so for the folder's owner too, and an independent model tester showed that a stale copy then hid the real folder.
 
-**Test.** `ColdOwner.AnotherNodeDoesNotVouchForTheFilesThatItBorrows`, `ColdOwner.ACopyVerifiesOnlyWithItsOwnColdFiles`.
+**Test.** `ColdOwner.AnotherNodeDoesNotVouchForTheFilesThatItBorrows`, `ColdOwner.ACopyVerifiesOnlyWithItsOwnColdFiles`, `ColdOwner.AStaleCopyOfItsFolderHidesNothingFromTheOwner`.

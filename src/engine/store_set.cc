@@ -117,8 +117,8 @@ Status StoreSet::LoadCatalog() {
   TF_TRY(catalog.status());
   if (sealed::ColdFolder cold = catalog->cold();
       access_ == Access::kReadOnly && !cold.path.empty()) {
-    cold.path = CopiedColdPath(site_.options.directory, cold.path);
-    if (site_.disk.Stat(cold.path).ok()) {
+    cold.path = ColdPathToRead(site_.disk, site_.cold->disk(), site_.options.directory, cold.path);
+    if (cold != catalog->cold()) {
       TF_ASSIGN(catalog, catalog->With({.cold = cold}));
     }
   }

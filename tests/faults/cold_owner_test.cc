@@ -71,6 +71,14 @@ TEST(ColdOwner, ACopyVerifiesOnlyWithItsOwnColdFiles) {
   });
 }
 
+TEST(ColdOwner, AStaleCopyOfItsFolderHidesNothingFromTheOwner) {
+  RunWithColdFiles([](CrashRig& rig) {
+    rig.Stop();
+    ASSERT_OK(rig.files().CreateDirectory(PathOf(*PathBelow(kCold, FolderOf(rig)))));
+    EXPECT_OK(VerifyDirectory(rig.engine_options(), rig.files(), rig.runtime()));
+  });
+}
+
 TEST(ColdOwner, ACopyAtTheSamePathDeletesNothingUntilTheStampIsRemoved) {
   RunWithColdFiles([](CrashRig& rig) {
     MoveAll(rig, CrashRig::kDirectory, "/away");

@@ -22,6 +22,18 @@ std::string OwnName(const EngineOptions& options, std::string_view path) {
   return "history-" + options.cold_owner + NameEnd(options.directory, path);
 }
 
+// The name depends on how the node spells its path.
+bool NamesDirectory(const std::string& path, const std::string& directory) {
+  std::error_code ignored;
+  const std::filesystem::path whole =
+      (std::filesystem::absolute(directory, ignored) / "").lexically_normal();
+  const auto spellings = std::to_array<std::string>(
+      {directory, whole, whole.parent_path(), std::filesystem::canonical(directory, ignored)});
+  return std::ranges::any_of(spellings, [&](const std::string& spelling) {
+    return path.ends_with(NameEnd(spelling, path));
+  });
+}
+
 struct StampCopy {
   std::string path;
   Result<std::string> bytes;
@@ -39,6 +51,7 @@ Result<StampCopy> ReadCopy(Disk& disk, const std::string& folder, std::string_vi
   copy.folder = {folder, reader.ReadFixed64(), reader.ReadFixed64()};
   if (name == kColdOwnerName && reader.ReadBytes() == NameIn(folder)) {
     copy.owner = ColdOwner{reader.ReadFixed64()};
+    if (copy.owner == ColdOwner::kUnknown) copy.owner.reset();
   }
   return copy;
 }
@@ -106,14 +119,25 @@ Status RaiseStamp(Disk& disk, const sealed::ColdFolder& own, ColdOwner owner) {
 }  // namespace
 
 Result<ColdOwner> ColdOwnerAt(Disk& disk, const std::string& directory) {
-  // The roots of all volumes of a kind have the same inode, so a folder within stands for one.
-  constexpr std::uint64_t kHighestRootInode = 256;
   TF_ASSIGN(const PathFacts own, disk.Stat(directory));
-  if (own.id.inode > kHighestRootInode) return ColdOwner{own.id.inode};
-  const Result<PathFacts> inner = disk.Stat(JoinPath(directory, "metadata"));
-  if (inner.status().code() == Code::kNotFound) return ColdOwner{own.id.inode};
-  TF_TRY(inner.status());
-  return ColdOwner{inner->id.inode};
+  const Result<PathFacts> token = disk.Stat(JoinPath(directory, kColdTokenName));
+  if (token.status().code() == Code::kNotFound) return ColdOwner::kUnknown;
+  TF_TRY(token.status());
+  std::string signs;
+  for (const std::uint64_t sign : {own.id.inode, token->id.inode, token->id.birth_ns})
+    PutFixed64(signs, sign);
+  return ColdOwner{Checksum(signs)};
+}
+
+Result<ColdOwner> BecomeColdOwner(Disk& disk, const std::string& directory) {
+  TF_ASSIGN(const ColdOwner owner, ColdOwnerAt(disk, directory));
+  if (owner == ColdOwner::kUnknown) {
+    const Status made = disk.Open(JoinPath(directory, kColdTokenName), OpenMode::kCreate).status();
+    if (made.code() == Code::kDiskFull) return owner;
+    TF_TRY(made);
+  }
+  TF_TRY(disk.SyncDirectory(directory));
+  return ColdOwnerAt(disk, directory);
 }
 
 std::string OwnColdPath(const EngineOptions& options, std::string_view path) {
@@ -135,16 +159,16 @@ Result<bool> IsColdFolderOf(Disk& disk, Disk& cold_disk, const std::string& dire
   TF_ASSIGN(const StampCopy plain, ReadCopy(cold_disk, path, kColdStampName));
   TF_ASSIGN(const StampCopy full, ReadCopy(cold_disk, path, kColdOwnerName));
   if (full.owner && plain.bytes.status().code() != Code::kNotFound) return full.owner == own;
-  // A handover or release 0.4.0 leaves only the name, which depends on how the node spells its
-  // path.
-  std::error_code ignored;
-  const std::filesystem::path whole =
-      (std::filesystem::absolute(directory, ignored) / "").lexically_normal();
-  const auto spellings = std::to_array<std::string>(
-      {directory, whole, whole.parent_path(), std::filesystem::canonical(directory, ignored)});
-  return std::ranges::any_of(spellings, [&](const std::string& spelling) {
-    return path.ends_with(NameEnd(spelling, path));
-  });
+  // A handover or release 0.4.0 leaves only the name.
+  return NamesDirectory(path, directory);
+}
+
+std::string ColdPathToRead(Disk& disk, Disk& cold_disk, const std::string& directory,
+                           const std::string& path) {
+  const std::string copied = CopiedColdPath(directory, path);
+  if (!disk.Stat(copied).ok()) return path;
+  const Result<bool> is_own = IsColdFolderOf(disk, cold_disk, directory, path);
+  return (is_own.ok() ? *is_own : NamesDirectory(path, directory)) ? path : copied;
 }
 
 Status CheckColdStamp(Disk& disk, const sealed::ColdFolder& folder, ColdOwner owner) {

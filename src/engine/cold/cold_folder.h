@@ -7,10 +7,10 @@
 // Its stamp says which move was the last: their count, and a random number that tells apart two
 // copies of a data directory that have made equally many. A deletion counts as a move. A catalog
 // that does not know that move is an older image's, or a rival's. Its node may read the folder, and
-// changes nothing in it (H7). Nor does a directory with another inode, which is a copy.
+// changes nothing in it (H7). Nor does a copy of the directory's files.
 //
 //   FOLDER/stamp   the moves and the last of them. An operator removes it to hand the folder over
-//   FOLDER/owner   the same, then the folder's name, and the data directory's inode
+//   FOLDER/owner   the same, then the folder's name, and its ColdOwner
 //
 // Both are overwritten in place, the damaged one first, so that a full volume can be pruned.
 
@@ -21,9 +21,13 @@
 
 namespace tallyfold {
 
-// An inode that tells a data directory from a copy of its files.
-enum class ColdOwner : std::uint64_t {};
+// What tells a data directory from a copy of its files: its inode, which the roots of volumes
+// share, and the inode and birth time of this empty file in it.
+inline constexpr std::string_view kColdTokenName = "cold-token";
+enum class ColdOwner : std::uint64_t { kUnknown = 0 };
 Result<ColdOwner> ColdOwnerAt(Disk& disk, const std::string& directory);
+// The same, after making that file if it is missing and there is room.
+Result<ColdOwner> BecomeColdOwner(Disk& disk, const std::string& directory);
 
 // Where these options put the folder that was at `path`, of which only the last 16 digits count.
 // Empty if they name no cold directory.
@@ -36,6 +40,9 @@ bool IsNamedFor(const EngineOptions& options, std::string_view path);
 // The same for a command that knows only the data directory, by any of its paths.
 Result<bool> IsColdFolderOf(Disk& disk, Disk& cold_disk, const std::string& directory,
                             const std::string& path);
+// That copy, if there is one and the folder itself is another directory's. Otherwise the folder.
+std::string ColdPathToRead(Disk& disk, Disk& cold_disk, const std::string& directory,
+                           const std::string& path);
 // kMismatch if the stamp is another directory's, or a later copy's.
 Status CheckColdStamp(Disk& disk, const sealed::ColdFolder& folder, ColdOwner owner);
 

@@ -107,7 +107,7 @@ ColdMover::Round ColdMover::Plan(sealed::MergeLimits limits) const {
 }
 
 // Finds the listed files that are missing, and whether the rest can be relied on.
-Status ColdMover::Look(Round& round, ColdOwner owner) {
+Status ColdMover::Look(Round& round) {
   const sealed::ColdFolder& folder = round.catalog.cold();
   if (std::ranges::none_of(round.catalog.listed(), &ListedFile::is_cold)) return {};
   TF_ASSIGN(std::set<sealed::Identity> present, FilesIn(*disk_, folder.path));
@@ -118,7 +118,7 @@ Status ColdMover::Look(Round& round, ColdOwner owner) {
   for (const ListedFile& file : round.catalog.listed()) {
     if (file.is_cold() && !present.contains(file.identity)) round.missing.push_back(file);
   }
-  if (IsNamedFor(site_.options, folder.path)) return CheckColdStamp(*disk_, folder, owner);
+  if (IsNamedFor(site_.options, folder.path)) return CheckColdStamp(*disk_, folder, owner_);
   // A command that was given only the data directory does not know the node's name.
   if (site_.options.cold_owner.empty()) return {};
   return Error(
@@ -129,8 +129,10 @@ Status ColdMover::Look(Round& round, ColdOwner owner) {
 
 Status ColdMover::Work(Round& round) {
   const bool claims = std::exchange(round.claims, false);
-  TF_ASSIGN(const ColdOwner owner, ColdOwnerAt(site_.disk, site_.options.directory));
-  Status looked = Look(round, owner);
+  if (owner_ == ColdOwner::kUnknown) {
+    TF_ASSIGN(owner_, BecomeColdOwner(site_.disk, site_.options.directory));
+  }
+  Status looked = Look(round);
   if (!stopping_) site_.cold->SetInReach(looked.ok());
   if (round.only_looks) return looked;
   if (NeedsFolder(round.catalog)) {
@@ -138,7 +140,7 @@ Status ColdMover::Work(Round& round) {
     return {};
   }
   TF_TRY(looked);
-  TF_TRY(TidyColdFolder(*disk_, round.catalog, owner, round.to_delete));
+  TF_TRY(TidyColdFolder(*disk_, round.catalog, owner_, round.to_delete));
   round.released.assign(round.to_delete.begin(), round.to_delete.end());
   round.claims = !round.to_claim_for.empty();
   if (claims && !round.claims) {

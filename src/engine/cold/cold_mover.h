@@ -56,7 +56,7 @@ class ColdMover {
   Status Conclude(const Round& round);
   // These run on the round's thread.
   Status Work(Round& round);
-  Status Look(Round& round, ColdOwner owner);
+  Status Look(Round& round);
   Status CheckArrived(const sealed::Catalog& catalog, const std::string& new_path);
   Result<sealed::ColdFolder> FindFolder(const sealed::Catalog& catalog);
   Result<sealed::ListedFile> Copy(const sealed::ListedFile& hot, const std::string& folder);
@@ -76,7 +76,8 @@ class ColdMover {
   std::set<sealed::Identity> claimed_files_;  // Those that the last move was made for.
   std::set<sealed::Identity> compared_;       // The cold files that the last round copied.
 
-  Round round_;  // The thread's, until it has ended.
+  ColdOwner owner_ = ColdOwner::kUnknown;  // For the rounds' threads.
+  Round round_;                            // The thread's, until it has ended.
   std::atomic<bool> has_ended_ = false;
   std::unique_ptr<Thread> thread_;
 };

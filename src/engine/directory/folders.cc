@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "base/text.h"
 #include "disk/files.h"
+#include "engine/cold/cold_folder.h"
 #include "engine/directory/reserve.h"
 #include "engine/history/archive.h"
 #include "engine/history/certificates.h"
@@ -27,7 +28,8 @@ bool IsStoreOrSealedFileName(std::string_view name) {
 
 bool IsTopFileName(std::string_view name) {
   return IsMarkerFileName(name) || name == kReserveName || name == kOpeningProofName ||
-         name == kLostFilesName || IsCatalogFileName(name) || IsCertificateFileName(name);
+         name == kLostFilesName || name == kColdTokenName || IsCatalogFileName(name) ||
+         IsCertificateFileName(name);
 }
 
 // A link that leads nowhere is not a directory.
