@@ -112,7 +112,9 @@ class BaseWriter {
 
   Status Recover();
   Result<StoredChunk> ReadHeader(std::uint64_t offset, std::uint64_t file_bytes) const;
-  Status CheckAndRewrite(const StoredChunk& chunk);
+  Status Secure(const StoredChunk& chunk, bool is_durable);
+  Status MarkDurable(const StoredChunk& chunk);
+  Status DropUnrecorded();
   void Record(StoredChunk chunk);
 
   const BaseFiles files_;
@@ -121,6 +123,7 @@ class BaseWriter {
   std::map<Prefix, std::vector<BaseBlock>> chunks_;
   std::uint64_t end_ = 0;
   bool unsynced_ = false;
+  bool has_failed_ = false;  // The last Append may have left bytes behind.
 };
 
 // Appends those of `from` whose tops are from `first` to `last`.

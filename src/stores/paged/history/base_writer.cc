@@ -58,7 +58,7 @@ BaseWriter::BaseWriter(BaseFiles files, Version version, std::shared_ptr<File> f
 Status BaseWriter::Recover() {
   TF_ASSIGN(const std::uint64_t file_bytes, file_->Size());
   if (file_bytes == 0) return {};
-  // A chunk is known to be durable once another follows it.
+  // A chunk is known to be durable once anything follows it.
   std::optional<StoredChunk> last;
   while (true) {
     Result<StoredChunk> chunk = ReadHeader(last ? last->end : 0, file_bytes);
@@ -68,13 +68,26 @@ Status BaseWriter::Recover() {
     last = *std::move(chunk);
   }
   if (last) {
-    const Status whole = CheckAndRewrite(*last);
+    const Status whole = Secure(*last, /*is_durable=*/last->end < file_bytes);
     if (whole.code() != Code::kCorrupt) {
       TF_TRY(whole);
       Record(*std::move(last));
     }
   }
-  if (end_ < file_bytes) TF_TRY(file_->Truncate(end_));
+  return DropUnrecorded();
+}
+
+// It leaves a page after the last chunk, which is too little to follow the next.
+Status BaseWriter::DropUnrecorded() {
+  TF_ASSIGN(const std::uint64_t file_bytes, file_->Size());
+  const std::uint64_t kept_bytes = end_ == 0 ? 0 : end_ + kPageBytes;
+  if (kept_bytes < file_bytes) TF_TRY(file_->Truncate(kept_bytes));
+  return file_->Sync();
+}
+
+Status BaseWriter::MarkDurable(const StoredChunk& chunk) {
+  TF_TRY(file_->Sync());
+  TF_TRY(WritePadded(*file_, chunk.end, std::string(kPageBytes, '\0')));
   return file_->Sync();
 }
 
@@ -112,8 +125,9 @@ Result<BaseWriter::StoredChunk> BaseWriter::ReadHeader(std::uint64_t offset,
 }
 
 // After a kill or a failed sync the last chunk may read well and yet be only in cache, where no
-// later sync would save it. Writing it again does.
-Status BaseWriter::CheckAndRewrite(const StoredChunk& chunk) {
+// later sync would save it. Writing it again does, but a power cut may tear that write. So a chunk
+// is confirmed only once something follows it, and is then never written again.
+Status BaseWriter::Secure(const StoredChunk& chunk, bool is_durable) {
   Extent extent{file_.get(), end_, chunk.end - end_};
   TF_ASSIGN(const AlignedBuffer buffer, ReadExtents(files_.data.disk(), {&extent, 1}, 0));
   for (const BaseBlock& block : chunk.blocks) {
@@ -122,7 +136,9 @@ Status BaseWriter::CheckAndRewrite(const StoredChunk& chunk) {
                        BaseLabel(version_, block.offset), file_->path(), block.offset)
                .status());
   }
-  return file_->Write(end_, buffer.span());
+  if (is_durable) return {};
+  TF_TRY(file_->Write(end_, buffer.span()));
+  return MarkDurable(chunk);
 }
 
 void BaseWriter::Record(StoredChunk chunk) {
@@ -175,8 +191,10 @@ Status BaseWriter::Append(const Prefix& prefix, const EntryList& entries, bool s
   bytes.replace(0, header.size(), header);
   chunk.end = end_ + RoundUp(bytes.size(), kPageBytes);
 
+  if (std::exchange(has_failed_, true)) TF_TRY(DropUnrecorded());
   TF_TRY(WritePadded(*file_, end_, bytes));
-  if (sync) TF_TRY(file_->Sync());
+  if (sync) TF_TRY(MarkDurable(chunk));
+  has_failed_ = false;
   unsynced_ = !sync;
   Record(std::move(chunk));
   return {};
