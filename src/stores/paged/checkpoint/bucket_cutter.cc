@@ -7,10 +7,25 @@
 #include "stores/paged/format/entry.h"
 
 namespace tallyfold::paged {
+namespace {
+
+// These two are for the place of a tier.
+std::pair<std::uint64_t, std::uint8_t> TierAbove(const Place& place) {
+  const Place above = Place::Of(place.bits, place.depth - kTierLevels);
+  return {above.bits, above.depth};
+}
+
+std::size_t IndexInTier(const Place& place) {
+  return (place.bits >> (64 - place.depth)) % (1 << kTierLevels);
+}
+
+}  // namespace
 
 void LoggedShape::Add(const Record& record) {
   if (record.is_change()) {
-    if (!record.replaced) added_tops_.push_back(Sha256(record.key).top());
+    if (std::exchange(version_, record.version) != record.version) EndVersion();
+    changed_tops_.push_back(Sha256(record.key).top());
+    if (!record.replaced) added_tops_.push_back(changed_tops_.back());
     return;
   }
   // Whatever lies under an earlier split came of it.
@@ -23,7 +38,20 @@ void LoggedShape::Add(const Record& record) {
                  record.kind == Record::Kind::kSplit ? Node::kBucket : Node::kInner);
 }
 
+// A version's tier records follow its changes.
+void LoggedShape::EndVersion() {
+  for (const std::uint64_t top : changed_tops_) {
+    Place place = Place::Of(top, kShardBits + kTierLevels);
+    while (place.depth < kMaxBucketDepth && IsInner(place)) {
+      place = Place::Of(top, place.depth + kTierLevels);
+    }
+    changed_[TierAbove(place)].set(IndexInTier(place));
+  }
+  changed_tops_.clear();
+}
+
 void LoggedShape::Finish() {
+  EndVersion();
   std::ranges::sort(added_tops_);
   added_tops_.erase(std::ranges::unique(added_tops_).begin(), added_tops_.end());
 }
@@ -36,6 +64,12 @@ bool LoggedShape::IsBucket(const Place& place) const {
 bool LoggedShape::IsInner(const Place& place) const {
   const auto below = nodes_.lower_bound({place.bits, place.depth});
   return below != nodes_.end() && place.Contains(below->first.first) && !IsBucket(place);
+}
+
+bool LoggedShape::IsChangedWithoutHistory(const Place& place) const {
+  if (!IsTier(place) || IsInner(place)) return false;
+  const auto found = changed_.find(TierAbove(place));
+  return found != changed_.end() && found->second[IndexInTier(place)];
 }
 
 BucketCutter::BucketCutter(const Place& whole, std::vector<Place> places, std::size_t bucket_keys,
@@ -104,7 +138,7 @@ Place BucketCutter::NextPlace() const {
   };
   Place place = widest_;
   while (place.depth < kMaxBucketDepth && !shape_.IsBucket(place) &&
-         (is_crowded(place) || shape_.IsInner(place))) {
+         !shape_.IsChangedWithoutHistory(place) && (is_crowded(place) || shape_.IsInner(place))) {
     place = place.Child(false);
   }
   return place;

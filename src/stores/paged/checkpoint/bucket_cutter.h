@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bitset>
 #include <cstddef>
 #include <cstdint>
 #include <map>
@@ -17,8 +18,8 @@ namespace tallyfold::paged {
 // and yet the frames must replay: each split needs its bucket, and each tier record an inner node.
 //
 // Anywhere else a bucket is as shallow as it can be with room for the keys that the log adds. So
-// none outgrows its page, and no node is inner unless it was when the log was written, which is
-// what decided whether the log has its history.
+// none outgrows its page. The log may have been written with larger buckets, and then has changes
+// under a tier's place but no history of that node. Such a place is never divided.
 class LoggedShape {
  public:
   // In the order of the log, and then Finish.
@@ -27,12 +28,21 @@ class LoggedShape {
 
   bool IsBucket(const Place& place) const;
   bool IsInner(const Place& place) const;
+  bool IsChangedWithoutHistory(const Place& place) const;
   // Ascending and distinct.
   std::span<const std::uint64_t> added_tops() const { return added_tops_; }
 
  private:
   enum class Node : std::uint8_t { kBucket, kInner };
-  std::map<std::pair<std::uint64_t, std::uint8_t>, Node> nodes_;  // By bits and depth.
+  using BitsAndDepth = std::pair<std::uint64_t, std::uint8_t>;
+
+  void EndVersion();
+
+  std::map<BitsAndDepth, Node> nodes_;
+  // For the shard or a tier node, the places of the next tier that changed with no tier record.
+  std::map<BitsAndDepth, std::bitset<1 << kTierLevels>> changed_;
+  Version version_{};
+  std::vector<std::uint64_t> changed_tops_;  // In that version.
   std::vector<std::uint64_t> added_tops_;
 };
 
