@@ -1,6 +1,7 @@
 #include "settlement/block_limit.h"
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 #include "base/check.h"
@@ -15,6 +16,9 @@ namespace {
 constexpr std::uint64_t kCostPerKey = 512;
 // A name is held wherever a value is, and in the plan and the events as well.
 constexpr std::uint64_t kCostPerNameByte = 10;
+// An owner of 16 keys is held in its page and in the block's reads.
+constexpr std::uint64_t kCostPerOwner = 1024;
+constexpr std::size_t kMostRememberedOwners = 10'000;
 // A group's step is held decoded.
 constexpr std::uint64_t kCostPerStep = 128;
 // This stands for the time to verify it.
@@ -48,15 +52,8 @@ std::uint64_t CostBesideKeys(const Transaction& transaction) {
   return bytes;
 }
 
-}  // namespace
-
-BlockCost& BlockCost::operator+=(const BlockCost& other) {
-  keys += other.keys;
-  memory_bytes += other.memory_bytes;
-  return *this;
-}
-
-BlockCost CostOf(std::string_view transaction) {
+// `asked` holds prefixes whose owners have been counted.
+BlockCost AddedCost(std::string_view transaction, std::set<std::string_view>& asked) {
   BlockCost cost;
   const Result<Transaction> decoded = DecodeTransaction(transaction);
   if (!decoded.ok()) return cost;
@@ -64,8 +61,11 @@ BlockCost CostOf(std::string_view transaction) {
   ForEachKey(*decoded, [&](const NamedKey& key) {
     cost += CostOfKey(key.name, key.value);
     ForEachOwnedPrefix(key, [&](std::string_view prefix) {
-      if (std::exchange(last_prefix, prefix) != prefix)
-        cost.memory_bytes += kCostPerKey + prefix.size();
+      if (std::exchange(last_prefix, prefix) == prefix) return;
+      cost.memory_bytes += kCostPerKey + prefix.size();
+      if (asked.contains(prefix)) return;
+      cost.memory_bytes += kCostPerOwner;
+      if (asked.size() < kMostRememberedOwners) asked.insert(prefix);
     });
   });
   if (!std::holds_alternative<Transfer>(decoded->operation))
@@ -75,9 +75,23 @@ BlockCost CostOf(std::string_view transaction) {
   return cost;
 }
 
+}  // namespace
+
+BlockCost& BlockCost::operator+=(const BlockCost& other) {
+  keys += other.keys;
+  memory_bytes += other.memory_bytes;
+  return *this;
+}
+
+BlockCost CostOf(std::string_view transaction) {
+  std::set<std::string_view> asked;
+  return AddedCost(transaction, asked);
+}
+
 BlockCost CostOf(const ByteList& transactions) {
   BlockCost cost;
-  for (std::size_t i = 0; i < transactions.size(); ++i) cost += CostOf(transactions[i]);
+  std::set<std::string_view> asked;
+  for (std::size_t i = 0; i < transactions.size(); ++i) cost += AddedCost(transactions[i], asked);
   return cost;
 }
 

@@ -3,9 +3,9 @@
 // What a block costs the members that commit it, and the most that a network lets one cost.
 //
 // The cost is an estimate, from above, of the memory that the block takes on its way through one
-// validator. It is a sum over the transactions, and depends on nothing but their bytes. The limit
-// is checked only before ordering, so changing it changes no root, and whatever is in a ledger
-// replays.
+// validator. It depends on nothing but the transactions' bytes, and is at most the sum of their
+// costs. The limit is checked only before ordering, so changing it changes no root, and whatever is
+// in a ledger replays.
 
 #include <cstddef>
 #include <cstdint>

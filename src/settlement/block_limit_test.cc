@@ -25,6 +25,22 @@ TEST(BlockLimit, TheUsualMemoryTakesTheMostTransfersAndTheMostBytes) {
   EXPECT_TRUE(BlockLimit().Check(Repeated(16, {WriteRecords{.puts = {{"k", value}}}})).ok());
 }
 
+TEST(BlockLimit, EachOwnerCountsOnceAtItsLargest) {
+  const auto cost_under = [](int owners) {
+    ByteList block;
+    for (int i = 0; i < 1000; ++i) {
+      const std::string key = std::to_string(1000 + i % owners) + "/";
+      block.Add(EncodeTransaction({WriteRecords{.deletes = {key}}}));
+    }
+    return CostOf(block).memory_bytes;
+  };
+  EXPECT_GE(cost_under(1000) - cost_under(1), sizeof(OwnerKey) * 16 * 2 * 999);
+
+  const std::string name = "bank/" + std::string(59, 'n');
+  const Transaction payment{Transfer{name, name, 1}, Sender{name, 1}};
+  EXPECT_TRUE(BlockLimit().Check(Repeated(kMaxBlockTransactions, payment)).ok());
+}
+
 TEST(BlockLimit, ARefusalNamesEnoughMemory) {
   const BlockCost deletes =
       Repeated(1000, {WriteRecords{.deletes = std::vector<std::string_view>(1000, "k")}});

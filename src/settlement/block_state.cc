@@ -40,7 +40,7 @@ Result<Cell> BlockState::Decode(std::string_view key, const Value& stored) {
   if (HasNoNumber(key)) {
     TF_TRY(key == kMembersKey ? DecodeMemberRecord(*stored).status()
                               : DecodeOwner(*stored).status());
-    return Cell{.tail = Intern(*stored), .present = true};
+    return Cell{.tail = InternLasting(*stored), .present = true};
   }
   if (key.starts_with(kHoldPrefix)) {
     TF_TRY(DecodeHold(*stored).status());
@@ -50,15 +50,21 @@ Result<Cell> BlockState::Decode(std::string_view key, const Value& stored) {
     TF_TRY(DecodeNumber(stored).status());
   }
   Reader reader(*stored);
-  return Cell{.number = reader.ReadFixed64(), .tail = Intern(reader.rest()), .present = true};
+  return Cell{
+      .number = reader.ReadFixed64(), .tail = InternLasting(reader.rest()), .present = true};
 }
 
 Tail BlockState::Intern(std::string_view bytes) {
   if (bytes.empty()) return Tail::kEmpty;
   if (const auto known = tail_names_.find(bytes); known != tail_names_.end()) return known->second;
-  const auto tail = static_cast<Tail>(tails_.size());
-  tail_names_.emplace(tails_.emplace_back(bytes), tail);
-  return tail;
+  return InternLasting(new_tails_.emplace_back(bytes));
+}
+
+Tail BlockState::InternLasting(std::string_view bytes) {
+  if (bytes.empty()) return Tail::kEmpty;
+  const auto [named, is_new] = tail_names_.try_emplace(bytes, static_cast<Tail>(tails_.size()));
+  if (is_new) tails_.push_back(bytes);
+  return named->second;
 }
 
 void BlockState::Undo() {

@@ -42,7 +42,8 @@ class BlockState {
  public:
   explicit BlockState(const BlockPlan& plan) : plan_(plan), cells_(plan.keys.size()) {}
 
-  // `values` are those of the plan's read_hashes. Gives the rules, whose cell is only written.
+  // `values` are those of the plan's read_hashes, and must outlive this. Gives the rules, whose
+  // cell is only written.
   Result<Rules> Load(std::span<const Value> values);
 
   const Cell& operator[](Slot slot) const { return cells_[slot]; }
@@ -81,11 +82,14 @@ class BlockState {
     cells_[slot] = cell;
   }
   Tail Intern(std::string_view bytes);
+  // The bytes must outlive this.
+  Tail InternLasting(std::string_view bytes);
   Result<Cell> Decode(std::string_view key, const Value& stored);
 
   const BlockPlan& plan_;
   std::vector<Cell> cells_;
-  std::deque<std::string> tails_{1};
+  std::deque<std::string> new_tails_;
+  std::vector<std::string_view> tails_{1};
   std::map<std::string_view, Tail> tail_names_;
   std::vector<std::string_view> puts_;
   bool is_tentative_ = false;
