@@ -1,9 +1,8 @@
 #include "settlement/ledger_view.h"
 
-#include <algorithm>
-
 #include "base/check.h"
 #include "base/text.h"
+#include "settlement/rise_search.h"
 #include "settlement/state_keys.h"
 
 namespace tallyfold {
@@ -48,26 +47,14 @@ Result<std::uint64_t> TimeAtVersion(const Engine& engine, Version version) {
 }
 
 Result<Version> VersionAtTime(const Engine& engine, Version newest, std::uint64_t time) {
-  // Every version that is held below `low` is early enough, and none from `high` on is.
-  std::uint64_t high = Number(newest) + 1;
-  std::optional<Version> found;
-  const auto floor = [&] { return Number(engine.FloorAt(newest).value_or(newest)); };
-  for (std::uint64_t low = floor(); low < high; low = std::max(low, floor())) {
-    const std::uint64_t middle = low + (high - low) / 2;
-    const Result<std::uint64_t> then = TimeAtVersion(engine, Version{middle});
-    if (then.status().code() == Code::kPruned && floor() > middle) continue;
-    TF_TRY(then.status());
-    if (*then <= time) {
-      found = Version{middle};
-      low = middle + 1;
-    } else {
-      high = middle;
-    }
-  }
-  if (found && Number(*found) + 1 == high) return *found;
-  if (high == 0) return Error(Code::kNotFound, "the ledger opened after the time {}", time);
-  return Error(Code::kPruned, "the time {} is before version {}, where this node's history starts",
-               time, floor());
+  const auto time_at = std::bind_front(TimeAtVersion, std::cref(engine));
+  TF_ASSIGN(const std::uint64_t latest, time_at(newest));
+  if (latest <= time) return newest;
+  TF_ASSIGN(const Rise rise, FindRise(time + 1, {Number(newest), latest}, engine.held(), time_at));
+  TF_TRY(rise.doubt.During(
+      fmt::format("the time {} is before version {}", time, Number(rise.reached))));
+  if (rise.reached > Version{0}) return Previous(rise.reached);
+  return Error(Code::kNotFound, "the ledger opened after the time {}", time);
 }
 
 Result<std::uint64_t> LastSequence(const Snapshot& snapshot, std::string_view client) {
@@ -81,72 +68,28 @@ Result<std::unique_ptr<Pin>> BorrowToRead(const Engine& engine, const Snapshot& 
 
 Result<std::optional<Receipt>> ReceiptFinder::Find(const Sender& sender,
                                                    const Visitor& visit) const {
-  Sample newest{.version = Number(newest_)};
-  TF_ASSIGN(newest.sequence, LastSequenceAt(engine_, newest_, sender.client));
-  if (newest.sequence < sender.sequence || sender.sequence == 0) return std::nullopt;
-  Version floor = engine_.FloorAt(newest_).value_or(newest_);
-  Result<Version> first_use = FirstUse(sender, newest, floor);
-  // The search may stride back as far as the floor, which pruning may raise meanwhile.
-  while (first_use.status().code() == Code::kPruned && engine_.FloorAt(newest_) > floor) {
-    floor = engine_.FloorAt(newest_).value_or(newest_);
-    first_use = FirstUse(sender, newest, floor);
-  }
-  TF_ASSIGN(const Version version, std::move(first_use));
-  TF_ASSIGN(const std::optional<Receipt> receipt, Scan(version, sender, visit));
+  TF_ASSIGN(const std::uint64_t last, LastSequenceAt(engine_, newest_, sender.client));
+  if (last < sender.sequence || sender.sequence == 0) return std::nullopt;
+  const auto peek = [&](Version version) -> Result<std::uint64_t> {
+    TF_ASSIGN(const auto snapshot, engine_.ReadAt(version));
+    return NumberBy(&Snapshot::Peek, *snapshot, ClientKey(sender.client));
+  };
+  TF_ASSIGN(const Rise rise,
+            FindRise(sender.sequence, {Number(newest_), last}, engine_.held(), peek));
+  TF_ASSIGN(const std::optional<Receipt> receipt, Scan(rise.reached, sender, visit));
   if (receipt) return receipt;
   // The search only peeked. A receipt proves it right, and otherwise the root must.
-  TF_ASSIGN(const std::uint64_t used, LastSequenceAt(engine_, version, sender.client));
-  if (version <= floor && used >= sender.sequence) {
-    return Error(Code::kPruned,
-                 "sequence {} of client {} was used before version {}, where this node's history "
-                 "starts",
-                 sender.sequence, Quote(sender.client), Number(floor));
+  TF_ASSIGN(const std::uint64_t used, LastSequenceAt(engine_, rise.reached, sender.client));
+  const std::string use =
+      fmt::format("sequence {} of client {}", sender.sequence, Quote(sender.client));
+  if (used >= sender.sequence) {
+    const std::string early =
+        fmt::format("{} was used before version {}", use, Number(rise.reached));
+    TF_TRY(rise.doubt.During(early));
+    if (rise.reached == Version{0}) return Error(Code::kPruned, "{}, by the genesis", early);
   }
-  return Error(Code::kCorrupt, "version {} used sequence {} of client {}, but does not hold it",
-               Number(version), sender.sequence, Quote(sender.client));
-}
-
-Result<ReceiptFinder::Sample> ReceiptFinder::SampleAt(std::uint64_t version,
-                                                      std::string_view client) const {
-  TF_ASSIGN(const auto snapshot, engine_.ReadAt(Version{version}));
-  TF_ASSIGN(const std::uint64_t sequence, NumberBy(&Snapshot::Peek, *snapshot, ClientKey(client)));
-  return Sample{version, sequence};
-}
-
-// A busy client uses its numbers at a steady rate, so the samples so far say where to look next.
-// Strides at least double on the way back, and every third sample after that halves the range,
-// which bounds the search whatever the client did.
-Result<Version> ReceiptFinder::FirstUse(const Sender& sender, const Sample& newest,
-                                        Version floor) const {
-  // How many versions before `later` the number was used, at the rate between the two samples.
-  const auto distance = [&](const Sample& earlier, const Sample& later) {
-    if (earlier.sequence == later.sequence) return 0.0;
-    return (static_cast<double>(later.sequence - sender.sequence) + 0.5) *
-           static_cast<double>(later.version - earlier.version) /
-           static_cast<double>(later.sequence - earlier.sequence);
-  };
-
-  // Most retries are recent, so the first stride is one version.
-  Sample used = newest;
-  Sample unused = newest;
-  for (double stride = 1; unused.sequence >= sender.sequence;) {
-    used = unused;
-    if (used.version <= Number(floor)) return Version{used.version};
-    const auto room = static_cast<double>(used.version - Number(floor));
-    const auto step = static_cast<std::uint64_t>(std::min(stride, room));
-    TF_ASSIGN(unused, SampleAt(used.version - step, sender.client));
-    stride = std::max(2 * stride, distance(unused, newest) + 1 -
-                                      static_cast<double>(newest.version - unused.version));
-  }
-  for (std::size_t samples = 1; unused.version + 1 < used.version; ++samples) {
-    const std::uint64_t span = used.version - unused.version;
-    const auto step =
-        samples % 3 == 0 ? span / 2 : static_cast<std::uint64_t>(distance(unused, used));
-    TF_ASSIGN(const Sample sample,
-              SampleAt(used.version - std::clamp<std::uint64_t>(step, 1, span - 1), sender.client));
-    (sample.sequence >= sender.sequence ? used : unused) = sample;
-  }
-  return Version{used.version};
+  return Error(Code::kCorrupt, "version {} used {}, but does not hold it", Number(rise.reached),
+               use);
 }
 
 Result<std::optional<Receipt>> ReceiptFinder::Scan(Version version, const Sender& sender,

@@ -33,8 +33,8 @@ Result<std::optional<MemberRecord>> MembersAt(const Snapshot& snapshot);
 // Zero before the first tick.
 Result<std::uint64_t> TimeAtVersion(const Engine& engine, Version version);
 
-// The last version up to `newest` whose ledger time is at most `time`. It is kPruned if that lies
-// below the history floor.
+// The last version up to `newest` whose ledger time is at most `time`. It is kPruned unless the
+// engine holds that version and the next.
 Result<Version> VersionAtTime(const Engine& engine, Version newest, std::uint64_t time);
 
 // Zero for a client that has sent nothing.
@@ -54,7 +54,7 @@ class ReceiptFinder {
   ReceiptFinder(const Engine& engine, Version newest, Claim claim = nullptr)
       : engine_(engine), newest_(newest), claim_(std::move(claim)) {}
 
-  // Nothing if the number is unused, and kPruned if it was used below the history floor.
+  // Nothing if the number is unused, and kPruned if it was used in a version that is not held.
   // `visit` sees every transaction that used up a number in the block that is scanned, so whoever
   // wants many receipts need not have a block read twice. It also sees each good cover, under the
   // first number of its batch.
@@ -62,15 +62,6 @@ class ReceiptFinder {
   Result<std::optional<Receipt>> Find(const Sender& sender, const Visitor& visit = {}) const;
 
  private:
-  // A client's last sequence number as of a version.
-  struct Sample {
-    std::uint64_t version = 0;
-    std::uint64_t sequence = 0;
-  };
-
-  Result<Sample> SampleAt(std::uint64_t version, std::string_view client) const;
-  // The oldest version, down to `floor`, at which the number is used. It is used at `newest`.
-  Result<Version> FirstUse(const Sender& sender, const Sample& newest, Version floor) const;
   Result<std::optional<Receipt>> Scan(Version version, const Sender& sender,
                                       const Visitor& visit) const;
 
