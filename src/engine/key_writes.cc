@@ -43,7 +43,7 @@ class Walk {
        const Snapshot::WritesQuery& query)
       : view_(view), newest_(newest), key_(key), query_(query), nodes_(view, newest) {}
 
-  Result<Snapshot::WritesPage> Run() && {
+  Result<Snapshot::WritesPage> Run() {
     if (query_.before && query_.before->version < unread_end_) {
       const auto [version, index] = *query_.before;
       unread_end_ = index == 0 ? version : Next(version);
@@ -68,6 +68,9 @@ class Walk {
     return std::move(page_);
   }
 
+  Version floor() const { return floor_; }
+  std::size_t count() const { return count_; }
+
  private:
   // Whether the query began within the history that has now run out.
   bool ReachedFloor() const {
@@ -85,13 +88,17 @@ class Walk {
         std::min(NextLot() + kSpareChanges, std::max<std::size_t>(query_.limit - count_, 1));
     TF_ASSIGN(std::vector<Change> changes, ChangesFrom(stores, from, lot, floor));
     const Version lowest = std::max(Next(floor), oldest);
-    std::erase_if(changes, [&](const Change& change) { return change.version < lowest; });
+    const bool may_go_on =
+        changes.size() == lot || (places_ != nullptr && places_->size() >= SealedReads::kLotPlaces);
+    const bool is_last =
+        std::erase_if(changes, [&](const Change& change) { return change.version < lowest; }) > 0 ||
+        changes.empty() || !may_go_on;
     for (std::span<const Change> rest = changes; !rest.empty() && !full_;) {
       const std::size_t count = std::min(NextLot(), rest.size());
       TF_TRY(ReadInParts(rest.first(count)));
       rest = rest.subspan(count);
     }
-    if (!full_ && changes.size() < lot) unread_end_ = lowest;
+    if (!full_ && is_last) unread_end_ = lowest;
     return {};
   }
 
@@ -99,6 +106,7 @@ class Walk {
   // A chain is followed only until they take over, and `floor` is raised to that version.
   Result<std::vector<Change>> ChangesFrom(StoreSet& stores, Version from, std::size_t lot,
                                           Version& floor) {
+    places_.reset();
     const auto places = std::make_shared<std::vector<Snapshot::Place>>();
     SealedReads files(view_, from);
     if (auto sealed = files.Changes(key_hash_, lot, query_.since, places.get())) {
@@ -368,10 +376,20 @@ class Walk {
 
 }  // namespace
 
-Result<Snapshot::WritesPage> ReadKeyWrites(const View& view, const Header& newest,
-                                           std::string_view key,
+// If retention overtakes a walk, the next one ends at the new floor. Any after that is shorter
+// too, so that a page is not overtaken for ever.
+Result<Snapshot::WritesPage> ReadKeyWrites(const std::function<Result<Gate::Pass>()>& enter,
+                                           const Header& newest, std::string_view key,
                                            const Snapshot::WritesQuery& query) {
-  return Walk(view, newest, key, query).Run();
+  Snapshot::WritesQuery attempt = query;
+  for (CommitPoint last_floor;;) {
+    TF_ASSIGN(const Gate::Pass pass, enter());
+    Walk walk(*pass, newest, key, attempt);
+    Result<Snapshot::WritesPage> page = walk.Run();
+    if (page.status().code() != Code::kPruned || last_floor == walk.floor()) return page;
+    if (last_floor) attempt.limit = std::max<std::size_t>(walk.count() / 2, 1);
+    last_floor = walk.floor();
+  }
 }
 
 }  // namespace tallyfold

@@ -1,4 +1,5 @@
 #include "base/check.h"
+#include "engine/sealing/sealed_reads.h"
 #include "support/test_ledger.h"
 #include "support/writes_checks.h"
 
@@ -68,6 +69,48 @@ TEST_F(KeyWrites, EndWithTheOldestVersionThatHasRecords) {
     const std::shared_ptr<const Snapshot> newest = *(*restored)->ReadAt(Version{20});
     EXPECT_TRUE(HasCode(newest->Writes("any", {.before = {{Previous(first), 1}}}), Code::kPruned));
   }
+}
+
+TEST_F(KeyWrites, OfABusyKeyAreReadFromSealedFilesInShortLots) {
+  constexpr std::size_t kVersions = 2;
+  for (std::size_t count = 0; count < kVersions; ++count) {
+    TestBlock block;
+    for (std::size_t index = 0; index < SealedReads::kLotPlaces; ++index) {
+      block.AddTransaction({{"busy", std::to_string(index)}});
+    }
+    ledger.model.Apply(block);
+  }
+  ledger.CatchUp(*ledger.engine, ledger.model.tip());
+  ASSERT_OK(ledger.engine->Compact());
+  const auto all = (*ledger.engine->ReadAt(ledger.model.tip()))
+                       ->Writes("busy", {.limit = SIZE_MAX, .limit_bytes = SIZE_MAX});
+  ASSERT_OK(all);
+  EXPECT_EQ(all->versions.size(), kVersions);
+}
+
+TEST_F(KeyWrites, EndAtAFloorThatRisesWhileTheyAreRead) {
+  ledger.options.retained_versions = 100;
+  ledger.Reopen();
+  const auto commit = [&](int versions) {
+    for (int count = 0; count < versions; ++count) {
+      TestBlock block;
+      block.AddTransaction({{"busy", std::to_string(Number(ledger.model.tip()))}});
+      ledger.model.Apply(block);
+    }
+    ledger.CatchUp(*ledger.engine, ledger.model.tip());
+  };
+  commit(80);
+  const std::shared_ptr<const Snapshot> newest = *ledger.engine->ReadAt(Version{100});
+  const auto overtake = [&] {
+    if (ledger.model.tip() > Version{100}) return false;
+    commit(70);
+    EXPECT_TRUE(ledger.Eventually([&] { return ledger.engine->floor() > Version{21}; }));
+    return false;
+  };
+  const Result<Snapshot::WritesPage> page = newest->Writes("busy", {.should_end = overtake});
+  ASSERT_OK(page);
+  ASSERT_FALSE(page->versions.empty());
+  EXPECT_EQ(page->versions.size(), 101 - Number(page->versions.back().header.version));
 }
 
 }  // namespace

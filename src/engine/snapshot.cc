@@ -113,8 +113,7 @@ class GatedSnapshot final : public Snapshot {
   }
 
   Result<WritesPage> Writes(std::string_view key, const WritesQuery& query) const override {
-    TF_ASSIGN(const Gate::Pass pass, Enter());
-    return ReadKeyWrites(*pass, header(), key, query);
+    return ReadKeyWrites([this] { return Enter(); }, header(), key, query);
   }
 
   Result<ReadingBytes> BytesToRead() const override {

@@ -175,3 +175,13 @@ def test_no_false_entry_is_believed(small, at_floor):
         for lie in lies(Connection(small)):
             expect_refusal(lie, CORRUPT, VerificationError)
         expect_refusal(lambda reply: reply.ClearField("header_hash"), MISMATCH, DivergedError)
+
+
+def test_a_page_of_groups_is_limited_by_its_entries(make_cluster):
+    cluster = make_cluster("--rules", 1, validators=1)
+    group = {"group": {"reference": "r" * 128, "steps": [transfer("a", "b", 1)] * 256}}
+    cluster.submit([[open_account("a", 10**6), open_account("b", 0), *[group] * 100]])
+    page = Connection(cluster).call("GetEntries", account="b")
+    assert page.ByteSize() < 2 << 20 and len(page.entries) % 256 == 0
+    with Client(cluster.directory, verify=False) as client:
+        assert [entry.balance for entry in client.entries("b")] == list(range(25_600, -1, -1))

@@ -62,8 +62,10 @@ Result<std::vector<v1::AccountEntry>> EntriesAudit::Take(ProvedLedger& node,
                  Number(newest_));
   }
   TF_ASSIGN(std::vector<v1::AccountEntry> entries, next.TakeLeaves(page));
-  if (next.has_time_) TF_TRY(next.AddTimes(node, page, entries));
-  if (!next.balance_) {
+  if (const Status dated = next.has_time_ ? next.AddTimes(node, page, entries) : Status();
+      !dated.ok()) {
+    if (dated.code() != Code::kPruned || entries.empty()) return dated;
+  } else if (!next.balance_) {
     next.ended_ = true;  // Accounts are never deleted, so there is nothing before an opening.
   } else if (page.has_first_version()) {
     EntriesAudit whole = next;
@@ -88,7 +90,7 @@ Status EntriesAudit::Start(ProvedLedger& node) {
 
 // The page's headers must have been proved, since they tie each time to the statement's history.
 Status EntriesAudit::AddTimes(ProvedLedger& node, const v1::GetEntriesReply& page,
-                              std::span<v1::AccountEntry> entries) const {
+                              std::vector<v1::AccountEntry>& entries) {
   std::vector<Header> headers;
   std::vector<Version> versions;
   for (const v1::GetEntriesReply::VersionLeaves& each : page.versions()) {
@@ -96,15 +98,21 @@ Status EntriesAudit::AddTimes(ProvedLedger& node, const v1::GetEntriesReply& pag
     versions.push_back(headers.back().version);
   }
   auto times = node.TryEntriesAt(versions, TimeKey());
+  auto entry = entries.begin();
   for (const Header& header : headers) {
-    if (!times.contains(header.version)) {
-      TF_ASSIGN(times[header.version], node.EntryAt(header.version, TimeKey()));
+    const Result<ProvedLedger::ProvedEntry> proved = times.contains(header.version)
+                                                         ? times[header.version]
+                                                         : node.EntryAt(header.version, TimeKey());
+    if (proved.status().code() == Code::kPruned && entry != entries.end()) {
+      place_ = {Next(header.version), 0};
+      balance_ = entry->balance();
+      entries.erase(entry, entries.end());
     }
-    TF_TRY(Require(times[header.version].header == header, header.version));
-  }
-  for (v1::AccountEntry& entry : entries) {
-    const std::uint64_t time = times[Version{entry.version()}].entry.time();
-    if (time > 0) entry.set_time(time);
+    TF_TRY(proved.status());
+    TF_TRY(Require(proved->header == header, header.version));
+    for (; entry != entries.end() && Version{entry->version()} == header.version; ++entry) {
+      if (proved->entry.time() > 0) entry->set_time(proved->entry.time());
+    }
   }
   return {};
 }
@@ -118,7 +126,8 @@ Result<std::vector<v1::AccountEntry>> EntriesAudit::TakeLeaves(const v1::GetEntr
     TF_TRY(Require(header.ok() && parent.ok(), place_.version));
     const Version version = header->version;
     TF_TRY(Require(HeaderHash(*parent) == header->parent && version >= since_ &&
-                       each.indexes_size() == each.leaves_size(),
+                       each.indexes_size() == each.leaves_size() && each.leaves_size() > 0 &&
+                       (entries.empty() || version < place_.version),
                    version));
     if (*header != header_) leaves.push_back({header->accumulator_size, HeaderLeafHash(*header)});
     for (int i = 0; i < each.leaves_size(); ++i) {

@@ -8,7 +8,6 @@
 
 #include <cstdint>
 #include <optional>
-#include <span>
 #include <string>
 #include <vector>
 
@@ -35,8 +34,9 @@ class EntriesAudit {
  private:
   Status Start(ProvedLedger& node);
   Result<std::vector<v1::AccountEntry>> TakeLeaves(const v1::GetEntriesReply& page);
+  // If retention has overtaken some of the entries, it gives them back, and is kPruned.
   Status AddTimes(ProvedLedger& node, const v1::GetEntriesReply& page,
-                  std::span<v1::AccountEntry> entries) const;
+                  std::vector<v1::AccountEntry>& entries);
   Status TakeEnd(ProvedLedger& node, Version first);
 
   v1::Key key_;

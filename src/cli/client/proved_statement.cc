@@ -65,6 +65,14 @@ class Audit {
     return entries_[version].header;
   }
 
+  Result<std::uint64_t> TimeAt(Version version) {
+    TF_ASSIGN(const Header header, HeaderAt(version));
+    TF_ASSIGN(const ProvedLedger::ProvedEntry time,
+              ledger_.EntryAt(version, TimeRequest(version, /*prove=*/true).keys(0)));
+    TF_TRY(Require(time.header == header, version));
+    return time.entry.time();
+  }
+
  private:
   Status Fetch(Version version) {
     if (entries_.contains(version)) return {};
@@ -115,9 +123,10 @@ class Audit {
 }  // namespace
 
 Result<ProvedPage> CheckStatementPage(ProvedLedger& ledger, const v1::GetStatementRequest& request,
-                                      const v1::GetStatementReply& page, Version since,
+                                      const v1::GetStatementReply& page, const Period& period,
                                       const std::optional<Hash>& newest_hash) {
   const Version newest{request.version()};
+  const Version since = period.since;
   TF_TRY(Require(page.version() == request.version() && page.first_version() <= page.version() &&
                      std::cmp_less_equal(page.changes_size(), request.limit()),
                  newest));
@@ -130,10 +139,11 @@ Result<ProvedPage> CheckStatementPage(ProvedLedger& ledger, const v1::GetStateme
   }
   // Records may be megabytes each.
   if (!request.key().has_record()) audit.FetchAhead(page, since);
+  std::map<Version, std::uint64_t> times;
   const auto down_to = [&](Version version) -> Result<ProvedPage> {
-    if (version <= since) return ProvedPage{.first = version};
+    if (version <= since) return ProvedPage{.first = version, .times = times};
     TF_ASSIGN(const Header header, audit.HeaderAt(version));
-    return ProvedPage{version, header.parent};
+    return ProvedPage{version, header.parent, times};
   };
   Version checked = Next(newest);  // The page is true from this version up.
   const auto walk = [&]() -> Result<ProvedPage> {
@@ -142,6 +152,9 @@ Result<ProvedPage> CheckStatementPage(ProvedLedger& ledger, const v1::GetStateme
       TF_TRY(Require(change.version() >= page.first_version() && version < checked, version));
       if (version < since) break;
       TF_TRY(audit.CheckChange(version, change.entry(), Previous(checked)));
+      if (period.needs_times) {
+        TF_ASSIGN(times[version], audit.TimeAt(version));
+      }
       checked = version;
     }
     if (first < checked) TF_TRY(audit.CheckUnchanged(first, Previous(checked)));

@@ -11,9 +11,11 @@
 // the parent of the oldest one on the page before, and each of its others must lead to the newest.
 
 #include <cstdint>
+#include <map>
 #include <optional>
 
 #include "cli/client/proved_ledger.h"
+#include "settlement/period.h"
 
 namespace tallyfold {
 
@@ -24,11 +26,12 @@ struct ProvedPage {
   // `since`, or as far as the page goes, or less far if retention overtakes it meanwhile.
   Version first{};
   std::optional<Hash> parent;  // The hash of the header before that, if the statement goes on.
+  std::map<Version, std::uint64_t> times;  // Of its changes, if the period needs them.
 };
 
 // A false page is kCorrupt. One of another history than `newest_hash`, or of two, is kMismatch.
 Result<ProvedPage> CheckStatementPage(ProvedLedger& ledger, const v1::GetStatementRequest& request,
-                                      const v1::GetStatementReply& page, Version since,
+                                      const v1::GetStatementReply& page, const Period& period,
                                       const std::optional<Hash>& newest_hash);
 
 }  // namespace tallyfold

@@ -12,6 +12,7 @@
 #include "cli/common/ledger_time.h"
 #include "cli/common/target_options.h"
 #include "cli/program.h"
+#include "protocol/era.h"
 #include "rpc/client/verifier.h"
 #include "rpc/messages.h"
 #include "tallyfold/v1/ledger.grpc.pb.h"
@@ -112,8 +113,8 @@ Status SayHowFarBack(const Status& status, std::optional<std::uint64_t> covered)
       "the statement goes back only to version {0}, as --since {0} would ask", *covered));
 }
 
-Status ListEntries(const ReadArguments& arguments, EntriesAudit audit, Client& client,
-                   Provers& provers) {
+Status ListEntries(const ReadArguments& arguments, const Period& period, EntriesAudit audit,
+                   Client& client, Provers& provers) {
   std::vector<v1::AccountEntry> entries;
   const auto check = [&](const v1::GetEntriesReply& page) -> Status {
     TF_ASSIGN(entries, audit.Take(provers.Of(client.current_node()), page));
@@ -124,11 +125,26 @@ Status ListEntries(const ReadArguments& arguments, EntriesAudit audit, Client& c
     const Status status = client.Call(&Ledger::GetEntries, audit.NextRequest(left), check).status();
     TF_TRY(SayHowFarBack(status, audit.covered()));
     if (entries.size() > left) entries.resize(left);
+    Result<bool> goes_on = true;
+    const auto is_listed = [&](const v1::AccountEntry& entry) {
+      goes_on = period.Lists(Version{entry.version()}, entry.time());
+      return goes_on.ok() && *goes_on;
+    };
+    entries.erase(std::ranges::find_if_not(entries, is_listed), entries.end());
     left -= entries.size();
     PrintAccountEntries(entries, {.json = arguments.json});
     TF_TRY(CheckOutput());
+    if (!goes_on.ok() || !*goes_on) return goes_on.status();
   }
   return {};
+}
+
+// No proof crosses a gap in a node's history, but one era of one epoch has only one history.
+bool ShareAnEra(const v1::Confirmation& one, const v1::Confirmation& other) {
+  const auto era_of = [](const v1::Certificate& certificate) {
+    return std::pair(certificate.header().validators(), EraOf(Term{certificate.term()}));
+  };
+  return era_of(one.certificate()) == era_of(other.certificate());
 }
 
 // The answer is of the history whose version `newest` has that hash. If none is given, it is set.
@@ -149,7 +165,14 @@ Result<v1::FindVersionReply> ProveVersionAt(const Target& target, std::uint64_t 
     if (header.version < newest) {
       ProvedLedger& node = provers.Of(client.current_node());
       TF_ASSIGN(const auto head, node.EntryAt(newest, TimeRequest(newest, /*prove=*/true).keys(0)));
-      TF_TRY(node.CheckLeadsTo(header, head.header));
+      if (const Status leads = node.CheckLeadsTo(header, head.header); !leads.ok()) {
+        if (leads.code() != Code::kPruned) return leads;
+        TF_ASSIGN(const auto again,
+                  Ask(target, &Ledger::GetBatch, TimeRequest(newest, /*prove=*/true)));
+        TF_ASSIGN(const Header certified, FromMessage(again.confirmation().header()));
+        if (certified != head.header || !ShareAnEra(read.confirmation(), again.confirmation()))
+          return leads;
+      }
       header = head.header;
     }
     if (newest_hash && *newest_hash != HeaderHash(header)) {
@@ -161,40 +184,35 @@ Result<v1::FindVersionReply> ProveVersionAt(const Target& target, std::uint64_t 
   return client.Call(&Ledger::FindVersion, request, check);
 }
 
-// Turns a statement's times into its oldest and newest versions.
-Status NarrowToTimes(const Target& target, ReadArguments& arguments,
-                     v1::GetStatementRequest& request, std::optional<Hash>& newest_hash) {
-  std::uint64_t from = 0;
-  if (!arguments.from_time.empty()) {
-    TF_ASSIGN(from, ParseLedgerTime(arguments.from_time));
-  }
-  if (!arguments.to_time.empty()) {
-    TF_ASSIGN(const std::uint64_t to, ParseLedgerTime(arguments.to_time));
-    if (to < from) return Error(Code::kInvalid, "--to-time is before --from-time");
-    TF_ASSIGN(const auto last, ProveVersionAt(target, to, Version{request.version()}, newest_hash));
-    TF_ASSIGN(const Header header, FromMessage(last.found().confirmation().header()));
-    request.set_version(Number(header.version));
-    newest_hash = HeaderHash(header);
-  }
-  if (from == 0) return {};
-  const auto earlier = ProveVersionAt(target, from - 1, Version{request.version()}, newest_hash);
-  if (earlier.status().code() == Code::kNotFound) {
-    TF_ASSIGN(const auto opening,
-              Ask(target, &Ledger::GetBatch, TimeRequest(Version{0}, /*prove=*/true)));
-    if (opening.entries(0).time() >= from) return {};
-  }
-  TF_TRY(earlier.status());
-  arguments.since = std::max(arguments.since, earlier->found().version() + 1);
+// `newest_hash` stays that of the period's newest version.
+Status NarrowToTimes(const Target& target, Period& period, std::optional<Hash>& newest_hash) {
+  std::map<Version, std::optional<Hash>> hashes{{period.newest, newest_hash}};
+  TF_TRY(period.Narrow([&](std::uint64_t time) -> Result<TimeMark> {
+    const auto reply = ProveVersionAt(target, time, period.newest, hashes[period.newest]);
+    if (reply.status().code() == Code::kNotFound) {
+      TF_ASSIGN(const auto opening,
+                Ask(target, &Ledger::GetBatch, TimeRequest(Version{0}, /*prove=*/true)));
+      if (opening.entries(0).time() <= time) {
+        return Error(Code::kCorrupt, "the ledger did not open after the time {}", time);
+      }
+    }
+    TF_TRY(reply.status());
+    TF_ASSIGN(const Header header, FromMessage(reply->found().confirmation().header()));
+    hashes[header.version] = HeaderHash(header);
+    return TimeMark{header.version, reply->found().entries(0).time(),
+                    header.version < period.newest ? reply->next().entries(0).time() : 0};
+  }));
+  newest_hash = hashes[period.newest];
   return {};
 }
 
-Status Statement(const ReadArguments& given) {
-  ReadArguments arguments = given;
+Status Statement(const ReadArguments& arguments) {
   if (arguments.entries && arguments.kind != "account") {
     return Error(Code::kInvalid, "only an account has entries");
   }
   v1::GetStatementRequest request;
   TF_ASSIGN(*request.mutable_key(), KeyOf(arguments));
+  TF_ASSIGN(const TimeRange times, ParseTimeRange(arguments.from_time, arguments.to_time));
   TF_ASSIGN(const Target target, ResolveTarget(arguments.target));
   TF_ASSIGN(const Genesis genesis, target.network.ToGenesis());
   std::optional<Hash> newest_hash;  // Of the header at the request's version.
@@ -206,21 +224,21 @@ Status Statement(const ReadArguments& given) {
     request.set_version(Number(newest.version));
     newest_hash = newest.header_hash;
   }
-  TF_TRY(NarrowToTimes(target, arguments, request, newest_hash));
-  if (!arguments.from_time.empty() && arguments.since > request.version()) return {};
+  Period period{Version{arguments.since}, Version{request.version()}, times.from, times.to};
+  TF_TRY(NarrowToTimes(target, period, newest_hash));
+  if (times.from > 0 && period.since > period.newest) return {};
+  request.set_version(Number(period.newest));
 
   Client client(target.client);
   Provers provers(genesis, target.client);
   if (arguments.entries) {
-    const EntriesAudit audit(arguments.name, Version{request.version()}, newest_hash,
-                             Version{arguments.since});
-    return ListEntries(arguments, audit, client, provers);
+    const EntriesAudit audit(arguments.name, period.newest, newest_hash, period.since);
+    return ListEntries(arguments, period, audit, client, provers);
   }
   ProvedPage proved;
   const auto check = [&](const v1::GetStatementReply& page) -> Status {
     ProvedLedger& prover = provers.Of(client.current_node());
-    TF_ASSIGN(proved,
-              CheckStatementPage(prover, request, page, Version{arguments.since}, newest_hash));
+    TF_ASSIGN(proved, CheckStatementPage(prover, request, page, period, newest_hash));
     return {};
   };
   std::optional<std::uint64_t> covered;  // Every change from this version up has been printed.
@@ -230,13 +248,16 @@ Status Statement(const ReadArguments& given) {
     const auto page = client.Call(&Ledger::GetStatement, request, check);
     TF_TRY(SayHowFarBack(page.status(), covered));
     for (const auto& change : page->changes()) {
-      if (Version{change.version()} < proved.first) break;
+      const Version version{change.version()};
+      if (version < proved.first) break;
+      TF_ASSIGN(const bool is_listed, period.Lists(version, proved.times[version]));
+      if (!is_listed) return CheckOutput();
       PrintChange(change, {.json = arguments.json});
       --left;
     }
     TF_TRY(CheckOutput());
     covered = Number(proved.first);
-    if (*covered <= arguments.since) break;
+    if (proved.first <= period.since) break;
     // Where one node's history ends, the client goes on to any that keeps more.
     request.set_version(*covered - 1);
     newest_hash = proved.parent;
@@ -257,7 +278,7 @@ Status ShowTransaction(const ReadArguments& arguments) {
 }
 
 Status FindVersion(const ReadArguments& arguments) {
-  TF_ASSIGN(const std::uint64_t time, ParseLedgerTime(arguments.name));
+  TF_ASSIGN(const std::uint64_t time, ParsePastTime(arguments.name));
   TF_ASSIGN(const Target target, ResolveTarget(arguments.target));
   TF_ASSIGN(Genesis genesis, target.network.ToGenesis());
   ProvedLedger ledger(std::move(genesis), target.client, target.TrustedNodes());

@@ -6,18 +6,66 @@
 #include "base/text.h"
 
 namespace tallyfold {
+namespace {
 
-Result<std::uint64_t> ParseLedgerTime(const std::string& text) {
-  if (Result<std::uint64_t> number = ParseWholeNumber(text); number.ok()) return number;
+struct Moment {
+  std::uint64_t milliseconds = 0;
+  absl::Duration rest;
+};
+
+Result<Moment> ParseMoment(const std::string& text) {
+  if (const Result<std::uint64_t> number = ParseWholeNumber(text); number.ok())
+    return Moment{*number};
   absl::Time time;
   if (absl::ParseTime(absl::RFC3339_full, text, &time, nullptr) && time >= absl::UnixEpoch() &&
       time != absl::InfiniteFuture()) {
-    return static_cast<std::uint64_t>(absl::ToUnixMillis(time));
+    const std::int64_t whole = absl::ToUnixMillis(time);
+    return Moment{static_cast<std::uint64_t>(whole), time - absl::FromUnixMillis(whole)};
   }
   return Error(
       Code::kInvalid,
       "{} is not a time: give milliseconds since 1970, or a form like 2030-01-31T17:00:00Z",
       Quote(text));
+}
+
+// Seconds since 1970, and dates from YYYYMM to YYYYMMDDhhmmss. As milliseconds they are all before
+// 1977, or in the 2600s.
+bool IsOfAnotherUnit(std::uint64_t number) {
+  return (number >= 200'000 && number < 210'000'000'000) ||
+         (number >= 20'000'000'000'000 && number < 21'000'000'000'000);
+}
+
+Result<Moment> ParsePastMoment(const std::string& text) {
+  const Result<std::uint64_t> number = ParseWholeNumber(text);
+  if (!number.ok() || !IsOfAnotherUnit(*number)) return ParseMoment(text);
+  return Error(Code::kInvalid,
+               "a number counts milliseconds, so this time would be {}: give a form like "
+               "2030-01-31T17:00:00Z",
+               DescribeTime(*number));
+}
+
+}  // namespace
+
+Result<std::uint64_t> ParseLedgerTime(const std::string& text) {
+  TF_ASSIGN(const Moment moment, ParseMoment(text));
+  return moment.milliseconds;
+}
+
+Result<std::uint64_t> ParsePastTime(const std::string& text) {
+  TF_ASSIGN(const Moment moment, ParsePastMoment(text));
+  return moment.milliseconds;
+}
+
+Result<TimeRange> ParseTimeRange(const std::string& from, const std::string& to) {
+  TF_ASSIGN(const Moment start, from.empty() ? Moment{} : ParsePastMoment(from));
+  TimeRange range{.from = start.milliseconds + (start.rest > absl::ZeroDuration() ? 1 : 0)};
+  if (to.empty()) return range;
+  TF_ASSIGN(const Moment end, ParsePastMoment(to));
+  if (std::pair(end.milliseconds, end.rest) < std::pair(start.milliseconds, start.rest)) {
+    return Error(Code::kInvalid, "--to-time is before --from-time");
+  }
+  range.to = end.milliseconds;
+  return range;
 }
 
 std::string DescribeTime(std::uint64_t time) {

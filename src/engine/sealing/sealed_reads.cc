@@ -21,7 +21,9 @@ class ChangeList {
 
   // Whether it needs the writes of this version, which is older than all that it has had.
   bool Wants(Version version) const {
-    return changes_.size() < limit_ && reached_ != floor_ && (version >= since_ || deleted_at_);
+    const bool has_room = places_ == nullptr || places_->size() < SealedReads::kLotPlaces;
+    return changes_.size() < limit_ && reached_ != floor_ &&
+           ((version >= since_ && has_room) || deleted_at_);
   }
 
   // Returns whether to go on.

@@ -33,7 +33,9 @@ class SealedReads {
   Result<std::vector<Value>> Values(std::span<const Hash> key_hashes, const ValueSource& otherwise);
 
   // As State::Changes, but it may leave out those before `since`. `places` is given every write of
-  // those versions, newest first. It opens no table that is older than it needs.
+  // those versions, newest first, and the changes end early once it has kLotPlaces. It opens no
+  // table that is older than it needs.
+  static constexpr std::size_t kLotPlaces = 10'000;
   std::optional<std::vector<Snapshot::Change>> Changes(
       const Hash& key_hash, std::size_t limit, Version since = {},
       std::vector<Snapshot::Place>* places = nullptr);

@@ -63,7 +63,7 @@ def _written_balance(account: bytes, writes: Reader) -> int | None:
 
 
 def entries_of(
-    account: bytes, version: int, index: int, leaf: bytes, time: int | None
+    account: bytes, version: int, index: int, leaf: bytes
 ) -> tuple[list[Entry], int | None]:
     """The entries, newest first, and the balance before them, which is None before an opening."""
     parts = Reader(leaf[1:])
@@ -79,6 +79,6 @@ def entries_of(
         if counterparty is None and kind != _OPENED:
             raise VerificationError("an operation with no counterparty moved money")
         signed = -amount if kind == _DEBITED else amount
-        entries.append(Entry(version, index, signed, counterparty, balance, time, reference))
+        entries.append(Entry(version, index, signed, counterparty, balance, None, reference))
         balance -= signed
     return entries, None if movements[0][0] == _OPENED else balance

@@ -7,15 +7,23 @@ So a node can hide only consecutive entries that add up to nothing.
 
 from contextlib import closing
 from dataclasses import dataclass, replace
+from time import monotonic
 
 from tallyfold._coding import header_hash, header_leaf, sha256
 from tallyfold._entries import entries_of
 from tallyfold._nodes import Node, Nodes
+from tallyfold._periods import Period
 from tallyfold._reads import TIME, Reads, as_number, state_key
 from tallyfold._stream import Stream
 from tallyfold._verifier import tree_of
 from tallyfold.accumulator import verify_leaves
-from tallyfold.errors import DivergedError, InvalidError, PrunedError, VerificationError
+from tallyfold.errors import (
+    DivergedError,
+    InvalidError,
+    PrunedError,
+    UnavailableError,
+    VerificationError,
+)
 from tallyfold.ledger import Entry, Header
 from tallyfold.v1 import ledger_pb2 as pb
 
@@ -80,22 +88,14 @@ def _proved_leaves(reply: pb.GetEntriesReply, newest: Header) -> list[tuple[Head
 class EntryPages:
     """Any thread may call it."""
 
-    def __init__(
-        self,
-        nodes: Nodes,
-        reads: Reads,
-        key: pb.Key,
-        version: int,
-        newest_hash: bytes | None,
-        since: int,
-    ) -> None:
+    def __init__(self, nodes: Nodes, reads: Reads, key: pb.Key, period: Period) -> None:
         self._nodes = nodes
         self._reads = reads
         self._key = key
-        self._newest_hash = newest_hash
-        self._since = since
-        self.version = version
-        self.start = Position((version, _PAST_EVERY_INDEX))
+        self._newest_hash = period.newest_hash
+        self._since = period.since
+        self.version = period.newest
+        self.start = Position((period.newest, _PAST_EVERY_INDEX))
 
     def read(self, start: Position, node: Node, seconds: float) -> tuple[list[Entry], Position]:
         """One page, with the proofs of the node that gave it."""
@@ -110,7 +110,9 @@ class EntryPages:
         )
         reply = node.call("GetEntries", request, pb.GetEntriesReply, seconds)
         if request.prove:
-            entries, reached = self._check_entries(reply, start, node, seconds)
+            entries, reached, is_whole = self._check_entries(reply, start, node, seconds)
+            if not is_whole:
+                return entries, reached
         else:
             entries = [_from_message(entry) for entry in reply.entries]
             reached = start
@@ -137,7 +139,9 @@ class EntryPages:
 
     def _check_entries(
         self, reply: pb.GetEntriesReply, start: Position, node: Node, seconds: float
-    ) -> tuple[list[Entry], Position]:
+    ) -> tuple[list[Entry], Position, bool]:
+        """Also says whether that is all of the page, which retention or the clock may overtake."""
+        ends_at = monotonic() + seconds
         place, newest, balance = start.place, start.newest, start.balance
         if newest is None:
             newest, balance = self._balance_at(self.version, node, seconds)
@@ -149,16 +153,25 @@ class EntryPages:
         has_time, timed, time = start.has_time, None, None
         for header, index, leaf in _proved_leaves(reply, newest):
             version = header.version
-            if has_time and header is not timed:
-                timed, time = header, self._time_at(header, node, seconds)
-                has_time = time is not None
-            derived, before = entries_of(account, version, index, leaf, time)
+            derived, before = entries_of(account, version, index, leaf)
             is_next = (self._since, 0) <= (version, index) < place and derived[0].balance == balance
             _require(is_next, version)
-            entries += derived
+            if has_time and header != timed:
+                so_far = entries, Position((version + 1, 0), newest, balance), False
+                if entries and monotonic() >= ends_at:
+                    return so_far
+                try:
+                    timed, time = header, self._time_at(header, node, seconds)
+                except (PrunedError, UnavailableError):
+                    if not entries:
+                        raise
+                    return so_far
+                has_time = time is not None
+            entries += [replace(each, time=time) for each in derived] if time else derived
             place, balance = (version, index), before
         # Accounts are never deleted, so there is nothing before an opening.
-        return entries, Position(place, newest, balance, ended=balance is None, has_time=has_time)
+        reached = Position(place, newest, balance, ended=balance is None, has_time=has_time)
+        return entries, reached, True
 
     def _time_at(self, header: Header, node: Node, seconds: float) -> int | None:
         _, proved, (time,) = self._reads.values_with_header(node, seconds, [TIME], header.version)

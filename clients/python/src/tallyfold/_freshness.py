@@ -20,7 +20,7 @@ from contextlib import closing, suppress
 from tallyfold._cards import Cards
 from tallyfold._forks import renew_after_fork
 from tallyfold._nodes import Node, ask_each
-from tallyfold._reads import Reads
+from tallyfold._reads import ERA_SHIFT, Reads
 from tallyfold._verifier import Verifier
 from tallyfold.config import Endpoint, Network
 from tallyfold.errors import (
@@ -32,8 +32,6 @@ from tallyfold.errors import (
 from tallyfold.ledger import Header
 from tallyfold.v1 import ledger_pb2 as pb
 from tallyfold.v1 import status_pb2
-
-ERA_SHIFT = 24
 
 
 class Mark(enum.Enum):

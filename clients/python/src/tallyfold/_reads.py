@@ -18,6 +18,7 @@ from tallyfold.v1.confirmation_pb2 import Confirmation
 
 _STATE_PREFIXES = {"account": b"a/", "record": b"r/", "client": b"c/", "owner": b"o/"}
 _RECORD_TAG = b"\x01"
+ERA_SHIFT = 24
 TIME = pb.Key(time=True)
 RULES = pb.Key(rules=True)
 
@@ -97,6 +98,10 @@ def check_receipt(
         raise VerificationError("a receipt does not match the transaction that it points at")
 
 
+def _era_of(confirmation: Confirmation) -> tuple[bytes, int]:
+    return confirmation.certificate.header.validators, confirmation.certificate.term >> ERA_SHIFT
+
+
 class Reads:
     """Any thread may call it."""
 
@@ -165,9 +170,22 @@ class Reads:
         if own > time or not is_last:
             raise VerificationError(f"version {version} is not the last by the time {time}")
         latest = child or header
-        if latest and latest != head and self.extension(node, seconds, latest, newest) != head:
+        shown = (reply.next if child else reply.found).confirmation
+        if latest and latest != head and self._later(node, seconds, shown, newest) != head:
             raise VerificationError(f"its version {newest} is not the one that was seen")
         return VersionAt(version, own, final=version < newest), header
+
+    def _later(self, node: Node, seconds: float, older: Confirmation, version: int) -> Header:
+        """That version's header in the history of a confirmation that has been checked."""
+        try:
+            return self.extension(node, seconds, from_header(older.header), version)
+        except PrunedError:
+            # No proof crosses a gap, but one era of one epoch has only one history.
+            request = pb.GetHeaderRequest(version=version)
+            newer = node.call("GetHeader", request, pb.GetHeaderReply, seconds).confirmation
+            if _era_of(older) != _era_of(newer):
+                raise
+            return self.confirm(newer, version)
 
     def receipt(self, node: Node, seconds: float, client: str, sequence: int) -> Receipt:
         """The receipt of a sequence number that is known to be used."""

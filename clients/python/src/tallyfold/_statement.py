@@ -13,11 +13,12 @@ import itertools
 import time
 from collections.abc import Iterator
 from contextlib import closing
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 
 from tallyfold._coding import header_hash
 from tallyfold._nodes import Node, Nodes, SilenceError
-from tallyfold._reads import Reads, state_key, stored_value
+from tallyfold._periods import Period
+from tallyfold._reads import TIME, Reads, as_number, state_key, stored_value
 from tallyfold._stream import Stream
 from tallyfold.errors import DivergedError, PrunedError, VerificationError
 from tallyfold.ledger import Header
@@ -36,19 +37,22 @@ class Page:
     last: int
     changes: list[tuple[int, bytes | None]]
     parent: bytes | None = None  # The hash of the header before `first`, if that is proved.
+    times: dict[int, int | None] = field(default_factory=dict)  # If the period needs them.
 
 
 def read_page(
     nodes: Nodes,
     reads: Reads,
     key: pb.Key,
-    since: int,
+    period: Period,
     last: int,
     last_hash: bytes | None,
     node: Node,
     seconds: float,
 ) -> Page:
-    limit = _PAGE_CHANGES if reads.verifier is None else _VERIFIED_PAGE_CHANGES
+    since = period.since
+    is_taken_whole = reads.verifier is None and not period.needs_times
+    limit = _PAGE_CHANGES if is_taken_whole else _VERIFIED_PAGE_CHANGES
     request = pb.GetStatementRequest(key=key, version=last, limit=limit)
     reply = node.call("GetStatement", request, pb.GetStatementReply, seconds)
     changes = [(change.version, stored_value(key, change.entry)) for change in reply.changes]
@@ -57,11 +61,9 @@ def read_page(
     if page.first > last or any(a <= b for a, b in itertools.pairwise(versions)):
         raise VerificationError("a statement is out of order")
     page = Page(max(page.first, since), last, [change for change in changes if change[0] >= since])
-    if reads.verifier is None:
+    if is_taken_whole:
         return page
-    return _Audit(nodes, reads, key, node, seconds).prove(
-        page, last_hash, is_last=page.first <= since
-    )
+    return _Audit(nodes, reads, key, node, seconds).prove(page, last_hash, period)
 
 
 def _require(condition: bool, version: int) -> None:
@@ -70,7 +72,7 @@ def _require(condition: bool, version: int) -> None:
 
 
 class _Audit:
-    """Asks one node for the proofs of its own page."""
+    """Asks one node for the proofs and times of its own page."""
 
     def __init__(self, nodes: Nodes, reads: Reads, key: pb.Key, node: Node, seconds: float) -> None:
         self._nodes = nodes
@@ -81,22 +83,34 @@ class _Audit:
         self._deadline = nodes.new_deadline()
         self._read_at = functools.cache(self._read)
 
-    def prove(self, page: Page, last_hash: bytes | None, *, is_last: bool) -> Page:
+    def prove(self, page: Page, last_hash: bytes | None, period: Period) -> Page:
         """Returns the page, or its newer part if retention or the timeout overtakes the rest."""
-        if last_hash not in (None, header_hash(self._read_at(page.last)[0])):
+        verifies = self._reads.verifier is not None
+        if verifies and last_hash not in (None, header_hash(self._read_at(page.last)[0])):
             raise DivergedError(f"its version {page.last} is not of the statement's history")
         proved = []
         try:
-            for change in self._check(page):
+            for change in self._check(page) if verifies else page.changes:
+                if period.needs_times:
+                    page.times[change[0]] = self._time_at(change[0])
                 proved.append(change)
-            return page if is_last else self._linked(page)
+            return page if page.first <= period.since else self._linked(page)
         except (PrunedError, SilenceError):
             if not proved:
                 raise
             return self._linked(Page(proved[-1][0], page.last, proved))
 
     def _linked(self, page: Page) -> Page:
+        if self._reads.verifier is None:
+            return page
         return replace(page, parent=self._read_at(page.first)[0].parent)
+
+    def _time_at(self, version: int) -> int | None:
+        _, header, (stored,) = self._reads.values_with_header(
+            self._node, self._seconds, [TIME], version
+        )
+        _require(header is None or header == self._read_at(version)[0], version)
+        return as_number(stored)
 
     def _check(self, page: Page) -> Iterator[tuple[int, bytes | None]]:
         top = page.last

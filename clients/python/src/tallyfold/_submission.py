@@ -31,10 +31,10 @@ from tallyfold._covers import (
     cannot_sign,
     standing_keys,
 )
-from tallyfold._freshness import ERA_SHIFT, Freshness, Mark
+from tallyfold._freshness import Freshness, Mark
 from tallyfold._messages import from_receipt
 from tallyfold._nodes import Doubt, Existence, Node, Nodes, Pace, SilenceError
-from tallyfold._reads import Reads, as_number
+from tallyfold._reads import ERA_SHIFT, Reads, as_number
 from tallyfold._receipts import ReplyCheck
 from tallyfold.endings import DidNotRun, Ran, Refused
 from tallyfold.ledger import Receipt

@@ -19,9 +19,9 @@ from tallyfold._messages import (
     check_version,
     from_executed,
     names_of,
-    to_milliseconds,
 )
 from tallyfold._nodes import Existence, Node, Nodes, ask_each
+from tallyfold._periods import Period, past_time, time_range
 from tallyfold._reads import (
     RULES,
     TIME,
@@ -212,7 +212,7 @@ class Client:
 
     def version_at(self, time: int | datetime) -> VersionAt:
         """The last version whose ledger time is no later than this one."""
-        found, _ = self._version_at(to_milliseconds(time), self.header()) or (None, None)
+        found, _ = self._version_at(past_time(time), self.header()) or (None, None)
         if found is None or not (found.final or found.time):
             raise NotFoundError(f"the ledger opened after {time}, or has no time")
         return found
@@ -260,7 +260,7 @@ class Client:
         It ends only at `since`. Where no node keeps the history before that, it raises PrunedError.
         """
         key = pb.Key(account=check_name(account))
-        for changed, stored in self._changes(key, *self._span(version, since, from_time, to_time)):
+        for changed, stored in self._changes(key, self._period(version, since, from_time, to_time)):
             yield Versioned(changed, as_number(stored))
 
     def entries(
@@ -274,9 +274,8 @@ class Client:
     ) -> Iterator[Entry]:
         """As `statement`, but each debit and credit, with its amount and counterparty."""
         key = pb.Key(account=check_name(account))
-        pages = EntryPages(
-            self._nodes, self._reads, key, *self._span(version, since, from_time, to_time)
-        )
+        period = self._period(version, since, from_time, to_time)
+        pages = EntryPages(self._nodes, self._reads, key, period)
         position = pages.start
         while not position.ended:
             try:
@@ -285,7 +284,10 @@ class Client:
                 if position is pages.start:
                     raise
                 raise _goes_back_only_to(position.covered, error) from None
-            yield from entries
+            for entry in entries:
+                if not period.lists(entry.version, entry.time):
+                    return
+                yield entry
 
     def record_history(
         self,
@@ -298,7 +300,9 @@ class Client:
     ) -> Iterator[Versioned[bytes]]:
         """As `statement`, for a record."""
         name = pb.Key(record=check_name(key))
-        for changed, stored in self._changes(name, *self._span(version, since, from_time, to_time)):
+        for changed, stored in self._changes(
+            name, self._period(version, since, from_time, to_time)
+        ):
             yield Versioned(changed, as_record(stored))
 
     # Reading the history.
@@ -443,46 +447,37 @@ class Client:
     def _version_at(self, time: int, head: Header) -> tuple[VersionAt, Header | None] | None:
         return self._ask_at(head.version, partial(self._reads.version_at, time=time, head=head))
 
-    def _span(
+    def _period(
         self,
         version: int | None,
         since: int,
         from_time: int | datetime | None,
         to_time: int | datetime | None,
-    ) -> tuple[int, bytes | None, int]:
-        """A statement's newest version, its header's hash if it is known, and its oldest one."""
+    ) -> Period:
         check_version(version)
         check_unsigned(since)
-        earliest = 0 if from_time is None else to_milliseconds(from_time, round_up=True)
-        latest = None if to_time is None else to_milliseconds(to_time)
-        if latest is not None and latest < earliest:
-            raise InvalidError("to_time is before from_time")
+        earliest, latest = time_range(from_time, to_time)
         if version is not None and earliest == 0 and latest is None:
-            return version, None, since
+            return Period(since, version)
         head = self.header(version)
-        if earliest > 0 and (before := self._version_at(earliest - 1, head)):
-            since = max(since, before[0].version + 1)
-        if latest is None:
-            return head.version, header_hash(head), since
-        if (found := self._version_at(latest, head)) is None:
-            raise NotFoundError(f"the ledger opened after {to_time}")
-        last, header = found
-        return last.version, header_hash(header) if header else None, since
+        period = Period(since, head.version, header_hash(head), earliest)
+        return period.narrowed(latest, partial(self._version_at, head=head))
 
-    def _changes(
-        self, key: pb.Key, version: int, last_hash: bytes | None, since: int
-    ) -> Iterator[tuple[int, bytes | None]]:
-        last = version
-        read = partial(read_page, self._nodes, self._reads, key, since)
-        while last >= since:
+    def _changes(self, key: pb.Key, period: Period) -> Iterator[tuple[int, bytes | None]]:
+        last, last_hash = period.newest, period.newest_hash
+        read = partial(read_page, self._nodes, self._reads, key, period)
+        while last >= period.since:
             # Where one node's history ends, this goes on to any that keeps more.
             try:
                 page = self._ask_at(last, partial(read, last, last_hash))
             except PrunedError as error:
-                if last == version:
+                if last == period.newest:
                     raise
                 raise _goes_back_only_to(last + 1, error) from None
-            yield from page.changes
+            for change in page.changes:
+                if not period.lists(change[0], page.times.get(change[0])):
+                    return
+                yield change
             last, last_hash = page.first - 1, page.parent
 
     def _blocks(
