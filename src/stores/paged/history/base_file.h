@@ -113,7 +113,7 @@ class BaseWriter {
   Status Recover();
   Result<StoredChunk> ReadHeader(std::uint64_t offset, std::uint64_t file_bytes) const;
   Status Secure(const StoredChunk& chunk, bool is_durable);
-  Status MarkDurable(const StoredChunk& chunk);
+  Status MarkDurable(std::uint64_t end);
   Status DropUnrecorded();
   void Record(StoredChunk chunk);
 

@@ -74,7 +74,7 @@ Status BaseWriter::Recover() {
       Record(*std::move(last));
     }
   }
-  return DropUnrecorded();
+  return end_ == file_bytes ? MarkDurable(end_) : DropUnrecorded();
 }
 
 // It leaves a page after the last chunk, which is too little to follow the next.
@@ -85,9 +85,9 @@ Status BaseWriter::DropUnrecorded() {
   return file_->Sync();
 }
 
-Status BaseWriter::MarkDurable(const StoredChunk& chunk) {
+Status BaseWriter::MarkDurable(std::uint64_t end) {
   TF_TRY(file_->Sync());
-  TF_TRY(WritePadded(*file_, chunk.end, std::string(kPageBytes, '\0')));
+  TF_TRY(WritePadded(*file_, end, std::string(kPageBytes, '\0')));
   return file_->Sync();
 }
 
@@ -136,9 +136,7 @@ Status BaseWriter::Secure(const StoredChunk& chunk, bool is_durable) {
                        BaseLabel(version_, block.offset), file_->path(), block.offset)
                .status());
   }
-  if (is_durable) return {};
-  TF_TRY(file_->Write(end_, buffer.span()));
-  return MarkDurable(chunk);
+  return is_durable ? Status() : file_->Write(end_, buffer.span());
 }
 
 void BaseWriter::Record(StoredChunk chunk) {
@@ -193,7 +191,7 @@ Status BaseWriter::Append(const Prefix& prefix, const EntryList& entries, bool s
 
   if (std::exchange(has_failed_, true)) TF_TRY(DropUnrecorded());
   TF_TRY(WritePadded(*file_, end_, bytes));
-  if (sync) TF_TRY(MarkDurable(chunk));
+  if (sync) TF_TRY(MarkDurable(chunk.end));
   has_failed_ = false;
   unsynced_ = !sync;
   Record(std::move(chunk));
