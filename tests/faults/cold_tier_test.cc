@@ -283,7 +283,7 @@ TEST_P(ColdSweep, FlippedBits) {
   Run({.kind = Fault::Kind::kFlipBit, .operations = Operations::kAll, .path = kCold});
 }
 
-INSTANTIATE_TEST_SUITE_P(, ColdSweep, SlicesBySeed());
+INSTANTIATE_TEST_SUITE_P(, ColdSweep, AllSlices());
 
 }  // namespace
 }  // namespace tallyfold::cold_rig

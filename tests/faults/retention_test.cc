@@ -242,7 +242,7 @@ class RetentionSweep : public SweepTest {
 TEST_P(RetentionSweep, PowerCuts) { Run({.kind = Fault::Kind::kPowerCut}); }
 TEST_P(RetentionSweep, Failures) { Run({.kind = Fault::Kind::kFail}); }
 
-INSTANTIATE_TEST_SUITE_P(, RetentionSweep, SlicesBySeed());
+INSTANTIATE_TEST_SUITE_P(, RetentionSweep, AllSlices());
 
 // The logs began with large segments, and one shard is on a volume that has its own reserve.
 class FreeingSweep : public SweepTest {
@@ -296,7 +296,7 @@ class FreeingSweep : public SweepTest {
 TEST_P(FreeingSweep, PowerCuts) { Run({.kind = Fault::Kind::kPowerCut}); }
 TEST_P(FreeingSweep, Failures) { Run({.kind = Fault::Kind::kFail}); }
 
-INSTANTIATE_TEST_SUITE_P(, FreeingSweep, SlicesBySeed());
+INSTANTIATE_TEST_SUITE_P(, FreeingSweep, AllSlices());
 
 }  // namespace
 }  // namespace tallyfold
