@@ -8,6 +8,8 @@
 
 **Fix.** Nothing is deleted by name any more: a file goes only if the marker's catalog names it and no range needs it. With no marker the ranges come from the newest catalog, or else from the chains of headers in the files.
 
-**Test.** `Discard.SealedHistoryOutlastsTheMarkerAndTheCatalog`.
+**A wrong guess.** The floor's own records were first known by having no tables. An independent model tester showed that they merge with the next file. They are now known by lacking their parent's roots.
+
+**Test.** `Discard.WithNoMarkerItFindsAFloorWhoseRecordsHaveMerged`, `Discard.SealedHistoryOutlastsTheMarkerAndTheCatalog`.
 
 **Cost.** Strays outlast a resync.

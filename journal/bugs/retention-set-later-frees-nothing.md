@@ -8,6 +8,6 @@
 
 **Fix.** Where a log's segments are larger than the configured size, pruning raises its horizon, which punches a hole in the first.
 
-**Still open.** A hole frees no inode, and the proof of version 0 takes the one that the reserve gave up. Commits could resume without that proof, but a restart would then lose it, and neither sealing nor the next segment would find an inode.
+A hole frees no inode, and the proof of version 0 took the one that the reserve gave up, so a volume with none stayed full. A node that keeps every version now holds 64 empty files, and removes them once retention is set.
 
-**Test.** `test_freeing_space.py::test_a_window_and_a_segment_size_that_are_set_later_free_a_full_disk`.
+**Test.** `test_freeing_space.py::test_a_window_and_a_segment_size_that_are_set_later_free_a_full_disk`, and `test_they_free_a_disk_that_is_out_of_inodes_too`.

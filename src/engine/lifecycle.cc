@@ -25,11 +25,11 @@ std::uint64_t CatalogRoom(StoreSet& stores) {
 }
 
 // The first of the versions that a discard would now delete, or leave with no state to start from.
-// The genesis, or a range that ends at the floor, gives that state again.
+// A range that ends at the floor gives that state again. The genesis may have lost its file.
 Version FirstAtRisk(const OverallMarker& marker, const sealed::Catalog& catalog) {
   const Version unsealed = sealed::FirstGap(catalog, marker.floor).first;
   const bool has_start =
-      marker.floor == Version{0} || marker.held().back().first < marker.floor ||
+      marker.held().back().first < marker.floor ||
       ShardsWithNoStart(catalog, {sealed::kLiveRange, marker.floor, Previous(unsealed)}).empty();
   return has_start ? unsealed : marker.floor;
 }
@@ -144,12 +144,18 @@ Status Lifecycle::SealToKeep(Keeping keeping) {
     sealed = SealAfresh(sealed);
     if (sealed.ok() || sealed.code() == Code::kCancelled) return sealed;
   }
+  if (IsOldDamage(sealed) && session_ != nullptr) {
+    if (Status rest = WithSealer(&Sealer::SetAsideBeyondDamage); !rest.ok())
+      sealed = std::move(rest);
+  }
   return JudgeUnsealed(keeping, sealed);
 }
 
 Status Lifecycle::SealAfresh(const Status& last_try) {
   const bool is_sound = session_ != nullptr && session_->committer->error().ok();
-  if (!is_sound || !last_try.ok()) TF_TRY(Restart({}));
+  const bool is_repaired =
+      !last_try.ok() && !site_->damage.known().empty() && Restart({.repair = true}).ok();
+  if (!is_repaired && (!is_sound || !last_try.ok())) TF_TRY(Restart({}));
   // Its marker has gone with all its data, or its state is of a kind that is never sealed.
   if (session_->sealer == nullptr) return {};
   if (last_try.code() == Code::kDiskFull) {
@@ -174,15 +180,13 @@ Status Lifecycle::JudgeUnsealed(Keeping keeping, const Status& obstacle) {
     site_->runtime.Log(Severity::kWarning, obstacle.During("setting history aside").ToString());
     return {};
   }
-  // A new file that does not read back is no damage to what it was made from.
-  const std::string file = obstacle.location().file;
-  const bool is_damage = IsSealedDamage(obstacle) && WithoutDraftSuffix(file) == file;
+  const bool is_damage = IsOldDamage(obstacle);
   const bool is_full = obstacle.code() == Code::kDiskFull;
   const std::string versions =
       fmt::format("versions {} to {}", Number(first), Number(marker->version()));
   if (is_damage || (is_full && keeping == Keeping::kWhatCanBeSealed)) {
     site_->runtime.Log(Severity::kWarning,
-                       obstacle.During("discarding without " + versions).ToString());
+                       obstacle.During("discarding, which may cost " + versions).ToString());
     return {};
   }
   return Error(IsSealedDamage(obstacle) ? Code::kIo : obstacle.code(),
@@ -363,6 +367,7 @@ Status Lifecycle::KeepReserves(StoreSet& stores, bool is_pruning) {
 }
 
 Status Lifecycle::AdmitBlock() {
+  if (session_->sealer != nullptr) session_->sealer->PaceCommits();
   if (HoldsReserves()) return {};
   TF_TRY(session_->committer->Latch(TakeReserve()));
   const std::lock_guard lock(mutex_);

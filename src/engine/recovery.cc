@@ -11,6 +11,7 @@
 #include "engine/history/certificates.h"
 #include "engine/history/lost_marker.h"
 #include "engine/history/opening_proof.h"
+#include "engine/history/range_starts.h"
 #include "engine/history/set_aside.h"
 #include "engine/repair/repair.h"
 #include "engine/sealing/catalog_files.h"
@@ -324,6 +325,41 @@ class Recovery {
     return RecoverUncommitted();
   }
 
+  // The bases are about to go, and no sealer may have been able to run. The marker is given a new
+  // catalog that lists the snapshots which take their place.
+  Result<std::vector<sealed::Address>> KeepStarts(sealed::Catalog& catalog) {
+    std::vector<sealed::Address> addresses;
+    if (request_.keeping == Keeping::kOlderHistory) return addresses;
+    sealed::CatalogChange change;
+    for (OlderRange& range : marker().set_aside) {
+      const auto starts = SalvageStarts(site_, catalog, range);
+      const bool has_other_source =
+          std::ranges::count(marker().set_aside, range.first, &OlderRange::last) > 0;
+      if (starts.status().code() == Code::kDiskFull &&
+          (has_other_source || request_.keeping == Keeping::kWhatCanBeSealed))
+        continue;
+      TF_TRY(starts.status());
+      for (const sealed::ListedFile& start : *starts) {
+        change.added.push_back(start);
+        addresses.push_back(
+            {site_.DirectoryOf(StoreNames()[kStoreCount - kShardCount + start.description.shard]),
+             start.identity});
+        // A lost marker took the floor with it, but the tables end where pruning had got to.
+        if (sealed::FirstGap(catalog.Part(range.id), range.first).first == Next(range.first))
+          range.first = start.description.last;
+      }
+    }
+    if (addresses.empty()) return addresses;
+    TF_ASSIGN(sealed::Catalog next, catalog.With(change));
+    const Result<Hash> hash = WriteCatalog(site_.disk, site_.options.directory, next);
+    if (hash.status().code() == Code::kDiskFull && request_.keeping == Keeping::kWhatCanBeSealed)
+      return std::vector<sealed::Address>();
+    TF_TRY(hash.status());
+    marker().SetCatalog(*hash);
+    catalog = std::move(next);
+    return addresses;
+  }
+
   // The files go under an Empty marker of the ledger that they belong to, so that a recovery after
   // a crash here still knows them for its own.
   Status DiscardEverything() {
@@ -332,9 +368,10 @@ class Recovery {
     const bool is_own = before.identity == site_.identity();
     TF_ASSIGN(const sealed::Catalog found, FindCatalog(site_, before));
     TF_TRY(CarryHistory(before, found, request_.keeping, marker()));
-    TF_ASSIGN(const sealed::Catalog catalog, Corrected(found, marker()));
+    TF_ASSIGN(sealed::Catalog catalog, Corrected(found, marker()));
     marker().identity = before.identity;
     if (!is_own) marker().set_aside.clear();
+    TF_ASSIGN(const std::vector<sealed::Address> starts, KeepStarts(catalog));
     const auto keep_certificates = [&]() -> Status {
       const Hash last = HeaderHash(before.committed.header);
       if (std::ranges::count(marker().set_aside, last, &OlderRange::last_header) > 0)
@@ -346,6 +383,10 @@ class Recovery {
     TF_TRY(MakeFolders());
     TF_TRY(result_.stamper->Release(request_.keeping != Keeping::kEveryVersion));
     TF_TRY(WriteMarker());
+    for (const sealed::Address& start : starts) {
+      TF_TRY(sealed::GiveFinalName(site_.disk, start));
+      TF_TRY(site_.disk.SyncDirectory(start.folder));
+    }
     TF_TRY(RemoveGivenUp(site_, marker(), catalog));
     TF_TRY(RemoveUnsealedFiles(site_.options, site_.watched_disk));
     if (!kept.ok()) TF_TRY(UnlessFull(keep_certificates()));

@@ -154,6 +154,8 @@ class ShardHistory {
 
   using BaseScan = tallyfold::BaseScan;
   virtual BaseScan ScanBase(const Prefix& prefix) const = 0;
+  // The whole of it, straight from its files. This alone works on a state that has not resumed.
+  virtual Result<BaseScan> ScanStoredBase() const = 0;
   // Where a version ends in the shard's log.
   virtual Result<std::uint64_t> LogEnd(Version version) const = 0;
 

@@ -1,30 +1,13 @@
 """A retention window is the way out of a full disk."""
 
 import shutil
-import time
 
 from harness import wait_for
 from known_issues import known_issue, promised
 from test_filling_in import puts
 from test_history import edit
-from test_sync import data_of, floor_of, status_of
+from test_sync import data_of
 from test_volumes import add_below, mount  # noqa: F401
-
-
-def serves_soon(cluster, name, version):
-    """Failed commits may keep even the floor from rising, which is the same broken promise."""
-    wait_for(lambda: floor_of(cluster, name) is not None, f"{name} to open its stores")
-    wait_for(
-        lambda: status_of(cluster, name).get("history", {}).get("custody") == "PRUNES",
-        f"{name} to show its window",
-    )
-    deadline = time.monotonic() + 30
-    while time.monotonic() < deadline:
-        node = cluster.nodes()[name]
-        if node["state"] == "serving" and node["version"] >= version:
-            return True
-        time.sleep(0.2)
-    return False
 
 
 def wait_until_serving(cluster, name, version):
@@ -58,18 +41,14 @@ def test_a_window_and_a_segment_size_that_are_set_later_free_a_full_disk(make_cl
     wait_until_serving(cluster, "f0", last)
 
 
-@known_issue("A window may free no inodes")
 def test_they_free_a_disk_that_is_out_of_inodes_too(make_cluster):
     cluster, last = set_window_on_full_disk(make_cluster, lacks_inodes=True)
-    came_back = serves_soon(cluster, "f0", last)
-    with promised():
-        assert came_back
+    wait_until_serving(cluster, "f0", last)
 
 
-def test_a_window_frees_a_full_volume_of_one_shard(mount, make_cluster, tmp_path):  # noqa: F811
-    volume = tmp_path / "volume"
+def with_a_shard_on(volume, mount, make_cluster, size="1m"):  # noqa: F811
     volume.mkdir()
-    mount("-t", "tmpfs", "-o", "size=1m", "tmpfs", volume)
+    mount("-t", "tmpfs", "-o", f"size={size}", "tmpfs", volume)
     options = ("--accounts", 20_000, "--segment-size", "64KiB")
     cluster = make_cluster(*options, validators=1, followers=1)
     cluster.stop("f0")
@@ -78,6 +57,27 @@ def test_a_window_frees_a_full_volume_of_one_shard(mount, make_cluster, tmp_path
     edit(config, r"^\[storage.paths\]", f'[storage.paths]\nstate_03 = "{volume}"')
     cluster.start("f0")
     cluster.wait_for_state("f0", "serving")
+    return cluster, config
+
+
+@known_issue("A full volume of shards may lack the room to prune")
+def test_a_shards_reserve_has_room_for_its_large_values(mount, make_cluster, tmp_path):  # noqa: F811
+    volume = tmp_path / "volume"
+    cluster, _ = with_a_shard_on(volume, mount, make_cluster, "96m")
+    for lot in range(40):
+        cluster.submit([[puts((f"k{lot}.{i}" for i in range(16)), 64 << 10)]], "--node", "v0")
+    cluster.converge()
+    cluster.stop("f0")
+    cluster.start("f0")
+    cluster.wait_for_state("f0", "serving")
+    reserved = (volume / "state_03/reserve").stat().st_size
+    with promised():
+        assert reserved > 1 << 20  # Its next base takes over twice that.
+
+
+def test_a_window_frees_a_full_volume_of_one_shard(mount, make_cluster, tmp_path):  # noqa: F811
+    volume = tmp_path / "volume"
+    cluster, config = with_a_shard_on(volume, mount, make_cluster)
     rewrite_records(cluster, 60, 160, 400)
     cluster.converge()
     with open(volume / "other", "wb", buffering=0) as other:

@@ -40,12 +40,12 @@ def test_a_resync_with_no_room_to_seal_waits_until_those_versions_are_dropped(ma
     rewrite_records(cluster, 5, 1, 10)
     cluster.converge()
     cluster.run("resync", "--node", "f0", "--yes", "--last-copy")
-    wait_for(lambda: "versions 1 to 5 cannot be set aside" in cluster.log("f0"), "f0 to refuse")
+    wait_for(lambda: "versions 0 to 5 cannot be set aside" in cluster.log("f0"), "f0 to refuse")
     cluster.wait_for_state("f0", "disk_full")
     dropped = cluster.run("history", "drop", "--node", "f0", "--yes", "--last-copy")
     assert "versions 0 to 5 that the resync has no room to keep" in dropped.stdout
     cluster.converge()
-    assert "discarding without versions 1 to 5" in cluster.log("f0")
+    assert "which may cost versions 0 to 5" in cluster.log("f0")
 
 
 def restore_with_room(mount, make_cluster, tmp_path, mebibytes):  # noqa: F811

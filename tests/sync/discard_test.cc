@@ -1,5 +1,7 @@
 // A resync or a restore keeps every version that it can, or deletes nothing.
 
+#include <gtest/gtest-spi.h>
+
 #include "sync/backup_rig.h"
 #include "sync/range_rig.h"
 
@@ -58,6 +60,19 @@ TEST(Discard, OneThatLastsNamesTheVersionsAndDeletesNothing) {
   }
 }
 
+TEST(Discard, ItDoesNotCountOnTheGenesisForTheOpeningState) {
+  WithRig([](RangeRig& rig) {
+    ASSERT_OK(rig.Hold(0, 6));
+    ASSERT_OK(rig.engine().Compact());
+    rig.node.disk().Inject({.operations = Operations::kWrite,
+                            .path = ".sealed",
+                            .times = Fault::kForever,
+                            .error = Code::kDiskFull});
+    EXPECT_THAT(rig.engine().Discard(Keeping::kWhatIsWhole).message(),
+                HasSubstr("versions 0 to 6"));
+  });
+}
+
 TEST(Discard, StoresThatAreClosedAreSealedFirst) {
   WithRig([](RangeRig& rig) {
     ASSERT_OK(rig.Hold(2, 6));
@@ -82,6 +97,27 @@ TEST(Discard, SealedHistoryOutlastsTheMarkerAndTheCatalog) {
       });
     }
   }
+}
+
+TEST(Discard, WithNoMarkerItFindsAFloorWhoseRecordsHaveMerged) {
+  const auto body = [](RangeRig& rig) {
+    rig.node.options().tuning.logged_versions = 0;
+    ASSERT_OK(rig.node.Open());
+    ASSERT_OK(rig.Hold(2, 2));
+    for (Version last{3}; last <= Version{17}; last = Next(last)) {
+      ASSERT_OK(rig.ledger->Feed(rig.engine(), last));
+      ASSERT_OK(rig.engine().Compact());
+    }
+    ASSERT_EQ(rig.Catalog().Series(sealed::Kind::kRecords).size(), 1);
+    rig.node.Close();
+    rig.Remove("marker");
+    ASSERT_OK(DiscardClosed(rig));
+    ASSERT_OK(rig.node.Open());
+    ASSERT_OK(rig.Hold(17, 17));
+    ASSERT_OK(rig.engine().JoinSetAside());
+    rig.ExpectHolds({Span(2, 17)});
+  };
+  WithRig(body, {.accounts = 10, .versions = 17});
 }
 
 TEST(Discard, AVolumeWithNoRoomForItsStampKeepsItsSealedFiles) {
@@ -247,6 +283,38 @@ TEST(Discard, AWindowFreesWhatIsSetAsideAsSoonAsASyncBegins) {
     EXPECT_EQ(rig.statistics().set_aside, Spans{Span(2, 3)});
     ASSERT_OK(rig.engine().BeginRestore(rig.ledger->TargetAt(Version{14})));
     EXPECT_THAT(rig.PathsWith(".sealed"), IsEmpty());
+  });
+}
+
+TEST(Discard, WholeVersionsThatFollowDamageInTheLogsAreKept) {
+  WithRig([](RangeRig& rig) {
+    ASSERT_OK(rig.Hold(0, 14));
+    rig.node.Close();
+    const std::string log = rig.PathsWith("/transactions/").at(0);
+    std::string bytes = *ReadRawFile(rig.node.disk(), log);
+    bytes.replace(5888, 512, 512, 'x');  // Versions 3 and 4.
+    ASSERT_OK(WriteRawFile(rig.node.disk(), log, bytes));
+    ASSERT_OK(rig.node.Open());
+    ASSERT_OK(rig.engine().Discard(Keeping::kWhatIsWhole));
+    ASSERT_OK(rig.Hold(14, 14));
+    ASSERT_OK(rig.Bridge());
+    ASSERT_EQ(rig.engine().held(), (Spans{Span(0, 2), Span(4, 14)}));
+    for (const std::uint64_t version : {2, 5, 13})
+      EXPECT_TRUE(MatchesAt(rig.engine(), rig.ledger->model(), Version{version}));
+    rig.ExpectVerifies();
+  });
+}
+
+// Known issue: A resync or a restore deletes the unsealed versions of stores that cannot open
+TEST(Discard, WholeLogsOutlastTheMarker) {
+  WithRig([](RangeRig& rig) {
+    ASSERT_OK(rig.Hold(0, 3));
+    rig.node.Close();
+    rig.Remove("marker");
+    ASSERT_OK(DiscardClosed(rig));
+    ASSERT_OK(rig.node.Open());
+    const bool is_kept = !rig.statistics().set_aside.empty();
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_kept), "is_kept");
   });
 }
 

@@ -275,6 +275,7 @@ TEST(Ranges, StoresThatCannotOpenLeaveTheirSealedFilesWhoseStartPeersSupply) {
     ASSERT_OK(rig.ledger->Feed(rig.engine(), Version{6}));
     rig.node.Close();
     rig.Remove("/events/");
+    rig.Remove("/base_");
     const auto discard = [&](Keeping keeping) {
       return DiscardDirectory(rig.node.options(), rig.node.disk(), rig.node.runtime(), keeping);
     };

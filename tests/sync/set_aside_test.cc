@@ -1,5 +1,7 @@
 // Whole files are enough to serve or back up history that was set aside.
 
+#include <gtest/gtest-spi.h>
+
 #include "sync/backup_rig.h"
 #include "sync/engine_source.h"
 #include "sync/range_rig.h"
@@ -66,6 +68,7 @@ void SetAsideWithNoStart(RangeRig& rig) {
   ASSERT_OK(rig.ledger->Feed(rig.engine(), Version{9}));
   rig.node.Close();
   rig.Remove("/events/");
+  rig.Remove("/base_");
   ASSERT_OK(DiscardDirectory(rig.node.options(), rig.node.disk(), rig.node.runtime(),
                              Keeping::kWhatCanBeSealed));
 }
@@ -75,6 +78,35 @@ TEST(SetAside, WhatWasSealedOfDamagedStoresIsBackedUp) {
     ASSERT_NO_FATAL_FAILURE(SetAsideWithNoStart(rig));
     ExpectSaved(rig, Span(0, 7));
   });
+}
+
+TEST(SetAside, StoresThatCannotOpenStillGiveTheStart) {
+  using Parts = std::vector<std::string_view>;
+  for (const Parts& lost : {Parts{"/events/"}, Parts{"marker"}, Parts{"marker", "catalog"}}) {
+    for (const std::uint64_t floor : {2, 6}) {
+      WithRig([&](RangeRig& rig) {
+        SCOPED_TRACE(fmt::format("{} with floor {}", lost.back(), floor));
+        ASSERT_OK(rig.Hold(2, 10));
+        ASSERT_OK(rig.engine().Compact());
+        rig.node.options().retained_versions = 11 - floor;
+        ASSERT_OK(rig.node.Open());
+        rig.node.runtime().Sleep(seconds(30));
+        rig.node.options().retained_versions.reset();
+        ASSERT_OK(rig.node.Open());
+        ASSERT_OK(rig.ledger->Feed(rig.engine(), Version{11}));
+        rig.node.Close();
+        for (const std::string_view part : lost) rig.Remove(part);
+        EngineOptions options = rig.node.options();
+        ASSERT_OK(
+            DiscardDirectory(options, rig.node.disk(), rig.node.runtime(), Keeping::kWhatIsWhole));
+        options.set_aside_through = Version{10};
+        const auto old = Engine::OpenReadOnly(options, rig.node.disk(), rig.node.runtime());
+        ASSERT_OK(old);
+        for (Version version{floor + 1}; version <= Version{10}; version = Next(version))
+          EXPECT_TRUE(MatchesAt(**old, rig.ledger->model(), version));
+      });
+    }
+  }
 }
 
 TEST(SetAside, AMissingStartIsMadeFromTheRangeBelow) {
@@ -90,6 +122,21 @@ TEST(SetAside, AMissingStartIsMadeFromTheRangeBelow) {
     ASSERT_OK(rig.engine().FetchLostHistory(peers));
     ASSERT_OK(rig.engine().JoinSetAside());
     rig.ExpectHolds({Span(0, 9)});
+  });
+}
+
+TEST(SetAside, WhatLiesAboveTheFloorGetsItsStartToo) {
+  WithRig([](RangeRig& rig) {
+    ASSERT_OK(rig.Hold(0, 8));
+    ASSERT_OK(rig.engine().Compact());
+    rig.node.Close();
+    rig.Remove("/base_");
+    ASSERT_OK(DiscardDirectory(rig.node.options(), rig.node.disk(), rig.node.runtime(),
+                               Keeping::kWhatIsWhole));
+    ASSERT_OK(rig.node.Open());
+    ASSERT_OK(rig.Hold(0, 3));
+    ASSERT_OK(rig.FetchLost());
+    ExpectSaved(rig, Span(0, 8));
   });
 }
 
@@ -133,6 +180,24 @@ TEST(SetAside, ALostCatalogFindsAStartThatRetentionHasPassed) {
     ASSERT_OK(rig.node.Open());
     ASSERT_OK(rig.engine().Compact());
     rig.ExpectHolds({Span(7, 12)});
+  });
+}
+
+// Known issue: Some history that is set aside can only be backed up
+TEST(SetAside, ItIsServedAgainThoughEveryPeerHasPrunedItsLastVersion) {
+  WithRig([](RangeRig& rig) {
+    ASSERT_OK(rig.Hold(0, 3));
+    ASSERT_OK(rig.Rejoin(14, 14));
+    RangeRig peer(rig.node.runtime(), *rig.ledger, 2);
+    peer.node.options().retained_versions = 4;
+    ASSERT_OK(peer.node.Open());
+    ASSERT_OK(peer.Hold(0, 14));
+    ASSERT_TRUE(peer.Await([&] { return peer.engine().floor() > Version{8}; }));
+    SyncSession session(rig.node.runtime(),
+                        OneSource(std::make_unique<EngineSource>("peer", peer.engine())), {});
+    ASSERT_OK(FetchBridges(session, rig.engine()));
+    const bool is_served = rig.engine().ReadAt(Version{2}).ok();
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_served), "is_served");
   });
 }
 

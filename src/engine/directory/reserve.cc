@@ -12,9 +12,16 @@
 namespace tallyfold {
 
 // It grows with the node, and is never more than a segment, the unit in which pruning frees space.
+// Even a small node's holds what one sealing writes before it can free any log.
 std::uint64_t ReserveBytes(const EngineOptions& options) {
+  const std::uint64_t to_seal =
+      std::min<std::uint64_t>({4 << 20, options.memory_bytes / 16, options.tuning.segment_bytes});
+  return RoundUp(std::max(2 * RecoveryBytes(options), to_seal), kPageBytes);
+}
+
+std::uint64_t RecoveryBytes(const EngineOptions& options) {
   const std::uint64_t bytes = std::min(options.memory_bytes / 256, options.tuning.segment_bytes);
-  return RoundUp(std::clamp<std::uint64_t>(bytes, 64 << 10, 64 << 20), kPageBytes);
+  return RoundUp(std::clamp<std::uint64_t>(bytes, 64 << 10, 64 << 20), kPageBytes) / 2;
 }
 
 Reserve::Reserve(const Site& site)
@@ -33,6 +40,8 @@ Status Reserve::Take() {
 
   TF_ASSIGN(const std::uint64_t free_bytes, site_.disk.FreeBytes(site_.options.directory));
   if (free_bytes + owned_bytes_ < 2 * size_bytes_) {
+    // A smaller one, of an earlier release or another configuration, is needed now.
+    if (owned_bytes_ > 0) TF_TRY(RemoveFile(site_.disk, path_));
     return Error(Code::kDiskFull, "the disk of {} is full: commits resume when {} is free",
                  site_.options.directory, FormatSize(2 * size_bytes_));
   }

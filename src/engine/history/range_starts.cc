@@ -1,9 +1,13 @@
 #include "engine/history/range_starts.h"
 
+#include <algorithm>
+#include <map>
+
 #include "base/check.h"
 #include "engine/history/older.h"
 #include "engine/history/space_margin.h"
 #include "engine/repair/remake.h"
+#include "engine/sealing/sealed_ledger.h"
 #include "engine/store_set.h"
 
 namespace tallyfold {
@@ -31,6 +35,11 @@ Result<ListedFile> MakeStart(const sealed::Workshop& workshop, const sealed::Cat
 
 }  // namespace
 
+bool IsOldDamage(const Status& status) {
+  const std::string file = status.location().file;
+  return IsSealedDamage(status) && WithoutDraftSuffix(file) == file;
+}
+
 std::vector<std::uint8_t> ShardsWithNoStart(const sealed::Catalog& catalog,
                                             const OlderRange& range) {
   std::vector<std::uint8_t> shards;
@@ -55,12 +64,66 @@ Result<sealed::Boundary> BoundaryIn(const sealed::Workshop& workshop, const seal
   return summary.end;
 }
 
+Result<ListedFile> WriteStart(const sealed::Workshop& workshop, const sealed::Catalog& part,
+                              std::uint8_t shard, const BaseScan& base,
+                              const sealed::Boundary& start) {
+  const Version version = start.header.version;
+  if (base.version == version)
+    return sealed::WriteSnapshot(workshop, shard, nullptr, base.next, start);
+  TF_ASSIGN(const sealed::StackFiles stack, StackBelow(part, shard, version, base.version));
+  return sealed::WriteSnapshot(workshop, stack, stack.snapshot == nullptr ? base.next : nullptr,
+                               start);
+}
+
+Result<std::vector<ListedFile>> SalvageStarts(const Site& site, const sealed::Catalog& catalog,
+                                              const OlderRange& range) {
+  std::vector<ListedFile> starts;
+  const std::vector<std::uint8_t> shards = ShardsWithNoStart(catalog, range);
+  if (shards.empty()) return starts;
+  TF_ASSIGN(const auto stores,
+            StoreSet::Open(site, {.identity = site.identity()}, Access::kReadOnly));
+  std::map<std::uint8_t, BaseScan> bases;
+  Version first = range.first;
+  for (const std::uint8_t shard : shards) {
+    const std::unique_ptr<ShardHistory> history = stores->state().HistoryOf(shard);
+    if (history == nullptr) return starts;
+    Result<BaseScan> base = history->ScanStoredBase();
+    if (IsSealedDamage(base.status())) continue;
+    TF_ASSIGN(bases[shard], std::move(base));
+    first = std::max(first, bases[shard].version);
+  }
+  StoppableDisk disk(site.disk,
+                     [&] { return site.options.should_stop && site.options.should_stop(); });
+  const sealed::Workshop workshop = stores->sealed().WorkshopOn(disk);
+  const sealed::Catalog& part = catalog.Part(range.id);
+  const auto write = [&](std::uint8_t shard, const BaseScan& base) -> Result<ListedFile> {
+    TF_ASSIGN(const sealed::Boundary start, BoundaryIn(workshop, part, first));
+    return WriteStart(workshop, part, shard, base, start);
+  };
+  for (const auto& [shard, base] : bases) {
+    if (part.Find(sealed::Kind::kSnapshot, shard, first) != nullptr) continue;
+    Result<ListedFile> start = write(shard, base);
+    if (IsOldDamage(start.status())) continue;
+    if (IsSealedDamage(start.status())) return Status(Code::kIo, start.status().message());
+    TF_ASSIGN(starts.emplace_back(), std::move(start));
+    starts.back().range = range.id;
+    starts.back().is_set_aside = true;
+  }
+  return starts;
+}
+
 Status FetchStarts(const Site& site, Gate& gate, std::uint64_t margin_bytes, RepairSource& peers,
                    const std::function<Status(const ListedFile&)>& publish) {
   const View view{gate.marker()};
   const auto read_catalog = [&]() -> Result<sealed::Catalog> {
     TF_ASSIGN(const Gate::Pass pass, gate.Enter());
     return *pass->stores->sealed().catalog().Pin();
+  };
+  const auto differs = [&](const Header& header) -> Result<bool> {
+    TF_ASSIGN(const Gate::Pass pass, gate.Enter());
+    if (!pass->Holds(header.version)) return false;
+    TF_ASSIGN(const VersionSummary own, SummaryAt(*pass, header.version));
+    return own.header != header;
   };
   const auto fetch = [&](const OlderRange& range) -> Status {
     TF_ASSIGN(const sealed::Catalog catalog, read_catalog());
@@ -69,6 +132,8 @@ Status FetchStarts(const Site& site, Gate& gate, std::uint64_t margin_bytes, Rep
       const sealed::Workshop& workshop = drafts.workshop();
       TF_TRY(CheckMargin(workshop.disk, workshop.table_folders[shard], margin_bytes));
       TF_ASSIGN(const auto start, BoundaryIn(workshop, catalog.Part(range.id), range.first));
+      TF_ASSIGN(const bool is_given_up, differs(start.header));
+      if (is_given_up) break;
       TF_ASSIGN(ListedFile snapshot,
                 MakeStart(workshop, catalog, *view.marker, shard, start, peers));
       snapshot.range = range.id;
@@ -79,7 +144,7 @@ Status FetchStarts(const Site& site, Gate& gate, std::uint64_t margin_bytes, Rep
   };
   Status obstacle;
   for (const OlderRange& range : view.marker->set_aside) {
-    const Status status = range.first < view.floor() ? fetch(range) : Status();
+    const Status status = range.first <= view.marker->version() ? fetch(range) : Status();
     // The filler fetches what is too damaged to be used.
     if (!status.ok() && status.code() != Code::kPruned && !IsSealedDamage(status))
       obstacle = status;

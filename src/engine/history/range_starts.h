@@ -11,6 +11,9 @@
 
 namespace tallyfold {
 
+// As IsSealedDamage, but a new file that does not read back is no damage to what it was made from.
+bool IsOldDamage(const Status& status);
+
 std::vector<std::uint8_t> ShardsWithNoStart(const sealed::Catalog& catalog,
                                             const OlderRange& range);
 
@@ -18,8 +21,18 @@ std::vector<std::uint8_t> ShardsWithNoStart(const sealed::Catalog& catalog,
 Result<sealed::Boundary> BoundaryIn(const sealed::Workshop& workshop, const sealed::Catalog& part,
                                     Version version);
 
-// Makes them for the ranges that reach into a gap: from another range that has the same state, or
-// else from peers, unless they have pruned that version.
+// One of them, from a shard's base and the part's tables.
+Result<sealed::ListedFile> WriteStart(const sealed::Workshop& workshop, const sealed::Catalog& part,
+                                      std::uint8_t shard, const BaseScan& base,
+                                      const sealed::Boundary& start);
+// Writes them as drafts from the bases of stores that cannot open, but for those that are damaged.
+// A lost marker may leave the range's first version below a base, and they are then of that base's.
+Result<std::vector<sealed::ListedFile>> SalvageStarts(const Site& site,
+                                                      const sealed::Catalog& catalog,
+                                                      const OlderRange& range);
+
+// Makes them for the ranges that may start in this history: from another range that has the same
+// state, or else from peers, unless they have pruned that version.
 Status FetchStarts(const Site& site, Gate& gate, std::uint64_t margin_bytes, RepairSource& peers,
                    const std::function<Status(const sealed::ListedFile&)>& publish);
 

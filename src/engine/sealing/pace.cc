@@ -51,12 +51,18 @@ bool BackgroundPace::IsPressed() {
   return site_.runtime.Now() < pressed_until_;
 }
 
+void BackgroundPace::SetLosingGround(bool is_losing) {
+  const std::lock_guard lock(mutex_);
+  is_losing_ground_ = is_losing;
+}
+
 void BackgroundPace::WatchCommits(Time now) {
   if (now - watched_at_ < kWatch) return;
   const Duration busy = busy_time_();
   const std::int64_t most_percent = now < pressed_until_ ? kPressedBusyPercent : kBusyPercent;
-  commits_are_busy_ = 100 * (busy - busy_when_watched_) > most_percent * (now - watched_at_) ||
-                      (site_.options.commits_are_urgent && site_.options.commits_are_urgent());
+  commits_are_urgent_ = site_.options.commits_are_urgent && site_.options.commits_are_urgent();
+  commits_are_busy_ =
+      100 * (busy - busy_when_watched_) > most_percent * (now - watched_at_) || commits_are_urgent_;
   busy_when_watched_ = busy;
   watched_at_ = now;
 }
@@ -69,7 +75,9 @@ Status BackgroundPace::Yield() {
     turn_at_ = now;
     WatchCommits(now);
     const Version committed = gate_.marker()->version();
-    if (std::exchange(seen_, committed) != committed && (commits_are_busy_ || width_ == 1)) {
+    const bool gives_way =
+        is_losing_ground_ ? commits_are_urgent_ : commits_are_busy_ || width_ == 1;
+    if (std::exchange(seen_, committed) != committed && gives_way) {
       const auto threads = std::min<std::int64_t>(site_.options.threads, kShare / 4 * 3);
       turn_at_ += std::min(worked * (width_ * kShare - threads) / threads, kLongestRest);
     }

@@ -18,7 +18,8 @@ namespace tallyfold {
 // makes them busier, and so ends that. So does the host, while commits are urgent.
 //
 // Work that is pressed would fall behind for good. It hurries until commits are busy nearly all the
-// time, since only then do they wait for the processor rather than the disk.
+// time, since only then do they wait for the processor rather than the disk. If it loses ground
+// all the same, it rests only while commits are urgent, however few threads it has.
 //
 // Any thread may call Yield, Stop and stopping. One at a time may call the rest.
 class BackgroundPace {
@@ -31,6 +32,7 @@ class BackgroundPace {
   WorkerPool* workers() const { return workers_.get(); }
   void PressUntil(Time time);
   bool IsPressed();
+  void SetLosingGround(bool is_losing);
   // Comes between short pieces of work, and may rest. kCancelled once it has been stopped.
   Status Yield();
   // Returns false once it has been stopped.
@@ -67,6 +69,8 @@ class BackgroundPace {
   Time watched_at_;
   Duration busy_when_watched_{};
   bool commits_are_busy_ = false;
+  bool commits_are_urgent_ = false;
+  bool is_losing_ground_ = false;
   std::int64_t width_ = 1;
 
   std::unique_ptr<WorkerPool> workers_;  // Changes only while no other thread uses it.

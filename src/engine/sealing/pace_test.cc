@@ -1,5 +1,7 @@
 #include "engine/sealing/pace.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "disk/memory_disk.h"
 #include "support/expect.h"
 #include "support/sim_runtime.h"
@@ -59,6 +61,17 @@ TEST(BackgroundPace, ASmallNodeGetsNoWorkersAndRestsOnlyBesideCommits) {
     EXPECT_EQ(paced.RestedMs(), 140);
     paced.runtime.Sleep(20ms);
     EXPECT_EQ(paced.RestedMs(), 0);
+  });
+}
+
+TEST(BackgroundPace, WorkThatLosesGroundRestsOnlyForUrgentCommits) {
+  Simulate(2, [](Paced& paced) {
+    paced.pace.SetLosingGround(true);
+    paced.Pass(1s, 100);
+    EXPECT_EQ(paced.RestedMs(), 0);
+    paced.site.options.commits_are_urgent = [] { return true; };
+    paced.Pass(1s, 100);
+    EXPECT_EQ(paced.RestedMs(), 2000);
   });
 }
 
@@ -138,6 +151,22 @@ TEST(BackgroundPace, ABurstOfLargeVersionsHasTheMemoryToItselfForOneInterval) {
     EXPECT_OK(paced.pace.Borrow(Version{2}, 1).status());
     EXPECT_EQ(paced.pace.Borrow(Version{3}, 1).status().code(), Code::kNotReady);
     EXPECT_EQ(loans, 2);
+  });
+}
+
+// Known issue: Large blocks that go on for a minute take turns with sealing
+TEST(BackgroundPace, ALongerBurstHasTheMemoryToItselfToo) {
+  Simulate(16, [](Paced& paced) {
+    bool has_lent = false;
+    paced.site.options.lend = [&](const auto&) {
+      has_lent = true;
+      return std::make_unique<Pin>();
+    };
+    for (int second = 0; second < 90; ++second) {
+      paced.Pass(1s, 100);
+      std::ignore = paced.pace.Borrow(Version{1}, 1);
+    }
+    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_lent), "has_lent");
   });
 }
 

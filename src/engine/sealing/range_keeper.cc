@@ -11,6 +11,7 @@
 #include "engine/history/set_aside.h"
 #include "engine/repair/remake.h"
 #include "engine/repair/sealed_scrub.h"
+#include "engine/sealing/seal_range.h"
 #include "engine/sealing/sealed_ledger.h"
 #include "stores/paged/repair/refetch.h"
 
@@ -116,32 +117,79 @@ Result<sealed::Boundary> RangeKeeper::FirstReadable() {
   }
 }
 
+Result<ListedFile> RangeKeeper::ExportStart(std::size_t shard, const sealed::Boundary& start) {
+  const Version version = start.header.version;
+  StateRepair logs;
+  logs.fetch = [&](Version, const Prefix& part) -> Result<EntryList> {
+    TF_ASSIGN(const Gate::Pass pass, gate_.EnterAt(version));
+    TF_ASSIGN(auto chunk, stores_.Watch(stores_.state().Export(version, part, kMostExportBytes)));
+    if (!chunk) return Error(Code::kOverloaded, "a part of the state is too large to export");
+    return std::move(chunk->entries);
+  };
+  const auto place = paged::Place::Of(Prefix::Nth(shard, kShardBits).bits.top(), kShardBits);
+  return sealed::WriteSnapshot(workshop_, shard, nullptr, paged::FetchInOrder(place, version, logs),
+                               start);
+}
+
+Result<Version> RangeKeeper::SetAsideFrom(Version first) {
+  const std::shared_ptr<const OverallMarker> marker = gate_.marker();
+  publisher_.ExpectDrafts();
+  sealed::CatalogChange change;
+  OlderRange range{UnusedRange(Current(), *marker), Previous(first), Previous(first)};
+  for (Status obstacle; obstacle.ok() && range.last < marker->version();) {
+    TF_ASSIGN(SealedRange more, SealRange(gate_, workshop_, pace_, Next(range.last),
+                                          marker->version(), SealerBytes(site_.options)));
+    obstacle = more.obstacle;
+    if (!IsSealedDamage(obstacle)) TF_TRY(obstacle);
+    if (more.files.empty()) break;
+    const sealed::Description& end = more.files[0].description;
+    range = {range.id, range.first, end.last, end.last_header, end.end_leaf};
+    if (end.last == marker->version()) more.files[0].certificate = marker->committed.certificate;
+    change.added.insert(change.added.end(), more.files.begin(), more.files.end());
+  }
+  const auto is_same = [&](const OlderRange& other) {
+    return other.last_header == range.last_header && other.first <= range.first;
+  };
+  if (change.added.empty() || std::ranges::any_of(marker->set_aside, is_same))
+    return Next(range.last);
+
+  TF_ASSIGN(const auto records, workshop_.Open<sealed::Records>(change.added[0]));
+  TF_ASSIGN(const sealed::Boundary start, sealed::RecordsCursor(*records).Start());
+  for (std::size_t shard = 0; shard < kShardCount; ++shard) {
+    Result<ListedFile> snapshot = ExportStart(shard, start);
+    if (IsOldDamage(snapshot.status())) continue;
+    TF_ASSIGN(change.added.emplace_back(), std::move(snapshot));
+  }
+  for (ListedFile& file : change.added)
+    std::tie(file.range, file.is_set_aside) = std::pair(range.id, true);
+  OverallMarker after = *marker;
+  after.set_aside.push_back(range);
+  TF_TRY(Publish(change, *marker, after));
+  return Next(range.last);
+}
+
+Status RangeKeeper::SetAsideBeyondDamage() {
+  const std::shared_ptr<const OverallMarker> marker = gate_.marker();
+  Version damaged = sealed::FirstGap(Current(), marker->log_floor()).first;
+  while (damaged < marker->version()) {
+    TF_ASSIGN(damaged, SetAsideFrom(Next(damaged)));
+  }
+  return {};
+}
+
 // Damage to the oldest records must not cost the later ones their state.
 Status RangeKeeper::StandAlone() {
   TF_ASSIGN(const sealed::Boundary end, FirstReadable());
   const Version floor = end.header.version;
   const sealed::Catalog catalog = Current();
   const Version point = Previous(sealed::FirstGap(catalog, floor).first);
-  StateRepair logs;
-  logs.fetch = [&](Version, const Prefix& part) -> Result<EntryList> {
-    TF_ASSIGN(const Gate::Pass pass, gate_.EnterAt(floor));
-    TF_ASSIGN(auto chunk, stores_.Watch(stores_.state().Export(floor, part, kMostExportBytes)));
-    if (!chunk) return Error(Code::kOverloaded, "a part of the state is too large to export");
-    return std::move(chunk->entries);
-  };
   const auto write = [&](std::size_t shard) -> Result<ListedFile> {
     const ShardHistory::BaseScan base =
         stores_.state().HistoryOf(shard)->ScanBase(Prefix::Nth(shard, kShardBits));
-    if (base.version == floor)
-      return sealed::WriteSnapshot(workshop_, shard, nullptr, base.next, end);
-    if (const auto stack = StackBelow(catalog, shard, floor, base.version); stack.ok()) {
-      return sealed::WriteSnapshot(workshop_, *stack,
-                                   stack->snapshot == nullptr ? base.next : nullptr, end);
-    }
+    if (base.version == floor || StackBelow(catalog, shard, floor, base.version).ok())
+      return WriteStart(workshop_, catalog, shard, base, end);
     // Pruning overtook the sealer, so only the logs lead from the base to the floor.
-    const auto place = paged::Place::Of(Prefix::Nth(shard, kShardBits).bits.top(), kShardBits);
-    return sealed::WriteSnapshot(workshop_, shard, nullptr, paged::FetchInOrder(place, floor, logs),
-                                 end);
+    return ExportStart(shard, end);
   };
   publisher_.ExpectDrafts();
   sealed::CatalogChange change;

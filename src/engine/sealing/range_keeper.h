@@ -35,6 +35,8 @@ class RangeKeeper {
 
   Status Add(OlderBatch batch);
   Status StandAlone();
+  // For a discard, once damage has stopped the sealing of the live range.
+  Status SetAsideBeyondDamage();
   Status AddStart(const sealed::ListedFile& snapshot);
   Status Join();
   Status Bridge(const Header& last, const Header& anchor, std::span<const Hash> path);
@@ -57,6 +59,9 @@ class RangeKeeper {
   Result<bool> ReadBackCopyOf(VersionSpan versions, const OverallMarker& marker);
   // The oldest version of the live range whose header and roots can be read.
   Result<sealed::Boundary> FirstReadable();
+  Result<sealed::ListedFile> ExportStart(std::size_t shard, const sealed::Boundary& start);
+  // Seals from this version up to the next damage, as a range of its own. Gives where it stopped.
+  Result<Version> SetAsideFrom(Version first);
   // Decides which copy serves the versions that `range` shares with the marker's older ranges.
   Status SettleOverlap(OlderRange& range, OverallMarker& marker);
   // Serves the range from the start of the gap that `last` lies in or ends.

@@ -21,6 +21,7 @@ constexpr Duration kPauseBetweenScrubs = std::chrono::minutes(1);
 // The smallest files of a range, marks included, take this much. A range must free more.
 constexpr std::uint64_t kLeastRoomBytes = 400 << 10;
 constexpr std::uint64_t kRoomPerRangeByte = 3;
+constexpr std::uint64_t kLogBytesPerRoomByte = 4;
 constexpr std::uint64_t kMemoryPerUnsealedByte = 16;
 constexpr std::uint64_t kMostThreads = 8;
 // Each takes about a MiB, from the quarter that a range's tables leave.
@@ -184,10 +185,17 @@ Status Sealer::SealToStandAlone() {
     }
     TF_TRY(horizons_.ReadBack(marker->log_floor(), marker->version()));
     if (stores_.damaged() || !site_.lost_files.List().empty()) {
-      return Error(Code::kNotReady, "damage has yet to be mended");
+      return Error(Code::kCorrupt, "damage has yet to be mended");
     }
     Stop();
     return {};
+  });
+}
+
+Status Sealer::SetAsideBeyondDamage() {
+  return InTurn([&] {
+    pace_.EndRest();
+    return ranges_.SetAsideBeyondDamage();
   });
 }
 
@@ -300,15 +308,14 @@ std::uint64_t Sealer::LoggedBytes() const {
   return stores_.ledger().store(LedgerPart::kWriteSets).log().flushed_position();
 }
 
-// Sealing frees more than it takes, so it may use all but half of the reserve, which stays for
-// recovery and for catalogs.
+// Sealing frees more than it takes, so it may use most of the reserve.
 Result<std::uint64_t> Sealer::RoomToSeal() const {
   TF_ASSIGN(std::uint64_t bytes, site_.disk.FreeBytes(workshop_.records_folder));
   for (const std::string& folder : workshop_.table_folders) {
     TF_ASSIGN(const std::uint64_t free_bytes, site_.disk.FreeBytes(folder));
     bytes = std::min(bytes, free_bytes);
   }
-  return bytes - std::min(bytes, ReserveBytes(site_.options) / 2);
+  return bytes - std::min(bytes, RecoveryBytes(site_.options));
 }
 
 // Commits are left a tenth of what the ledger can use, and room for two more segments.
@@ -356,7 +363,37 @@ Status Sealer::Drop() {
   return change.retired.empty() ? Status() : publisher_.Expire(change);
 }
 
+Backlog::Sample Sealer::SampleLogs() const {
+  const StoreSet::LogBytes logs = stores_.MeasureLogs();
+  return {site_.runtime.Now(), logs.written_bytes, logs.kept_bytes};
+}
+
+void Sealer::PaceCommits() {
+  const Time now = site_.runtime.Now();
+  // One range may take the sealer many intervals, so it cannot watch itself.
+  if (Time due = watch_backlog_at_;
+      now >= due && watch_backlog_at_.compare_exchange_strong(due, now + interval_)) {
+    const bool slowed = backlog_.slows_commits();
+    pace_.SetLosingGround(backlog_.Observe(SampleLogs(), has_caught_up_.exchange(false)));
+    if (!slowed && backlog_.slows_commits()) {
+      site_.runtime.Log(Severity::kWarning, "sealing cannot keep up, so commits are slowed");
+    }
+  }
+  if (!backlog_.slows_commits()) return;
+  if (const Duration delay = backlog_.Delay(SampleLogs()); delay > Duration::zero())
+    site_.runtime.Sleep(delay);
+}
+
+Version Sealer::LastThatFits(Version first, Version last, std::uint64_t room_bytes) const {
+  const std::shared_ptr<const OverallMarker> marker = gate_.marker();
+  const std::uint64_t logged = Number(marker->version()) - Number(marker->log_floor()) + 1;
+  const std::uint64_t version_bytes = stores_.MeasureLogs().kept_bytes / logged + 1;
+  const std::uint64_t count = std::min(room_bytes / version_bytes, logged) * kLogBytesPerRoomByte;
+  return std::min(last, Version{Number(first) + count});
+}
+
 Status Sealer::Seal() {
+  if (!goal_) has_caught_up_ = true;
   const std::shared_ptr<const OverallMarker> marker = gate_.marker();
   const bool is_much = HasMuchToSeal() || LoggedBytes() - logged_when_sealed_ >=
                                               site_.options.memory_bytes / kMemoryPerUnsealedByte;
@@ -390,10 +427,11 @@ Status Sealer::Seal() {
   }
   const std::uint64_t range_bytes =
       std::min(BytesToSeal(), std::max(room_bytes / kRoomPerRangeByte, 2 * kLeastRoomBytes));
+  const Version last = LastThatFits(gap.first, gap.last.value_or(marker->version()), room_bytes);
 
   publisher_.ExpectDrafts();
-  TF_ASSIGN(SealedRange range, SealRange(gate_, OwnWorkshop(), pace_, gap.first,
-                                         gap.last.value_or(marker->version()), range_bytes));
+  TF_ASSIGN(SealedRange range,
+            SealRange(gate_, OwnWorkshop(), pace_, gap.first, last, range_bytes));
   const Version next = range.files.empty() ? gap.first : Next(range.files[0].description.last);
   // A backup of these files needs a certificate, even if the stores and the marker are lost.
   if (const std::string& certificate = marker->committed.certificate;

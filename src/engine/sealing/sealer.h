@@ -11,6 +11,7 @@
 
 #include "disk/stoppable_disk.h"
 #include "engine/cold/cold_mover.h"
+#include "engine/sealing/backlog.h"
 #include "engine/sealing/horizons.h"
 #include "engine/sealing/mender.h"
 #include "engine/sealing/range_keeper.h"
@@ -29,6 +30,7 @@ class Sealer {
   // These run on the caller's thread too. The first leaves files that give every version of
   // the live range, and need no store, and then stops the sealer so that they stay so.
   Status SealToStandAlone();
+  Status SetAsideBeyondDamage();
   Status AddOlder(OlderBatch batch);
   Status AddStart(const sealed::ListedFile& snapshot);
   Status Join();
@@ -37,6 +39,8 @@ class Sealer {
   void Stop() { pace_.Stop(); }
   // The same for one range, after which its own thread goes on. Says whether that got any further.
   Result<bool> SealForRoom();
+  // Comes before each run of blocks, and waits if they have long outrun the sealer.
+  void PaceCommits();
 
  private:
   Sealer(StoreSet& stores, Gate& gate, Committer& committer);
@@ -77,6 +81,9 @@ class Sealer {
   }
   std::uint64_t LoggedBytes() const;
   bool HasMuchToSeal() const;
+  Backlog::Sample SampleLogs() const;
+  // The last version of a range that leaves room for its marks, and for the checkpoints after it.
+  Version LastThatFits(Version first, Version last, std::uint64_t room_bytes) const;
   sealed::MergeLimits Limits(Version floor) const;
   Result<sealed::LogSpan> LogSpanOf(const sealed::Description& table);
   // If the status speaks of damage, has these files checked, and the one that it names. Returns it.
@@ -98,6 +105,9 @@ class Sealer {
   const std::uint64_t memory_bytes_;
   const Duration interval_;
   BackgroundPace pace_;
+  Backlog backlog_{interval_, std::max(kLongLogsBytes, 4 * site_.options.tuning.segment_bytes)};
+  std::atomic<Time> watch_backlog_at_{};
+  std::atomic<bool> has_caught_up_ = true;  // Since the backlog was last watched.
   std::atomic<bool> is_awaited_ =
       false;  // By a discard, which must not keep its host from stopping.
   StoppableDisk paced_disk_;

@@ -8,6 +8,7 @@
 #include "disk/files.h"
 #include "engine/directory/folders.h"
 #include "engine/directory/reserve.h"
+#include "engine/directory/spare_inodes.h"
 #include "engine/directory/visit.h"
 #include "engine/history/opening_proof.h"
 #include "replica/lifecycle/given_up.h"
@@ -142,7 +143,10 @@ Status Storage::Open() {
     TF_TRY(
         ForgetOvertakenRestore(context_.disk, options_, view->genesis().IsValidator(view->self())));
     MeasurePausedArchive();
+    // Pruning begins as the engine opens. Nothing is made until it has accepted the directory.
+    if (options_.prunes()) std::ignore = SettleSpareInodes(options_, context_.disk);
     TF_ASSIGN(owned_engine_, Engine::Open(options_, context_.disk, context_.runtime));
+    std::ignore = SettleSpareInodes(options_, context_.disk);
     if (directory_watch_ == nullptr) {
       TF_ASSIGN(directory_watch_, context_.disk.Watch(options_.directory));
     }

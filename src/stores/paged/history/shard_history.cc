@@ -150,6 +150,11 @@ class PagedHistory final : public ShardHistory {
     return paged::ScanBase(shard_, shard_.base(), prefix);
   }
 
+  Result<BaseScan> ScanStoredBase() const override {
+    TF_ASSIGN(const Base::Opened opened, Base::Open(shard_.base_files()));
+    return paged::ScanBase(shard_, opened.base, shard_.place().ToPrefix());
+  }
+
   Result<std::uint64_t> LogEnd(Version version) const override {
     const Result<FrameInfo> frame = shard_.log().Find(version);
     TF_TRY(shard_.Blame(frame.status()));

@@ -1,0 +1,56 @@
+#include "engine/sealing/backlog.h"
+
+#include <algorithm>
+
+namespace tallyfold {
+namespace {
+
+using Seconds = std::chrono::duration<double>;
+
+constexpr int kFreeingsBeforeSlowing = 3;
+constexpr double kAllowedShare = 0.9;
+constexpr Seconds kLongestDelay{0.2};
+
+double Growth(std::uint64_t before, std::uint64_t after) {
+  return static_cast<double>(after) - static_cast<double>(before);
+}
+
+double Freed(const Backlog::Sample& before, const Backlog::Sample& after) {
+  return Growth(before.written_bytes, after.written_bytes) -
+         Growth(before.kept_bytes, after.kept_bytes);
+}
+
+}  // namespace
+
+bool Backlog::Observe(const Sample& now, bool has_caught_up) {
+  const std::lock_guard lock(mutex_);
+  // Logs take their space in steps, which looks like a little freeing in between.
+  if (10 * Freed(last_, now) > Growth(last_.written_bytes, now.written_bytes)) ++freeings_;
+  last_ = now;
+  allowed_bytes_per_second_ = 0;
+  if (!shortest_ || has_caught_up || now.kept_bytes <= shortest_->kept_bytes) {
+    shortest_ = now;
+    freeings_ = 0;
+    return false;
+  }
+  if (freeings_ >= kFreeingsBeforeSlowing && now.kept_bytes > long_bytes_) {
+    allowed_bytes_per_second_ = kAllowedShare * std::max(Freed(*shortest_, now), 0.0) /
+                                Seconds(now.at - shortest_->at).count();
+  }
+  return true;
+}
+
+Duration Backlog::Delay(const Sample& now) const {
+  const std::lock_guard lock(mutex_);
+  if (allowed_bytes_per_second_ == 0 || now.at > last_.at + 2 * interval_) return {};
+  const Seconds due(Growth(last_.written_bytes, now.written_bytes) / allowed_bytes_per_second_);
+  return std::chrono::duration_cast<Duration>(
+      std::clamp<Seconds>(due - (now.at - last_.at), Seconds::zero(), kLongestDelay));
+}
+
+bool Backlog::slows_commits() const {
+  const std::lock_guard lock(mutex_);
+  return allowed_bytes_per_second_ > 0;
+}
+
+}  // namespace tallyfold

@@ -1,0 +1,46 @@
+// Sealing frees a disk that logs have filled, starting from very little room.
+
+#include "faults/scenarios.h"
+
+namespace tallyfold {
+namespace {
+
+void ExpectSealingFrees(const std::function<void(CrashRig&)>& fill_and_open) {
+  const HistoryOptions history{
+      .key_count = 600, .genesis_keys = 600, .max_transactions = 1, .large_value_bytes = 10};
+  CrashRig::Run({.history = history}, [&](CrashRig& rig) {
+    rig.engine_options().memory_bytes = 112 << 20;
+    rig.engine_options().tuning.segment_bytes = 4 << 20;
+    rig.engine_options().tuning.seal_interval_ms = UINT32_MAX;
+    ASSERT_OK(rig.Boot());
+    ASSERT_OK(rig.CommitBlocks(1500));
+    const std::uint64_t log_bytes = rig.engine().statistics().sealed.log_bytes;
+    rig.Stop();
+    rig.engine_options().tuning.seal_interval_ms = 10'000;
+    ASSERT_NO_FATAL_FAILURE(fill_and_open(rig));
+    rig.runtime().Sleep(std::chrono::seconds(60));
+    EXPECT_LT(rig.engine().statistics().sealed.log_bytes, log_bytes / 2);
+    EXPECT_OK(rig.CommitBlocks(1));
+  });
+}
+
+TEST(FullDisk, TheReserveOfASmallNodeIsEnoughToSeal) {
+  ExpectSealingFrees([](CrashRig& rig) {
+    ASSERT_OK(rig.Open());
+    ASSERT_OK(rig.disk().SetQuota({.bytes = rig.disk().Usage()->bytes}));
+    ASSERT_TRUE(HasCode(rig.CommitBlocks(100), Code::kDiskFull));
+    ASSERT_OK(rig.Recover());
+  });
+}
+
+TEST(FullDisk, LogsOfSmallVersionsAreSealedWithUnderAMebibyteFree) {
+  ExpectSealingFrees([](CrashRig& rig) {
+    // Earlier releases kept a far smaller one.
+    ASSERT_OK(rig.disk().Remove(std::string(CrashRig::kDirectory) + "/reserve"));
+    ASSERT_OK(rig.disk().SetQuota({.bytes = *rig.disk().Usage()->bytes + (700 << 10)}));
+    ASSERT_OK(rig.Open());
+  });
+}
+
+}  // namespace
+}  // namespace tallyfold
