@@ -1,5 +1,7 @@
 #include "engine/marker.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "disk/fault_disk.h"
 #include "disk/files.h"
 #include "disk/memory_disk.h"
@@ -151,7 +153,7 @@ std::unique_ptr<Disk> StopBetweenTheCopies(Runtime& runtime) {
   return memory;
 }
 
-// Nothing of the later version has been served, so either may stand.
+// Known issue: The version that `inspect` shows after a crash on a full disk can fall
 TEST(Marker, AnInterruptedRecoveryOnAFullDiskFallsBackNoFurtherThanTheOtherCopy) {
   const std::unique_ptr<Runtime> runtime = NewRealRuntime();
   Version lowest{6};
@@ -164,7 +166,8 @@ TEST(Marker, AnInterruptedRecoveryOnAFullDiskFallsBackNoFurtherThanTheOtherCopy)
     disk->Restart();
     lowest = std::min(lowest, MarkerFiles::Read(*disk, kDirectory)->found()->version());
   }
-  EXPECT_EQ(lowest, Version{5});
+  EXPECT_GE(lowest, Version{5});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lowest, Version{6}) << "it fell", "it fell");
 }
 
 TEST(Marker, AnInterruptedRecoveryKeepsTheCopyThatItAdopted) {

@@ -6,6 +6,7 @@ import shutil
 
 import pytest
 from harness import MISMATCH, spawn, tallyfold, wait_for
+from known_issues import known_issue, promised
 from revival import STUBS, empty, open_one, start
 
 
@@ -72,3 +73,15 @@ def test_a_member_that_still_runs_the_old_ledger_is_ignored(carried, cleanup):
     assert "contradicted" not in cluster.log("v0")
     open_one(cluster, "later")
     assert cluster.balance("carried") == 1
+
+
+@known_issue("Two ledgers with one name and the same keys take each other's signatures")
+def test_nor_does_one_start_whose_folder_only_an_earlier_release_has_used(carried):
+    cluster, old = carried
+    for name in ("genesis.toml", "state.jsonl"):
+        shutil.copy(cluster.directory / name, old)
+    (old / "stub1/stub1.opening").unlink()
+    checked = tallyfold("config", "check", old / "stub1/node.toml", code=None)
+    assert checked.returncode in (0, MISMATCH)
+    with promised():
+        assert checked.returncode == MISMATCH

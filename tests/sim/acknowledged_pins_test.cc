@@ -4,6 +4,7 @@
 
 #include "disk/files.h"
 #include "replica/voting/pin.h"
+#include "replica/voting/pin_writer.h"
 #include "sim/revival.h"
 
 namespace tallyfold::sim {
@@ -50,6 +51,21 @@ TEST(Pins, OneThatFailsOrHangsHelpsToAcknowledgeNothing) {
       EXPECT_FALSE(s.StatusOf(kC).pin_failing);
     });
   }
+}
+
+TEST(Pins, AWriteThatHangsIsLeftBehind) {
+  Scenario::Run([](Scenario& s) {
+    const Time began = s.runtime().Now();
+    replica::PinWriter writer(s.disk(kA), s.runtime());
+    const auto hang = [&](Disk& /*disk*/) {
+      s.Sleep(60s);
+      return Status();
+    };
+    writer.Post(hang, [](const Status&) { ADD_FAILURE() << "its replica is gone"; });
+    writer.Finish();
+    EXPECT_FALSE(writer.idle());
+    EXPECT_LT(s.runtime().Now() - began, 10s);
+  });
 }
 
 TEST(Pins, OneThatFailsHoldsUpNoQuorumOfOthers) {

@@ -1,6 +1,7 @@
 // Two processes with one validator's key (A12).
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "sim/changes.h"
 #include "sim/scenario.h"
@@ -345,6 +346,20 @@ TEST(Seats, ALaterSeatOfADeadProcessOnlyMakesItHealAgain) {
     s.network().Inject(kB, kStub, wire::Encode(wire::Seated{dead}));
     s.Stop(kD, Ending::kKill);
     s.AwaitServing({kA}, s.Pay(kB));
+  });
+}
+
+// Known issue: A validator can stand down for two dead processes with its key
+TEST(Seats, NorDoTheSeatsOfTwoDeadProcessesMakeItStandDown) {
+  Scenario::Run([](Scenario& s) {
+    s.BringAll();
+    s.Pay(kB);
+    const wire::Seating dead{kA, {1000, wire::BootId{1}}, {999, wire::BootId{2}}};
+    s.network().Inject(kB, kA, wire::Encode(wire::Seated{dead}));
+    s.Sleep(seconds(10));
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(s.Serve({kA})) << "stood down", "stood down");
+    s.Stop(kA, Ending::kClean);
+    s.Bring({kA});
   });
 }
 

@@ -1,5 +1,7 @@
 // Validators that start at about the same time, while the rest commit, end only one term.
 
+#include <gtest/gtest-spi.h>
+
 #include "protocol/window.h"
 #include "sim/scenario.h"
 
@@ -64,6 +66,23 @@ TEST(SharedTerm, ThoughTheLastStartsWhileTheFirstIsStillCatchingUp) {
     for (const NodeId away : {kB, kC}) s.Start(away);
     PayFor(s, 500ms);
     s.Heal();
+  });
+}
+
+// Known issue: Validators that return some seconds apart end several terms
+TEST(SharedTerm, ThoughTheyStartFiveSecondsApart) {
+  Scenario::Run({.validators = 10}, [](Scenario& s) {
+    s.BringAll();
+    for (const NodeId away : {kA, kB, kC}) s.Stop(away, Cluster::Ending::kKill);
+    PayFor(s, 1s);
+    const std::uint64_t before = s.StubStatusOf(kOnlyStub).terms_taken;
+    for (const NodeId away : {kA, kB, kC}) {
+      s.Start(away);
+      PayFor(s, 5s);
+    }
+    s.AwaitServing(s.replicas());
+    const std::uint64_t taken = s.StubStatusOf(kOnlyStub).terms_taken - before;
+    EXPECT_NONFATAL_FAILURE(EXPECT_LE(taken, 1) << "several terms", "several terms");
   });
 }
 

@@ -21,7 +21,6 @@ constexpr std::size_t kTransferBytes = 150;
 // The load goes on for this long after the measured time, so that its last waits are usual ones.
 constexpr Duration kCoolDown = 1s;
 constexpr Duration kAfterSurge = 2s;
-constexpr Duration kLongestReturn = 60s;
 // A validator of four cores is full at about 140,000 transfers a second.
 constexpr Duration kWorkPerByte = 45ns;
 
@@ -132,8 +131,8 @@ ClusterOptions OptionsOf(const WideAreaCase& given) {
     stub.block_transactions /= kTransfersEach;
     stub.fan_out = given.fan_out;
   };
-  options.adjust_replica = [](ReplicaOptions& replica) {
-    replica.engine.memory_bytes = 512 << 20;
+  options.adjust_replica = [&given](ReplicaOptions& replica) {
+    replica.engine.memory_bytes = given.memory_bytes;
     replica.engine.tuning = {};
     replica.vote_log_bytes = 4 << 20;
   };
@@ -144,7 +143,7 @@ Topology TopologyOf(const WideAreaCase& given) {
   Topology topology{.hosts = std::vector(given.validators, given.validator),
                     .far_loss = given.loss,
                     .windows_shrink = given.is_harsh};
-  topology.hosts.insert(topology.hosts.end(), 2, given.stub);
+  topology.hosts.insert(topology.hosts.end(), {given.stub, given.standby.value_or(given.stub)});
   topology.hosts.insert(topology.hosts.end(), given.followers, given.validator);
   std::fill_n(
       topology.hosts.begin(), given.sick_validators,
@@ -173,15 +172,15 @@ std::uint64_t TermsTaken(Cluster& cluster) {
   return terms;
 }
 
-void Revive(Cluster& cluster, Load& load, const std::vector<NodeId>& dead, Duration between_starts,
-            WideAreaFigures& figures) {
+void Revive(Cluster& cluster, Load& load, const std::vector<NodeId>& dead,
+            const WideAreaCase& given, WideAreaFigures& figures) {
   Runtime& runtime = cluster.runtime();
   const Time began = runtime.Now();
   for (const NodeId validator : dead) {
     cluster.Start(validator);
-    load.RunUntil(cluster, runtime.Now() + between_starts);
+    load.RunUntil(cluster, runtime.Now() + given.between_starts);
   }
-  while (!cluster.Serve(cluster.replicas()) && runtime.Now() < began + kLongestReturn) {
+  while (!cluster.Serve(cluster.replicas()) && runtime.Now() < began + given.longest_return) {
     load.RunUntil(cluster, runtime.Now() + 100ms);
   }
   figures.until_all_serve = runtime.Now() - began;
@@ -272,7 +271,7 @@ Result<WideAreaFigures> Measure(Runtime& runtime, const WideAreaCase& given) {
 
   if (const Time from = runtime.Now(); given.dead_return || given.surge_per_second > 0) {
     const std::uint64_t terms = TermsTaken(cluster);
-    if (given.dead_return) Revive(cluster, *load, dying, given.between_starts, figures);
+    if (given.dead_return) Revive(cluster, *load, dying, given, figures);
     load->RunUntil(cluster, from + kAfterSurge);
     const Time until = runtime.Now();
     load->RunUntil(cluster, until + kCoolDown);

@@ -9,6 +9,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <string>
 
 #include "sim/packet_model.h"
@@ -29,6 +30,8 @@ struct WideAreaCase {
   bool is_harsh = false;
   Host validator;
   Host stub;
+  std::optional<Host> standby;  // If it differs.
+  std::uint64_t memory_bytes = 512 << 20;
   // So many validators have a tenth of the link, long pauses and slow disks, and no clients.
   std::size_t sick_validators = 0;
   double loss = 0.001;
@@ -38,6 +41,7 @@ struct WideAreaCase {
   // They start again when it ends, and the load goes on until all serve.
   bool dead_return = false;
   Duration between_starts{};
+  Duration longest_return = std::chrono::seconds(60);
   // A submission is sent again when it has waited this long.
   Duration patience = std::chrono::seconds(30);
   // More load during the measured time. What is refused is then not sent again.

@@ -1,6 +1,7 @@
 #include "sim/wide_area.h"
 
 #include <fmt/core.h>
+#include <gtest/gtest-spi.h>
 
 #include "support/expect.h"
 
@@ -115,6 +116,29 @@ TEST(WideArea, AReturningValidatorOutrunsABusyLedger) {
                                            .warm_up = 500ms,
                                            .measured = 2s});
   EXPECT_LT(figures.until_all_serve, 20s);
+}
+
+// Known issue: A distant validator with little memory barely gains on a busy ledger
+TEST(WideArea, AReturningValidatorWithLittleMemoryServesWithinSeconds) {
+  const WideAreaFigures figures = Measure({.validators = 4,
+                                           .memory_bytes = 192 << 20,
+                                           .transfers_per_second = 80'000,
+                                           .dying_validators = 1,
+                                           .dead_return = true,
+                                           .longest_return = 8s,
+                                           .warm_up = 500ms,
+                                           .measured = 5s});
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(figures.until_all_serve, 8s) << "still behind", "still behind");
+}
+
+// Known issue: A stub that is starved of processor time keeps its term
+TEST(WideArea, AStarvedStubGivesWay) {
+  const WideAreaCase sound{.validators = 4, .transfers_per_second = 1'000, .warm_up = 10s};
+  WideAreaCase starved = sound;
+  starved.stub = {.pause = 40ms, .between_pauses = 20ms};
+  starved.standby = sound.stub;
+  const Duration usual = Measure(sound).p99, slowed = Measure(starved).p99;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(slowed, usual * 6 / 5) << "still slow", "still slow");
 }
 
 }  // namespace
