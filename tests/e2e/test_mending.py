@@ -155,6 +155,25 @@ def test_a_stop_does_not_wait_for_a_repair(make_cluster):
     assert cluster.balance("19-19999") == 1
 
 
+def test_verify_names_a_repair_that_is_unfinished(make_cluster):
+    cluster = make_cluster(validators=1)
+    open_accounts(cluster)
+    pay_bob(cluster, 5)
+    cluster.fault("v0", "hold op=write path=state_03")
+    segments(cluster, "v0", "state_03")[0].unlink()
+
+    def verdict():
+        return tallyfold("verify", "--data", data_of(cluster, "v0"), code=None).stderr
+
+    wait_for(lambda: "a repair is unfinished" in verdict(), "the repair to begin")
+    cluster.kill("v0")
+    wait_for(lambda: "corrupt: a repair is unfinished" in verdict(), "the lock to go")
+    cluster.start("v0")
+    assert cluster.balance("bob") == 5
+    cluster.stop("v0")
+    assert verdict() == ""
+
+
 def test_a_repair_of_wide_blocks_stays_within_the_bound(make_cluster, cleanup):
     group = cleanup.enter_context(memory_group(256 << 20))
     cluster = make_cluster("--memory", "256MiB", validators=1)

@@ -216,7 +216,10 @@ Result<Verification> VerifyDirectory(const EngineOptions& options, Disk& disk, R
   TF_TRY(LookBesideWriters(disk, {options.directory}, [&]() -> Status {
     TF_ASSIGN(const Visit visit, VisitDirectory(options, disk, runtime));
     TF_TRY(CheckNoUnfinishedRestore(options, disk));
-    TF_ASSIGN(verification, Verify(visit));
+    Result<Verification> verified = Verify(visit);
+    if (verified.status().code() == Code::kCorrupt && !visit.marker.repairs.empty())
+      return verified.status().During("a repair is unfinished, and the next start takes it up");
+    TF_ASSIGN(verification, std::move(verified));
     return {};
   }));
   return verification;
