@@ -1,7 +1,5 @@
 // Reads of an old value whose record was logged wrongly, with good checksums.
 
-#include <gtest/gtest-spi.h>
-
 #include "engine/marker.h"
 #include "log/log.h"
 #include "merkle/sha256.h"
@@ -79,13 +77,16 @@ TEST_F(OldReads, NorIsItListedInAStatement) {
   EXPECT_TRUE(HasCode(At(ledger.model.tip())->Writes(kKey, {}), Code::kCorrupt));
 }
 
-// Known issue: A repair cannot mend a wrong record whose checksums hold
 TEST_F(OldReads, ARepairPutsItRight) {
   ASSERT_TRUE(HasCode(At(Version{1})->Get(std::array{kKey}), Code::kCorrupt));
   TestPeer peer(ledger);
   ASSERT_OK(ledger.engine->Repair(&peer));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(At(Version{1})->Get(std::array{kKey}).ok()) << "not mended",
-                          "not mended");
+  ledger.Reopen();
+  const auto values = At(Version{1})->Get(std::array{kKey});
+  ASSERT_OK(values);
+  EXPECT_EQ(values->front(), kTrueValue);
+  EXPECT_OK(At(ledger.model.tip())->Changes(kKey, 10));
+  EXPECT_TRUE(ledger.engine->statistics().is_whole());
 }
 
 }  // namespace

@@ -123,7 +123,9 @@ class Repairer {
   Status MendShards() {
     TF_TRY(MendUnsettled([&](std::size_t index, const Progress& end) -> Status {
       TF_ASSIGN(const bool spared, ResumeIfUnsuspected(index));
-      return spared ? Status() : Mend(index, end, repair_.version);
+      if (spared) return {};
+      const bool can_redo = IsDisputed(index) && CheckCanCatchUpFrom(log_floor_).ok();
+      return Mend(index, end, can_redo ? log_floor_ : repair_.version);
     }));
     TF_TRY(MendUnsettled(
         [&](std::size_t index, const Progress& end) { return Mend(index, end, log_floor_); }));
@@ -191,6 +193,14 @@ class Repairer {
     const Status resumed = shard.Resume(end.version, pages);
     if (!IsDamage(resumed)) TF_TRY(resumed);
     return resumed.ok();
+  }
+
+  // Damage that names a shard and no file of it was shown by a root, and not by a checksum. Any of
+  // its frames may then be wrong.
+  bool IsDisputed(std::size_t index) const {
+    return std::ranges::any_of(repair_.met_at, [&](const Location& place) {
+      return place.store == shards_[index]->name() && place.file.empty();
+    });
   }
 
   // Reading all of a large shard takes long, and the scrub will come to it anyway. So it is
