@@ -104,10 +104,8 @@ struct LostHistory {
   std::string cause;
   bool is_set_aside = false;  // No read needs these, and peers may hold another history.
 
-  // Records do, and so does a snapshot if it is the first of history below the floor.
-  bool MayNeedPeers() const {
-    return !is_set_aside && (what == kRecords || what.starts_with("snapshot"));
-  }
+  // Records do, and so does the state at the start of history below the floor.
+  bool MayNeedPeers() const { return !is_set_aside && !what.starts_with("marks"); }
   std::string ToString() const;
 };
 

@@ -471,10 +471,10 @@ TEST(LostHistory, WhatNobodyHasIsReportedAndTheRestStaysReadable) {
     ASSERT_OK(rig.Recover());
     ASSERT_OK(Commits(4)(rig));
     ASSERT_OK(rig.engine().Compact());
-    EXPECT_THAT(lost(), testing::ElementsAre(testing::Pair(1, 4)));
+    EXPECT_THAT(lost(), testing::ElementsAre(testing::Pair(1, 3)));
     EXPECT_THAT(PathsIn(rig, "transactions", ".sealed.new"), IsEmpty());
     EXPECT_TRUE(HasCode(rig.engine().ReadAt(Version{2}), Code::kCorrupt));
-    for (Version at{5}; at <= rig.model().tip(); at = Next(at)) {
+    for (Version at{4}; at <= rig.model().tip(); at = Next(at)) {
       EXPECT_OK((*rig.engine().ReadAt(at))->Records());
       ExpectSnapshotMatches(**rig.engine().ReadAt(at), rig.model(), Refusals::kAllowed);
     }
@@ -569,6 +569,59 @@ TEST(LostHistory, WritesBelowTheFloorAreMissedThoughTheCatalogWasLostWithThem) {
     rig.Settle();
     EXPECT_FALSE(ReadsBackWhole(rig));
     ASSERT_OK(MendWithPeer(rig));
+    ExpectMended(rig);
+  });
+}
+
+TEST(LostHistory, TheRestOfAFileThatWasFetchedInPartComesBackLater) {
+  for (const bool is_put_back : {false, true}) {
+    CrashRig::Run(Options(), [&](CrashRig& rig) {
+      ASSERT_OK(Age(rig));
+      const std::string path = SealedPaths(rig, Kind::kRecords).front();
+      const std::string bytes = *ReadRawFile(rig.files(), path);
+      Remove(rig, {path});
+      ASSERT_OK(rig.Open());
+      rig.Settle();
+      Peer peer(rig);
+      peer.floor = Version{2};
+      EXPECT_TRUE(HasCode(rig.engine().FetchLostHistory(peer), Code::kPruned));
+      rig.runtime().Sleep(10s);
+      rig.CutPower();
+      ASSERT_OK(rig.Recover());
+      ASSERT_OK(rig.engine().ReadAt(Version{3}));
+      EXPECT_OK((*rig.engine().ReadAt(Version{3}))->Records());
+      EXPECT_FALSE(ReadsBackWhole(rig));
+
+      if (is_put_back) {
+        ASSERT_OK(WriteRawFile(rig.files(), path, bytes));
+        rig.runtime().Sleep(2min);
+      } else {
+        peer.floor = Version{0};
+      }
+      ASSERT_OK(Mend(rig, peer));
+      ExpectMended(rig);
+    });
+  }
+}
+
+TEST(LostHistory, ASnapshotWhoseRecordsArePrunedIsGivenUpWithNoPeer) {
+  CrashRig::Run(Options(), [](CrashRig& rig) {
+    ASSERT_OK(Age(rig));
+    const std::string snapshot = SealedPaths(rig, Kind::kSnapshot).front();
+    // The shard cannot write a base, so it goes on standing on that snapshot.
+    rig.disk().Inject(
+        {.kind = Fault::Kind::kHold, .operations = Operations::kSync, .path = "state_03/base_"});
+    rig.engine_options().retained_versions = 10;
+    ASSERT_OK(rig.Open());
+    rig.runtime().Sleep(1min);
+    rig.CutPower();
+    ASSERT_EQ(CatalogOf(rig).Series(Kind::kRecords).front().description.first, Version{5});
+    ASSERT_EQ(SealedPaths(rig, Kind::kSnapshot).front(), snapshot);
+    Spoil(rig, snapshot);
+    rig.disk().ClearFaults();
+    ASSERT_OK(rig.Open());
+    rig.runtime().Sleep(3min);
+    ASSERT_TRUE(ReadsBackWhole(rig));
     ExpectMended(rig);
   });
 }

@@ -1,6 +1,8 @@
 #include "engine/repair/remake.h"
 
 #include <algorithm>
+#include <numeric>
+#include <set>
 #include <utility>
 
 #include "base/check.h"
@@ -128,15 +130,66 @@ class Runs {
   std::vector<int> merges_;
 };
 
-Result<ListedFile> FetchSnapshot(const sealed::Workshop& workshop, Gate& gate,
-                                 const ListedFile& lost, RepairSource& peers) {
-  const sealed::Description& wanted = lost.description;
-  const auto find_end = [&]() -> Result<sealed::Boundary> {
-    TF_ASSIGN(const Gate::Pass pass, gate.EnterAt(wanted.last));
-    return SealedLedger(*pass).EndOf(wanted.last);
+// Whether pruning has made a lost snapshot impossible to prove, and whole files lead past it.
+bool IsBypassed(StoreSet& stores, const sealed::Description& snapshot, Version base,
+                const FileCheck& is_whole) {
+  const std::shared_ptr<const sealed::Catalog> catalog = stores.sealed().catalog().Pin();
+  if (!NeedsPrunedRecords(*catalog, snapshot, base)) return false;
+  const auto below = StackBelow(*catalog, snapshot.shard, snapshot.last, base);
+  if (!below.ok()) return false;
+  const auto inputs = below->All();
+  const auto is_doubtful = [&](const ListedFile& file) {
+    return file.is_cold() || stores.site().lost_files.Has(file.identity);
   };
-  TF_ASSIGN(const sealed::Boundary end, find_end());
-  return FetchSnapshotAt(workshop, wanted.shard, end, peers);
+  const auto reads_back = [&](const ListedFile& file) {
+    const Result<bool> checked = is_whole(file);
+    return checked.ok() && *checked;
+  };
+  return std::ranges::none_of(inputs, is_doubtful) && std::ranges::all_of(inputs, reads_back);
+}
+
+// Where the file's range now starts, if it needs a snapshot there.
+Result<std::optional<sealed::Boundary>> WantedStart(Gate& gate, const ListedFile& lost,
+                                                    Version first) {
+  TF_ASSIGN(const Gate::Pass pass, gate.EnterAt(first));
+  if (!NeedsNewStart(pass->stores->sealed().catalog().Pin()->Part(lost.range), lost, first))
+    return std::nullopt;
+  TF_ASSIGN(sealed::Boundary start, SealedLedger(*pass).EndOf(first));
+  return std::optional(std::move(start));
+}
+
+// The first of the span's last versions that peers hold.
+Result<Version> FloorOfPeers(RepairSource& peers, VersionSpan span) {
+  TF_TRY(peers.FetchRecords(span.last).status());
+  while (span.first < span.last) {
+    const Version middle{std::midpoint(Number(span.first), Number(span.last))};
+    const Status fetched = peers.FetchRecords(middle).status();
+    if (!LacksSource(fetched)) TF_TRY(fetched);
+    span = fetched.ok() ? VersionSpan{span.first, middle} : VersionSpan{Next(middle), span.last};
+  }
+  return span.last;
+}
+
+// All of a lost file from `floor` on, or else as much of its end as peers still hold.
+Result<ListedFile> FetchRecords(const Site& site, const sealed::Workshop& workshop,
+                                const ListedFile& lost, Version floor, RepairSource& peers) {
+  const auto fetch_from = [&](Version first) {
+    ListedFile wanted = lost;
+    wanted.description.first = first;
+    const sealed::Address draft{workshop.records_folder, sealed::Identity::Random(site.runtime)};
+    OldVersions versions(site, workshop, {&lost, 1}, &peers, [&] { return peers.stopped(); });
+    Result<ListedFile> remade = RemakeRecords(workshop, wanted, floor, draft.identity, versions);
+    // The sealer removes it in time if this cannot.
+    if (!remade.ok()) static_cast<void>(workshop.disk.Remove(DraftOf(draft.path())));
+    return remade;
+  };
+  const VersionSpan span{std::max(floor, lost.description.first), lost.description.last};
+  Result<ListedFile> whole = fetch_from(span.first);
+  if (!LacksSource(whole.status())) return whole;
+  const Result<Version> held = FloorOfPeers(peers, span);
+  if (!held.ok() || *held == span.first || *held == span.last) return whole;
+  // A file starts with the shards' roots of the version before it.
+  return fetch_from(Next(*held));
 }
 
 }  // namespace
@@ -144,7 +197,7 @@ Result<ListedFile> FetchSnapshot(const sealed::Workshop& workshop, Gate& gate,
 bool NeedsPrunedRecords(const sealed::Catalog& catalog, const sealed::Description& lost,
                         Version base) {
   const std::span<const ListedFile> records = catalog.Series(sealed::Kind::kRecords);
-  return lost.kind == sealed::Kind::kTable && lost.last > base &&
+  return FormOf(lost.kind) == sealed::Kind::kTable && lost.last > base &&
          (records.empty() || records.front().description.first > std::max(Next(base), lost.first));
 }
 
@@ -237,14 +290,13 @@ sealed::CatalogChange GivingUp(std::span<const LostFiles::Lost> lost, const Over
     const sealed::Description& range = one.file.description;
     if (one.file.range != sealed::kLiveRange && range.kind != sealed::Kind::kMarks) continue;
     const Horizon& shard = marker.horizons[kStoreCount - kShardCount + range.shard];
+    const auto base = [&] { return stores.state().HistoryOf(range.shard)->base_version(); };
     // Pruning alone has cut these logs.
-    const bool are_logs_whole =
-        marker.horizon() <= marker.floor &&
-        (range.kind == sealed::Kind::kRecords ||
-         shard.version <= stores.state().HistoryOf(range.shard)->base_version());
+    const bool are_logs_whole = marker.horizon() <= marker.floor &&
+                                (range.kind == sealed::Kind::kRecords || shard.version <= base());
     const bool is_spare = range.kind == sealed::Kind::kMarks ||
                           (range.kind == sealed::Kind::kSnapshot &&
-                           range.last == stores.state().HistoryOf(range.shard)->base_version());
+                           (range.last == base() || IsBypassed(stores, range, base(), is_whole)));
     if (!is_spare && range.first <= marker.horizon() && !are_logs_whole) continue;
     // What is left of records may be the only copy of a version, and the rest can be made of those.
     if (range.kind == sealed::Kind::kRecords && !LogsReadBack(stores, range, marker.floor))
@@ -265,6 +317,15 @@ sealed::CatalogChange Replacing(const ListedFile& lost, ListedFile remade, Versi
           .expired_through = Previous(std::max(needed_from, Version{1}))};
 }
 
+sealed::CatalogChange ReplacingEnd(const ListedFile& lost, const ListedFile& end) {
+  ListedFile rest = lost;
+  rest.description.last = Previous(end.description.first);
+  rest.description.last_header = end.description.parent_header;
+  rest.description.end_leaf = end.description.first_leaf;
+  rest.certificate.clear();
+  return {.added = Replacing(lost, end, end.description.first).added, .moved = {rest}};
+}
+
 Result<ListedFile> FetchSnapshotAt(const sealed::Workshop& workshop, std::uint8_t shard,
                                    const sealed::Boundary& end, RepairSource& peers) {
   StateRepair source;
@@ -274,39 +335,48 @@ Result<ListedFile> FetchSnapshotAt(const sealed::Workshop& workshop, std::uint8_
                                paged::FetchInOrder(place, end.header.version, source), end);
 }
 
-bool StartsRange(const ListedFile& file, const OverallMarker& marker) {
-  const OlderRange* const range = marker.RangeOf(file.range);
-  return file.description.kind == sealed::Kind::kSnapshot && range != nullptr &&
-         file.description.last <= range->first;
+bool NeedsNewStart(const sealed::Catalog& part, const ListedFile& lost, Version first) {
+  const sealed::Description& file = lost.description;
+  if (lost.range == sealed::kLiveRange || FormOf(file.kind) != sealed::Kind::kTable) return false;
+  const ListedFile* const start = part.SnapshotAt(file.shard, first);
+  if (start == nullptr) return false;
+  return start->identity == lost.identity ||
+         (start->description.last < first &&
+          NeedsPrunedRecords(part, file, start->description.last));
 }
 
 Status FetchLostFiles(const Site& site, Gate& gate, std::uint64_t margin_bytes,
                       RepairSource& peers) {
   const auto stopped = [&] { return peers.stopped(); };
   Status obstacle;
-  for (const LostFiles::Lost& lost : site.lost_files.List()) {
-    const ListedFile& file = lost.file;
-    const std::shared_ptr<const OverallMarker> marker = gate.marker();
-    const bool is_snapshot = StartsRange(file, *marker);
-    if ((file.description.kind != sealed::Kind::kRecords && !is_snapshot) || lost.replacement)
-      continue;
-    // After a discard the list names the file's old range, until the sealer has looked at it.
-    const std::optional<Version> first = FirstKept(*marker, file);
-    if (!first || !MayNeed(*marker, file)) continue;
+  std::set<std::pair<std::uint64_t, std::uint8_t>> started;  // By range and shard.
+  const auto fetch = [&](const ListedFile& file, Version first) -> Status {
+    const sealed::Description& range = file.description;
+    std::optional<sealed::Boundary> start;
+    if (range.kind != sealed::Kind::kRecords) {
+      if (file.range == sealed::kLiveRange) return {};
+      TF_ASSIGN(start, WantedStart(gate, file, first));
+      if (!start || !started.emplace(file.range, range.shard).second) return {};
+    }
     Drafts drafts(site, stopped);
     const sealed::Workshop& workshop = drafts.workshop();
-    const std::string folder = workshop.AddressOf({file.identity, file.description}).folder;
+    const std::string folder = workshop.AddressOf({file.identity, range}).folder;
     TF_TRY(CheckMargin(workshop.disk, folder, margin_bytes + file.file_bytes));
-    const sealed::Identity draft = sealed::Identity::Random(site.runtime);
-    OldVersions versions(site, workshop, {&file, 1}, &peers, stopped);
-    const Result<ListedFile> remade = is_snapshot
-                                          ? FetchSnapshot(workshop, gate, file, peers)
-                                          : RemakeRecords(workshop, file, *first, draft, versions);
-    if (remade.ok()) site.lost_files.Offer(file.identity, *remade);
-    if (remade.ok()) continue;
-    // The sealer removes it in time if this cannot.
-    static_cast<void>(workshop.disk.Remove(DraftOf(sealed::Address{folder, draft}.path())));
-    obstacle = remade.status();
+    TF_ASSIGN(const ListedFile remade, start ? FetchSnapshotAt(workshop, range.shard, *start, peers)
+                                             : FetchRecords(site, workshop, file, first, peers));
+    site.lost_files.Offer(file.identity, remade);
+    if (remade.description.first <= std::max(first, range.first)) return {};
+    return Error(Code::kPruned, "peers gave only the lost versions from {} on",
+                 Number(remade.description.first));
+  };
+  for (const LostFiles::Lost& lost : site.lost_files.List()) {
+    const std::shared_ptr<const OverallMarker> marker = gate.marker();
+    // After a discard the list names the file's old range, until the sealer has looked at it.
+    const std::optional<Version> first = FirstKept(*marker, lost.file);
+    if (lost.replacement || !first || !MayNeed(*marker, lost.file)) continue;
+    const Status fetched = fetch(lost.file, *first);
+    if (fetched.ok()) continue;
+    obstacle = fetched;
     // Peers that lack these versions may have those of the next file.
     if (!LacksSource(obstacle) && !IsSealedDamage(obstacle)) break;
   }

@@ -16,8 +16,8 @@
 
 namespace tallyfold {
 
-// Whether pruning has taken records that a lost table would be made from. Only a base at the floor,
-// from peers, can then take their place.
+// Whether pruning has taken records that a lost table or snapshot would be made from. The state at
+// the floor, from peers, can then take their place.
 bool NeedsPrunedRecords(const sealed::Catalog& catalog, const sealed::Description& lost,
                         Version base);
 // The same for writes up to the floor that no table is listed for, and that the shard's log no
@@ -43,19 +43,22 @@ Result<sealed::ListedFile> RemakeRecords(const sealed::Workshop& workshop,
                                          const sealed::ListedFile& lost, Version floor,
                                          const sealed::Identity& identity, OldVersions& versions);
 
-// For the marks among them, and the files that the logs can still replace. Each is first checked
-// again, and is kept unless that shows damage.
+// For the marks and spare snapshots among them, and the files that the logs can still replace. Each
+// is first checked again, and is kept unless that shows damage.
 using FileCheck = std::function<Result<bool>(const sealed::ListedFile&)>;
 sealed::CatalogChange GivingUp(std::span<const LostFiles::Lost> lost, const OverallMarker& marker,
                                StoreSet& stores, const FileCheck& is_whole);
 // No catalog takes the change if `remade` lacks a version of `lost` from `needed_from` on.
 sealed::CatalogChange Replacing(const sealed::ListedFile& lost, sealed::ListedFile remade,
                                 Version needed_from);
+// For records that replace only the last versions of `lost`, which stays listed for the others.
+sealed::CatalogChange ReplacingEnd(const sealed::ListedFile& lost, const sealed::ListedFile& end);
 
 Result<sealed::ListedFile> FetchSnapshotAt(const sealed::Workshop& workshop, std::uint8_t shard,
                                            const sealed::Boundary& end, RepairSource& peers);
-// Whether it is a snapshot that an older range starts from, which only peers can replace.
-bool StartsRange(const sealed::ListedFile& file, const OverallMarker& marker);
+// Whether an older range, which now starts at `first`, can get over the loss of this file only with
+// a snapshot of that version from peers.
+bool NeedsNewStart(const sealed::Catalog& part, const sealed::ListedFile& lost, Version first);
 
 // Engine::FetchLostHistory. It uses no store, so a rollback may run beside it.
 Status FetchLostFiles(const Site& site, Gate& gate, std::uint64_t margin_bytes,

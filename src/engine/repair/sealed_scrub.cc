@@ -37,6 +37,9 @@ Result<bool> CheckGroups(const Site& site, const sealed::Workshop& workshop, con
   };
   const Status checked = [&]() -> Status {
     TF_ASSIGN(const auto sectors, OpenToCheck(disk, workshop.AddressOf(file)));
+    // It was put back after its end had been replaced, and the rest must now be copied out of it.
+    if (sectors->description().last > file.description.last)
+      return Error(Code::kCorrupt, "{} has been replaced in part", sectors->path());
     // A volume that takes no writes must not hide worse damage further on.
     Status unwritten;
     for (auto group = first; group < sectors->group_count() && group - first < count; ++group) {

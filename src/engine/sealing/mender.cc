@@ -132,15 +132,36 @@ Result<bool> Mender::MendAny() {
 // draft. What is left of the lost file may be the only copy, so the offer is then fetched again.
 Result<bool> Mender::TakeOffer(const ListedFile& lost, const ListedFile& offered) {
   const sealed::Catalog catalog = Current();
-  const sealed::CatalogChange change =
-      Replacing(lost, offered, NeededFrom(catalog.Part(lost.range), lost));
+  const sealed::CatalogChange change = Taking(catalog, lost, offered);
   const Status found =
       sealed::SectorReader::Open(workshop_.disk, workshop_.AddressOf(offered)).status();
   if (!IsSealedDamage(found)) TF_TRY(found);
-  if (found.ok() && catalog.With(change).ok()) return Publish(change);
+  const bool is_taken = found.ok() && catalog.With(change).ok();
+  if (is_taken) TF_TRY(Publish(change).status());
   site_.lost_files.Offer(lost.identity, std::nullopt);
-  publisher_.ExpectDrafts();
-  return false;
+  if (!is_taken) publisher_.ExpectDrafts();
+  return is_taken;
+}
+
+sealed::CatalogChange Mender::Taking(const sealed::Catalog& catalog, const ListedFile& lost,
+                                     const ListedFile& offered) const {
+  const sealed::Description& had = lost.description;
+  const sealed::Description& has = offered.description;
+  const Version needed = NeededFrom(catalog.Part(lost.range), lost);
+  sealed::CatalogChange change = Replacing(lost, offered, needed);
+  if (has.kind == Kind::kSnapshot) {
+    // A range's new start replaces no file. Those below it are dropped as usual.
+    if (had.kind != Kind::kSnapshot || had.last != has.last) change.retired.clear();
+    return change;
+  }
+  // A retired file is spared only while the one that has its last version is lost.
+  const auto stands_in = [&](const ListedFile& retired) {
+    const ListedFile* const cover = catalog.CoverOf(retired);
+    return cover != nullptr && cover->identity == lost.identity;
+  };
+  const bool is_end = has.first > std::max(needed, had.first) && has.last == had.last &&
+                      std::ranges::none_of(catalog.retired(), stands_in);
+  return is_end ? ReplacingEnd(lost, offered) : change;
 }
 
 Result<bool> Mender::MendFile(const sealed::Catalog& catalog, const ListedFile& file) {
@@ -159,13 +180,14 @@ Result<bool> Mender::MendFile(const sealed::Catalog& catalog, const ListedFile& 
   if (!site_.lost_files.Has(file.identity)) return true;
 
   const sealed::Description& range = file.description;
-  const bool is_start = range.kind == Kind::kSnapshot && file.range != sealed::kLiveRange &&
-                        range.last <= FirstKept(*gate_.marker(), file);
-  if (range.kind == Kind::kRecords || range.kind == Kind::kMarks || is_start) return false;
+  const sealed::Catalog& part = catalog.Part(file.range);
+  const bool needs_peers =
+      range.kind == Kind::kRecords ||
+      NeedsNewStart(part, file, FirstKept(*gate_.marker(), file).value_or(range.last));
+  if (needs_peers || range.kind == Kind::kMarks) return false;
   TF_ASSIGN(const bool has_room, has_room_(2 * file.file_bytes));
   if (!has_room) return false;
 
-  const sealed::Catalog& part = catalog.Part(file.range);
   Result<ListedFile> remade = file;
   const Status made = run_([&] { return (remade = Remake(part, file)).status(); });
   postpone();
@@ -182,8 +204,8 @@ Version Mender::NeededFrom(const sealed::Catalog& part, const ListedFile& file) 
   if (range.kind != Kind::kTable) return first;
   if (file.range == sealed::kLiveRange)
     return Next(stores_.state().HistoryOf(range.shard)->base_version());
-  const std::span<const ListedFile> snapshots = part.Series(Kind::kSnapshot, range.shard);
-  return Next(snapshots.empty() ? Version{0} : std::min(first, snapshots.front().description.last));
+  const ListedFile* const start = part.SnapshotAt(range.shard, first);
+  return Next(start == nullptr ? Version{0} : start->description.last);
 }
 
 Result<ListedFile> Mender::Remake(const sealed::Catalog& catalog, const ListedFile& file) {
@@ -193,16 +215,13 @@ Result<ListedFile> Mender::Remake(const sealed::Catalog& catalog, const ListedFi
   OldVersions versions(site_, workshop_, catalog.Series(Kind::kRecords), nullptr,
                        [this] { return pace_.stopping(); });
   const bool is_live = file.range == sealed::kLiveRange;
-  if (range.kind == Kind::kTable && !is_live) {
-    const Version start = Previous(NeededFrom(catalog, file));
-    return RemakeTable(workshop_, file, start, versions, SealerBytes(site_.options));
+  if (is_live && base.version < gate_.marker()->floor &&
+      NeedsPrunedRecords(catalog, range, base.version)) {
+    return AskForBase(range.shard);
   }
   if (range.kind == Kind::kTable) {
-    if (base.version >= gate_.marker()->floor ||
-        !NeedsPrunedRecords(catalog, range, base.version)) {
-      return RemakeTable(workshop_, file, base.version, versions, SealerBytes(site_.options));
-    }
-    return AskForBase(range.shard);
+    const Version start = Previous(NeededFrom(catalog, file));
+    return RemakeTable(workshop_, file, start, versions, SealerBytes(site_.options));
   }
   TF_ASSIGN(const auto below, StackBelow(catalog, range.shard, range.last,
                                          is_live ? std::optional(base.version) : std::nullopt));

@@ -32,6 +32,8 @@ class Mender {
   Result<bool> MendAny();
   Result<bool> MendFile(const sealed::Catalog& catalog, const sealed::ListedFile& file);
   Result<bool> TakeOffer(const sealed::ListedFile& lost, const sealed::ListedFile& offered);
+  sealed::CatalogChange Taking(const sealed::Catalog& catalog, const sealed::ListedFile& lost,
+                               const sealed::ListedFile& offered) const;
   // The first version that a file in this one's place must hold, if this one does.
   Version NeededFrom(const sealed::Catalog& part, const sealed::ListedFile& file) const;
   void Warn(const Status& trouble);
