@@ -677,6 +677,9 @@ void ExpectASnapshotBesideAnArchive(bool has_markers) {
     s.AwaitServing({kFollower}, s.Pay(kA, 3));
     s.Stop(kFollower, Ending::kClean);
     ASSERT_OK(CopyAll(disk, kDirectory, disk, "/image/archive"));
+    // With these it would be another node's directory, and no archive.
+    ASSERT_OK(RemoveAll(disk, "/image/archive/votes"));
+    ASSERT_OK(RemoveFile(disk, "/image/archive/halt.spare"));
     if (!has_markers) {
       ASSERT_OK(RemoveFile(disk, "/image/archive/marker.0"));
       ASSERT_OK(RemoveFile(disk, "/image/archive/marker.1"));
