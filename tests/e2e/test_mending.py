@@ -88,7 +88,7 @@ def test_lost_folders_come_back_once_the_old_logs_are_gone(make_cluster):
 
 def test_a_file_that_is_lost_while_a_repair_is_put_off_is_fetched_at_once(make_cluster):
     cluster = with_keepers(make_cluster, "v0", sealing=False)
-    pay_bob(cluster, 150)
+    pay_bob(cluster, 140)  # The peers' window must hold the last segment, which starts at 128.
     cluster.converge()
     await_pruning(cluster, 100)
     cluster.stop("v0")
@@ -156,7 +156,7 @@ def test_a_stop_does_not_wait_for_a_repair(make_cluster):
 
 
 def test_verify_names_a_repair_that_is_unfinished(make_cluster):
-    cluster = make_cluster(validators=1)
+    cluster = make_cluster("--allow-faults", validators=1)
     open_accounts(cluster)
     pay_bob(cluster, 5)
     cluster.fault("v0", "hold op=write path=state_03")
