@@ -380,6 +380,22 @@ void Upkeep::RewindScrub() {
 
 bool Upkeep::KnowsOfDamage() const { return stores_.damaged() || !site_.lost_files.List().empty(); }
 
+// The scrub reads the pages that memory names. The last checkpoint may name others, which a start
+// would need, whereas a new one names only those and pages that were written since.
+void Upkeep::AwaitCheckpoints() {
+  const Version wanted = gate_.marker()->version();
+  while (committer_.error().ok() && CheckRoomForLeases().ok()) {
+    const Version committed = gate_.marker()->version();
+    const Result<Version> reached = stores_.state().PrepareHorizon(wanted);
+    if (!reached.ok() || *reached >= wanted) return;
+    // A checkpoint waits for its version's commit, which may wait for the peer that asked.
+    if (gate_.marker()->version() == committed && committer_.prepared() != committed) return;
+    std::unique_lock lock(mutex_);
+    const Time again_at = site_.runtime.Now() + std::chrono::milliseconds(10);
+    if (woken_->WaitUntil(lock, again_at, [this] { return stopping_; })) return;
+  }
+}
+
 Time Upkeep::Scrub() {
   const std::uint64_t rate = site_.options.scrub_bytes_per_second;
   const std::uint64_t budget_bytes =
@@ -412,7 +428,8 @@ Time Upkeep::Scrub() {
     const bool whole = step.ok() && markers_whole && !KnowsOfDamage() &&
                        stores_.sealed().Statistics(gate_.marker()->floor).out_of_reach.empty();
     if (whole && !pass_ended) return ended;
-    read_backs_.EndPass(whole);
+    if (whole) AwaitCheckpoints();
+    read_backs_.EndPass(whole && !KnowsOfDamage());
     reading_back_ = false;
     Wake();
   }

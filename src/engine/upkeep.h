@@ -62,6 +62,7 @@ class Upkeep {
 
   void ChooseScrubStart();
   void RewindScrub();
+  void AwaitCheckpoints();
   bool KnowsOfDamage() const;
   Status RaiseFloor(Version wanted);
   Version ClaimFloor(Version wanted);

@@ -1,6 +1,7 @@
 // Whatever a node mends while its logs are whole, it mends once sealed files have replaced them.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "base/coding.h"
 #include "disk/files.h"
@@ -10,6 +11,7 @@
 #include "log/log.h"
 #include "sealed/policy.h"
 #include "sealed/records/boundary.h"
+#include "sealed/table/table.h"
 
 namespace tallyfold {
 namespace {
@@ -343,6 +345,83 @@ TEST(LostHistory, FilesDoNotEachWaitForARoundOfSealing) {
     EXPECT_TRUE(rig.engine().statistics().is_whole());
     rig.disk().Release();
   });
+}
+
+// Known issue: Lost sealed files wait for the sealer's long work
+TEST(LostHistory, FetchedRecordsAreServedWhileASnapshotIsWritten) {
+  bool is_served = false;
+  CrashRig::Run(Options(), [&](CrashRig& rig) {
+    ASSERT_OK(Age(rig));
+    Remove(rig, {SealedPaths(rig, Kind::kRecords).front()});
+    Remove(rig, {SealedPaths(rig, Kind::kSnapshot).at(1)});
+    rig.disk().Inject({.kind = Fault::Kind::kHold,
+                       .operations = Operations::kRead,
+                       .path = SealedPaths(rig, Kind::kTable).at(1)});
+    ASSERT_OK(rig.Open());
+    rig.runtime().Sleep(10s);
+    ASSERT_EQ(rig.disk().tally().held, 1);
+    Peer peer(rig);
+    ASSERT_OK(rig.engine().FetchLostHistory(peer));
+    rig.runtime().Sleep(5min);
+    is_served = rig.engine().ReadAt(Version{2}).ok();
+    rig.disk().Release();
+    rig.runtime().Sleep(1min);
+    EXPECT_OK(rig.engine().ReadAt(Version{2}));
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_served), "is_served");
+}
+
+// Known issue: A sealed value that was changed with its checksums is served unless it is proved
+TEST(SealedValues, OneThatItsRootDeniesIsRefused) {
+  bool is_refused = false;
+  CrashRig::Run(Options(), [&](CrashRig& rig) {
+    ASSERT_OK(Age(rig, 3, false));
+    std::string key = "forged";
+    while (ShardOf(ModelSha256(key)) != kShard) key += '.';
+    const sealed::ListedFile table = CatalogOf(rig).Series(Kind::kTable, kShard).front();
+    const sealed::Address address{PathOf(kFolder), table.identity};
+    Remove(rig, {address.path()});
+    sealed::Compressor compressor;
+    auto writer = *sealed::TableWriter::Create(rig.files(), address, table.description, compressor);
+    ASSERT_OK(writer.Add({{ModelSha256(key), Version{1}, 0}, key, "x"}));
+    ASSERT_OK(writer.Finish());
+    ASSERT_OK(rig.files().Rename(DraftOf(address.path()), address.path()));
+    ASSERT_OK(rig.Open());
+    const auto snapshot = *rig.engine().ReadAt(Version{1});
+    const std::array<std::string_view, 1> keys = {key};
+    is_refused = !snapshot->Get(keys).ok();
+    EXPECT_TRUE(HasCode(snapshot->Prove(keys), Code::kCorrupt));
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_refused), "is_refused");
+}
+
+// Reads back a shard whose checkpointed pages are all bad, and which memory has replaced.
+Status VerifyAfterReadingBack(bool is_stalled) {
+  Status verified;
+  CrashRig::Run(Options(), [&](CrashRig& rig) {
+    ASSERT_OK(Age(rig, 1));
+    Tuning& tuning = rig.engine_options().tuning;
+    tuning.replay_bytes = Tuning().replay_bytes;
+    tuning.replay_reads = Tuning().replay_reads;
+    ASSERT_OK(rig.Open());
+    ASSERT_OK(rig.engine().Compact());
+    ASSERT_OK(rig.Commit(WideBlock("replaces every bucket", 3000)));
+    rig.Settle();
+    Spoils(kFolder, "pages_")(rig);
+    ASSERT_OK(is_stalled ? rig.Prepare(WideBlock("never certified")) : Status());
+    ASSERT_TRUE(ReadsBackWhole(rig));
+    rig.Stop();
+    verified = VerifyDirectory(rig.engine_options(), rig.files(), rig.runtime()).status();
+  });
+  return verified;
+}
+
+TEST(ReadingBack, CoversThePagesThatAStartNeeds) { EXPECT_OK(VerifyAfterReadingBack(false)); }
+
+// Known issue: A node that cannot checkpoint reads back only the pages that it now uses
+TEST(ReadingBack, CoversThemWhileAVersionAwaitsItsCertificate) {
+  const bool verifies = VerifyAfterReadingBack(true).ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(verifies), "verifies");
 }
 
 TEST(LostHistory, ASeriesThatIsSealedAgainFallsIntoStepWithTheOthers) {
