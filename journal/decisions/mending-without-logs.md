@@ -64,6 +64,6 @@ It also spoiled pages beside splits, proved reads and kills, and over 300 were m
 
 ## What remains
 
-A file of records is fetched whole or not at all, so peers that hold only part of its versions do not help. While one that reaches the horizon stays lost, the logs grow.
+A file of records can [now be fetched in part](../bugs/lost-records-were-fetched-whole-or-not-at-all.md). While one that reaches the horizon stays lost, the logs grow.
 A bad sector in a log still pauses the node, for a time that grows with the shard.
 Damage inside a sealed file was [forgotten at a restart](../bugs/sealed-damage-was-forgotten.md) in 0.4.0.

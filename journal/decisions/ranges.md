@@ -23,4 +23,4 @@ was rejected: no read of it could be proved, and a node that had missed a going 
 certificate, and `backup create --set-aside` makes of it the same backup that a stranded node could give.
 
 **What is left.** A range that is set aside is not moved to the cold folder. Its damage is [now reported](../bugs/set-aside-damage-went-unreported.md). A lost table that starts below
-a range's pruned first version cannot be made again, and is reported until retention has passed it.
+a range's pruned first version is [now mended](../bugs/a-trimmed-range-was-never-mended.md).
