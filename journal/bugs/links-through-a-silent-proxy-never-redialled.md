@@ -8,6 +8,6 @@
 something and then hears no byte for 10 s ends the link. A ping was reasoned and dropped: on a thin link it waits behind the sender's own blocks, whereas an
 answer travels the other way. Idle links stay silent.
 
-**What is left.** If a proxy silences only some of a link's connections, that is noticed once their buffers fill.
+**What is left.** If a proxy silences only some of a link's connections, that is noticed once their buffers fill. It is a known issue, which `PeerTransportTest.ALinkEndsIfOnlyItsCallsFallSilent` shows.
 
 **Test.** `PeerTransportTest.ALinkThroughASilentProxyEndsAndOneThatOnlyListensDoesNot`.

@@ -25,6 +25,7 @@ struct Endpoint {
   std::size_t max_message_bytes = SIZE_MAX;
   Welcome welcome = Welcome::kListed;
   bool validates = false;  // In the newest epoch that is known.
+  bool is_stub = false;
   // If set, a client that cannot connect looks for the member's newer card, and keeps it here.
   std::shared_ptr<CardBook> cards;
 };

@@ -86,6 +86,7 @@ std::vector<Member> PeersIn(Roll roll, const Member& own) {
   for (Member& peer : peers) {
     Endpoint& endpoint = peer.endpoint;
     endpoint.max_message_bytes = MaxMessageBytes(peer.role, own_role);
+    endpoint.is_stub = peer.role == Role::kStub;
     if (endpoint.certificate.empty()) endpoint.welcome = Welcome::kGone;
     if (peer.role != Role::kValidator || endpoint.validates) continue;
     peer.role = Role::kFollower;
@@ -111,6 +112,7 @@ Result<MemberSetup> LoadMemberFiles(const Path& config_path) {
   TF_TRY(LoadOwnKeys(setup));
   setup.server.listen_address = config.grpc_address;
   setup.server.peers.members = EndpointsOf(members);
+  setup.server.peers.backlog_bytes = config.memory_bytes / 4;
   setup.server.self = setup.self;
   TF_TRY(LoadAccessLists(setup));
   return setup;

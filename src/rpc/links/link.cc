@@ -417,6 +417,13 @@ bool Link::IsArriving() const {
          shared_.loop.Now() < state.heard + kLongestPause;
 }
 
+bool Link::IsBehind() const {
+  constexpr Duration kLongestBurst = 250ms;
+  return std::ranges::any_of(lanes_, [&](const LaneState& state) {
+    return !state.writer.empty() && shared_.loop.Now() > state.writer.oldest() + kLongestBurst;
+  });
+}
+
 bool Link::HoldsLargeMessage(bool count_arrivals) const {
   return std::ranges::any_of(lanes_, [&](const LaneState& state) {
     return state.writer.HoldsLargeRecord() || (count_arrivals && state.arrival);

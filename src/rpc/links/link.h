@@ -107,6 +107,8 @@ class Link final : public Strand::Owner, public std::enable_shared_from_this<Lin
   std::optional<PartialReply> ArrivingReply() const;
   // Whether the blocks' lane is in the middle of a message, and has not paused for long.
   bool IsArriving() const;
+  // Whether anything has waited to leave for longer than a burst takes.
+  bool IsBehind() const;
   bool HoldsLargeMessage(bool count_arrivals) const;
 
  private:

@@ -123,9 +123,17 @@ Status Peer::Recognize(const Socket& socket) const {
   return Error(Code::kDenied, "{}", kOtherRelease);
 }
 
+Backlog::Message Peer::Admit(Backlog::Message message) {
+  const bool is_behind = std::ranges::any_of(links_, &Link::IsBehind);
+  return context_.backlog.Admit(
+      std::move(message),
+      {.is_behind = is_behind, .can_wait = !endpoint_.validates && !endpoint_.is_stub});
+}
+
 void Peer::Send(Lane lane, std::shared_ptr<const std::string> message) {
   const std::size_t queued = links_.empty() ? waiting_bytes_ : links_.back()->queued_bytes(lane);
-  if (queued >= context_.queue_bytes || disconnected_) {
+  if (lane != Lane::kVotes) message = Admit(std::move(message));
+  if (message == nullptr || queued >= context_.queue_bytes || disconnected_) {
     ++traffic_.dropped_messages;
     return;
   }
@@ -302,8 +310,15 @@ void Peer::Answer(Link& link, const RecordHeader& header, std::string request) {
     loop_.Post([this, served, id, link, expiry, kind] {
       const std::shared_ptr<Link> open = link.lock();
       if (!open) return;
+      OutgoingRecord record{{kind, id}, Admit({served, &served->bytes}), loop_.Now(), expiry};
+      if (record.body == nullptr) {
+        served->bytes =
+            EncodeFailure(Error(Code::kOverloaded, "slow links hold the memory for the reply"));
+        record.header.kind = Kind::kFailure;
+        record.body = {served, &served->bytes};
+      }
       traffic_.sent_bytes += served->bytes.size();
-      open->Send(Lane::kCalls, {{kind, id}, {served, &served->bytes}, loop_.Now(), expiry});
+      open->Send(Lane::kCalls, std::move(record));
     });
   };
   Receiver* const receiver = context_.receiver;

@@ -12,6 +12,7 @@
 
 #include "base/transport.h"
 #include "rpc/endpoint.h"
+#include "rpc/links/backlog.h"
 #include "rpc/links/link.h"
 #include "rpc/memory/call_threads.h"
 #include "rpc/memory/turnstile.h"
@@ -37,6 +38,7 @@ struct PeerContext {
   Link::Shared links;
   Runtime& runtime;
   std::size_t queue_bytes = 0;
+  Backlog backlog;
   std::size_t max_reply_bytes = 0;
   std::map<NodeId, std::size_t> largest_offers;  // Each validator's, of a reply.
   Turnstile& replies;                            // Room for large ones on their way in.
@@ -97,6 +99,7 @@ class Peer final : public Link::Peer {
   void OnClosed(Link& link, const Status& reason) override;
 
   Status Greet(Strand& strand, const Hello& hello);
+  Backlog::Message Admit(Backlog::Message message);
   void Route(Lane lane, OutgoingRecord record);
   void Answer(Link& link, const RecordHeader& header, std::string request);
   void CloseLinks(const Status& reason);

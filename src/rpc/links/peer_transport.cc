@@ -30,6 +30,7 @@ PeerTransport::PeerTransport(PeerTransportOptions options, Runtime& runtime)
                          .memory = options_.memory},
                .runtime = runtime,
                .queue_bytes = options_.queue_bytes,
+               .backlog = links::Backlog(options_.backlog_bytes),
                .max_reply_bytes = options_.max_reply_bytes,
                .replies = replies_} {
   context_.threads.emplace();

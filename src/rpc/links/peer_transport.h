@@ -26,6 +26,7 @@ struct PeerTransportOptions {
   TlsIdentity identity;
   // What may wait for one peer in one lane. One message may always wait, whatever its size.
   std::size_t queue_bytes = std::size_t{16} << 20;
+  std::size_t backlog_bytes = SIZE_MAX;  // For all peers together. See backlog.h.
   // Large messages that are on their way in, from all peers together. One alone may be larger.
   // Large replies have as much again.
   std::size_t arriving_bytes = std::size_t{128} << 20;

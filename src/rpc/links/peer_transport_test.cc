@@ -1,6 +1,7 @@
 #include "rpc/links/peer_transport.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <netinet/in.h>
 #include <poll.h>
 #include <sys/socket.h>
@@ -74,6 +75,8 @@ class NarrowPath {
 
   const std::string& address() const { return address_; }
   void set_pause(Duration pause) { pause_ = pause; }
+  // The first connection, which carries votes, is then never frozen.
+  void spare_votes() { spares_votes_ = true; }
   void set_frozen(bool frozen) { frozen_ = frozen; }
 
  private:
@@ -90,7 +93,8 @@ class NarrowPath {
       for (std::size_t from = 0; from < ends.size(); ++from) {
         if (ends[from].revents == 0 || ends[from].fd < 0) continue;
         const bool comes_back = from % 2 == 1;
-        if ((comes_back && frozen_) || !PassPiece(ends[from].fd, ends[from ^ 1].fd)) {
+        const bool is_spared = from == 1 && spares_votes_;
+        if ((comes_back && frozen_ && !is_spared) || !PassPiece(ends[from].fd, ends[from ^ 1].fd)) {
           std::this_thread::sleep_for(1ms);
         } else if (comes_back) {
           std::this_thread::sleep_for(pause_.load());
@@ -116,6 +120,7 @@ class NarrowPath {
   std::string address_;
   std::atomic<Duration> pause_ = Duration{};
   std::atomic<bool> frozen_ = false;  // Nothing that comes back is read.
+  std::atomic<bool> spares_votes_ = false;
   std::jthread thread_;
 };
 
@@ -389,6 +394,36 @@ TEST_F(PeerTransportTest, ALinkThroughASilentProxyEndsAndOneThatOnlyListensDoesN
 
   talker.Send(kSecond, "go on");
   EXPECT_OK(unanswered.get());
+}
+
+// Known issue: A proxy that silences only some connections of a link is noticed late
+TEST_F(PeerTransportTest, ALinkEndsIfOnlyItsCallsFallSilent) {
+  TestMember second(OptionsOf(kSecond), *runtime_);
+  NarrowPath path(members_[1].address);
+  members_[1].address = path.address();
+  TestMember first(OptionsOf(kFirst), *runtime_);
+  ASSERT_OK(first.transport().Call(kSecond, "open the lane", kPatience));
+  path.spare_votes();
+  path.set_frozen(true);
+  ASSERT_FALSE(first.transport().Call(kSecond, "", 12s).ok());
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(first.transport().Traffic()[1].link) << "it lasts",
+                          "it lasts");
+}
+
+TEST_F(PeerTransportTest, RepliesToASlowFollowerAreRefusedOnceTheyFillTheBacklog) {
+  ServerOptions options = OptionsOf(kSecond);
+  options.peers.backlog_bytes = 1 << 20;
+  TestMember second(options, *runtime_);
+  NarrowPath path(members_[1].address);
+  members_[1].address = path.address();
+  TestMember first(OptionsOf(kFirst), *runtime_);
+  ASSERT_OK(first.transport().Call(kSecond, "open the link", kPatience));
+  path.set_pause(100ms);
+  second.Send(kFirst, Noise() + Noise());
+  EXPECT_TRUE(HasCode(first.transport().Call(kSecond, "large", kPatience), Code::kOverloaded));
+  path.set_pause({});
+  first.Await(1);
+  EXPECT_OK(first.transport().Call(kSecond, "large", kPatience));
 }
 
 TEST_F(PeerTransportTest, AVoteOvertakesABlock) {
