@@ -243,6 +243,22 @@ def test_a_node_that_hides_a_periods_start_adds_no_line_to_it(make_cluster, clea
             assert ledger.by_python(client.entries("bob", from_time=start)) == expected
 
 
+def test_a_time_of_this_era_needs_no_proof_across_a_gap(make_cluster, cleanup):
+    def lack_the_proof(method, request):
+        if method == "GetConsistency" and request.older_version < 5 < request.version:
+            raise Refusal("pruned")
+
+    cluster = make_cluster("--rules", 1, validators=1, followers=1)
+    ledger = cleanup.enter_context(Ledger(cluster, "f0"))
+    ledger.pay(6)
+    end = ledger.times[2]
+    expected = ledger.within(0, end), WHOLE
+    with in_place_of_follower(cluster) as relay:
+        relay.rewrite = lack_the_proof
+        assert ledger.by_command(to_time=end) == expected
+        assert ledger.by_python(ledger.clients[0].entries("bob", to_time=end)) == expected
+
+
 def test_a_slow_node_gives_entries_before_it_has_dated_them_all(make_cluster, cleanup):
     cluster = make_cluster("--rules", 1, validators=1, followers=1)
     cleanup.enter_context(Ledger(cluster)).pay(60)

@@ -165,7 +165,7 @@ Result<v1::FindVersionReply> ProveVersionAt(const Target& target, std::uint64_t 
     if (header.version < newest) {
       ProvedLedger& node = provers.Of(client.current_node());
       TF_ASSIGN(const auto head, node.EntryAt(newest, TimeRequest(newest, /*prove=*/true).keys(0)));
-      if (const Status leads = node.CheckLeadsTo(header, head.header); !leads.ok()) {
+      if (Status leads = node.CheckLeadsTo(header, head.header); !leads.ok()) {
         if (leads.code() != Code::kPruned) return leads;
         TF_ASSIGN(const auto again,
                   Ask(target, &Ledger::GetBatch, TimeRequest(newest, /*prove=*/true)));
