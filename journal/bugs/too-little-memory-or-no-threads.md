@@ -12,4 +12,4 @@ members that run today under light load, so it was not done. No other fix was tr
 the process, and no caller catches a failed allocation. That is as safe as a kill, but the library promises to abort only on a
 bug. A fix must give every start of a thread an error path, and was not tried.
 
-**Tests.** `tests/e2e/test_too_little.py`. These cases are among the README's limits.
+**Tests.** `tests/e2e/test_too_little.py`. They are expected to fail.

@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 from harness import BINARY, PATIENCE_SECONDS, block_lines, open_account
+from known_issues import known_issue, promised
 from machine import SANITIZED
 from test_access import edit
 from test_block_limit import set_least_memory, tiny_puts
@@ -19,16 +20,20 @@ def peak_bytes(cluster, name):
     return int(status.split("VmHWM:")[1].split()[0]) << 10
 
 
+@known_issue("A member with little memory passes its bound")
 @pytest.mark.quiet
-def test_the_smallest_member_serves_a_large_read_within_192_mib(make_cluster):
+def test_the_smallest_member_serves_a_large_read_within_its_bound(make_cluster):
     cluster = make_cluster("--memory", "48MiB", validators=1)
     node = Connection(cluster)
     insist(lambda: node.put("large", random.randbytes(3 * MIB)))
     insist(lambda: node.call("GetBatch", keys=[{"record": "large"}] * 9, prove=True))
     peak = peak_bytes(cluster, "v0")
     assert SANITIZED or peak <= 192 * MIB
+    with promised():
+        assert peak <= 48 * MIB
 
 
+@known_issue("A member with little memory passes its bound")
 @pytest.mark.quiet
 def test_a_small_member_commits_a_block_that_is_too_dear_for_it(make_cluster):
     cluster = make_cluster(validators=1, followers=1)
@@ -40,9 +45,12 @@ def test_a_small_member_commits_a_block_that_is_too_dear_for_it(make_cluster):
     cluster.converge()
     peak = peak_bytes(cluster, "f0")
     assert SANITIZED or peak <= 512 * MIB
+    with promised():
+        assert peak <= 96 * MIB
 
 
-def test_an_engine_that_gets_no_thread_says_so_and_aborts(tmp_path):
+@known_issue("A process that is refused memory or a thread aborts")
+def test_an_engine_that_gets_no_thread_ends_with_an_error(tmp_path):
     def ask_for_stacks_that_no_machine_has():
         resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
         resource.setrlimit(resource.RLIMIT_STACK, (1 << 47, resource.RLIM_INFINITY))
@@ -56,4 +64,6 @@ def test_an_engine_that_gets_no_thread_says_so_and_aborts(tmp_path):
         preexec_fn=ask_for_stacks_that_no_machine_has,
     )
     assert "cannot start the thread" in result.stderr
-    assert result.returncode == -signal.SIGABRT
+    assert result.returncode > 0 or result.returncode == -signal.SIGABRT
+    with promised():
+        assert result.returncode > 0

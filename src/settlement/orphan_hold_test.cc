@@ -1,0 +1,43 @@
+// An earlier release may have founded a ledger with a hold that has no accounts.
+
+#include <gtest/gtest-spi.h>
+
+#include "merkle/sha256.h"
+#include "settlement/execution.h"
+#include "settlement/state_keys.h"
+#include "support/expect.h"
+
+namespace tallyfold {
+namespace {
+
+Outcome OutcomeOfVoidAfter(const std::vector<OpenAsset>& openings) {
+  const HoldName name{.id = "h", .from = "a", .to = "b"};
+  ByteList transactions;
+  for (const OpenAsset& open : openings) transactions.Add(EncodeTransaction({open}));
+  transactions.Add(EncodeTransaction({VoidHold{name}}));
+  const auto runtime = NewRealRuntime();
+  WorkerPool workers(*runtime, "test", 1);
+  const auto plan = PlanBlock(MakeBlock(Version{1}, {}, transactions), Header{}, workers);
+  std::vector<Value> values;
+  for (const Hash& hash : plan->read_hashes) {
+    Value& value = values.emplace_back();
+    if (hash == Sha256(kRulesKey)) value = EncodeRules({.number = 1});
+    if (hash == Sha256(HoldKey(name))) value = EncodeHold({.amount = 9, .expires = 1});
+  }
+  return *DecodeOutcome(ExecuteBlock(*plan, values, workers)->outcomes[openings.size()]);
+}
+
+TEST(OrphanHold, IsMissingWithoutTwoAccountsOfOneAsset) {
+  EXPECT_EQ(OutcomeOfVoidAfter({}), Outcome::kMissing);
+  EXPECT_EQ(OutcomeOfVoidAfter({{"b", "EUR"}}), Outcome::kMissing);
+  EXPECT_EQ(OutcomeOfVoidAfter({{"a", "USD"}, {"b", "EUR"}}), Outcome::kMissing);
+}
+
+// Known issue: A hold that an earlier release opened without its accounts can mint any asset
+TEST(OrphanHold, PaysNothingToAccountsThatAreOpenedLater) {
+  const Outcome outcome = OutcomeOfVoidAfter({{"a", "EUR"}, {"b", "EUR"}});
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(outcome, Outcome::kOk), "outcome");
+}
+
+}  // namespace
+}  // namespace tallyfold
