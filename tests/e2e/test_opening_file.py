@@ -80,6 +80,7 @@ def test_a_mistake_is_named_before_anything_is_built(make_cluster):
         (ALICE + b'{"account":"bob","balance":-1}\n', 'line 2: "balance" must be'),
         (ALICE + b'\n{"account":"bob","balance":1,"colour":2}\n', "line 3: an account has"),
         (b"", "it is empty"),
+        ("\r\n".encode("utf-8-sig"), "it is empty"),
         (b'{"loan":"a"}\n', "no kind of line"),
         (b'{"account":"","balance":1}\n', "line 1"),
         (ALICE + b'{"account":"bob","bal', "line 2: each line must be one whole"),

@@ -2,8 +2,9 @@
 
 import json
 
-from harness import INVALID, tallyfold
+from harness import INVALID, tallyfold, wait_for
 from test_opening_file import Ledger
+from test_sync import wipe
 
 
 def account(name, asset="EUR"):
@@ -34,3 +35,11 @@ def test_a_hold_needs_two_accounts_of_one_asset(make_cluster):
         assert cause in new.refusal(INVALID)
     new.open_with(file_of(sound))
     tallyfold("config", "check", new.config)
+
+
+def test_a_follower_takes_an_opening_state_as_it_was_founded(make_cluster):
+    new = Ledger(lambda **options: make_cluster("--rules", 1, followers=1, **options))
+    wipe(new.cluster, "f0")
+    new.open_with(file_of([hold("gone", "lost")]))
+    new.cluster.start("f0")
+    wait_for(lambda: new.cluster.log("f0").count("listens on") == 2, "the follower to start")

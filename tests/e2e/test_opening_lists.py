@@ -1,12 +1,16 @@
 """A genesis takes all of an export. A long list is built within the bound, or refused."""
 
 import json
+import os
+import signal
 
 import pytest
-from harness import EXISTS, INVALID, PRUNED, block_lines, json_lines, tallyfold, transfer
+from harness import EXISTS, INVALID, PRUNED, block_lines, json_lines, tallyfold, transfer, wait_for
+from known_issues import known_issue, promised
 from tallyfold import Client, Transfer
 from test_readers import SANITIZED, Connection
-from test_sync import wipe
+from test_sync import status_of, wipe
+from test_too_little import peak_bytes
 
 ACCOUNTS = 1_500_000
 
@@ -15,12 +19,12 @@ def name(index):
     return f"DE89-3704-0044-0532-{index:012}"
 
 
-def with_long_list(make_cluster, memory):
+def with_long_list(make_cluster, memory, header="[opening.accounts]"):
     cluster = make_cluster("--memory", memory, validators=1)
     cluster.down()
     wipe(cluster, "v0")
     with open(cluster.directory / "genesis.toml", "a") as genesis:
-        genesis.write("[opening.accounts]\n")
+        genesis.write(header + "\n")
         genesis.writelines(f'"{name(i)}" = {1_000_000 + i}\n' for i in range(ACCOUNTS))
     return cluster
 
@@ -39,6 +43,38 @@ def test_a_first_start_on_a_long_opening_list_stays_within_the_bound(make_cluste
 def test_a_list_that_cannot_fit_is_refused_with_the_memory_that_it_needs(make_cluster):
     config = with_long_list(make_cluster, "192MiB").directory / "v0/node.toml"
     assert "lists need 225MiB" in tallyfold("node", "--config", config, code=INVALID).stderr
+
+
+def test_a_header_may_be_spaced_and_quoted(make_cluster):
+    cluster = with_long_list(make_cluster, "192MiB", '  [ opening . "accounts" ]  # Of 2030.')
+    refused = tallyfold("node", "--config", cluster.directory / "v0/node.toml", code=INVALID)
+    assert "lists need 225MiB" in refused.stderr
+
+
+@pytest.mark.skipif(SANITIZED, reason="a sanitizer takes memory of its own")
+def test_a_reload_holds_no_long_list_again(make_cluster):
+    cluster = with_long_list(make_cluster, "256MiB")
+    cluster.start("stub0")
+    wait_for(lambda: status_of(cluster, "stub0"), "the stub to read its files")
+    before = peak_bytes(cluster, "stub0")
+    os.kill(cluster.pid("stub0"), signal.SIGHUP)
+    wait_for(lambda: "reloaded its files" in cluster.log("stub0"), "the reload")
+    assert peak_bytes(cluster, "stub0") < before + (20 << 20)
+
+
+@pytest.mark.skipif(SANITIZED, reason="a sanitizer takes memory of its own")
+@known_issue("A long opening list outside a table of its own passes the memory bound")
+def test_a_list_of_dotted_keys_stays_within_the_bound(make_cluster):
+    cluster = make_cluster("--memory", "192MiB", validators=1)
+    cluster.down()
+    genesis = cluster.directory / "genesis.toml"
+    listed = "".join(f"accounts.{name(i)} = 1\n" for i in range(700_000))
+    genesis.write_text(genesis.read_text().replace("[opening]\n", "[opening]\n" + listed))
+    cluster.start("stub0")
+    wait_for(lambda: cluster.log("stub0").count("listens on") == 2, "the stub to read its files")
+    peak = peak_bytes(cluster, "stub0")
+    with promised():
+        assert peak <= 192 << 20
 
 
 def with_opening(make_cluster, text):

@@ -95,11 +95,11 @@ std::vector<Member> PeersIn(Roll roll, const Member& own) {
   return peers;
 }
 
-Result<MemberSetup> LoadMemberFiles(const Path& config_path) {
+Result<MemberSetup> LoadMemberFiles(const Path& config_path, ListReading lists) {
   MemberSetup setup;
   TF_ASSIGN(setup.config, LoadNodeConfig(config_path));
   const NodeConfig& config = setup.config;
-  TF_ASSIGN(setup.network, LoadMemberNetwork(config));
+  TF_ASSIGN(setup.network, LoadMemberNetwork(config, lists));
   if (auto& file = setup.network.opening_file) file->SortIn(config.data_dir, config.memory_bytes);
   MemberTable table;
   table.Replace(setup.network.entries);
@@ -119,7 +119,7 @@ Result<MemberSetup> LoadMemberFiles(const Path& config_path) {
 }
 
 Result<MemberSetup> LoadMemberSetup(const Path& config_path) {
-  TF_ASSIGN(MemberSetup setup, LoadMemberFiles(config_path));
+  TF_ASSIGN(MemberSetup setup, LoadMemberFiles(config_path, ListReading::kWhole));
   if (setup.member().role != Role::kStub) TF_TRY(CheckStorage(setup.config, setup.network));
   return setup;
 }

@@ -29,7 +29,7 @@ std::vector<Member> PeersIn(Roll roll, const Member& own);
 
 Result<MemberSetup> LoadMemberSetup(const Path& config_path);
 // The same, without a look at the volumes, so that a dead one keeps no right from being withdrawn.
-Result<MemberSetup> LoadMemberFiles(const Path& config_path);
+Result<MemberSetup> LoadMemberFiles(const Path& config_path, ListReading lists);
 
 // Where the engine's stores are, and what it may use. The ledger's identity is left unset.
 // It fails unless the stores are where they should be.

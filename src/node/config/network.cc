@@ -185,10 +185,10 @@ Status Network::CheckOpeningState(OpeningFile::Holds holds) const {
   return opening_file ? opening_file->Check(holds) : long_lists.Check(opening);
 }
 
-Result<Network> LoadNetwork(const Path& genesis, const Path& followers) {
+Result<Network> LoadNetwork(const Path& genesis, const Path& followers, ListReading lists) {
   Network network;
   MemberReader reader(network.entries);
-  TF_ASSIGN(std::string text, ReadLocalFile(genesis));
+  TF_ASSIGN(std::string text, ReadGenesisText(genesis, lists));
   network.long_lists = LongLists(genesis, text);
   TF_ASSIGN(TomlTable genesis_file, TomlTable::Parse(text, genesis));
   genesis_file.Read("ledger", network.ledger_id);

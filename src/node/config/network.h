@@ -54,7 +54,8 @@ struct Network {
 };
 
 // An empty `followers` means that there are none. Any cards in kCardsFile beside the genesis count.
-Result<Network> LoadNetwork(const Path& genesis, const Path& followers);
+Result<Network> LoadNetwork(const Path& genesis, const Path& followers,
+                            ListReading lists = ListReading::kWhole);
 
 // Reads `rules`, which is otherwise `number`, and any [registrar].
 Rules ReadRules(TomlTable& file, std::uint64_t number = 0);

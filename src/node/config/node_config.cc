@@ -246,8 +246,8 @@ Path SavedCardsOf(const NodeConfig& config) {
   return SecondHaltDirectoryOf(config).replace_extension(".cards");
 }
 
-Result<Network> LoadMemberNetwork(const NodeConfig& config) {
-  TF_ASSIGN(Network network, LoadNetwork(config.genesis, config.followers));
+Result<Network> LoadMemberNetwork(const NodeConfig& config, ListReading lists) {
+  TF_ASSIGN(Network network, LoadNetwork(config.genesis, config.followers, lists));
   TF_ASSIGN(News saved, LoadNews(SavedCardsOf(config)));
   TF_ASSIGN(News own, LoadNews(OwnCardPath(config.tls_certificate)));
   const auto entry = std::ranges::find_if(

@@ -79,7 +79,8 @@ Path SavedCardsOf(const NodeConfig& config);
 
 // With the cards that the member has saved. Its own entry is as its own files have it, even if the
 // network knows better, since that is how its process is reached.
-Result<Network> LoadMemberNetwork(const NodeConfig& config);
+Result<Network> LoadMemberNetwork(const NodeConfig& config,
+                                  ListReading lists = ListReading::kWhole);
 
 Status CheckSegmentSize(std::uint64_t bytes);
 

@@ -164,11 +164,13 @@ Status OpeningFile::ReadInto(HashSorter& sorter, WorkerPool& workers) const {
   Slicer slicer(path_);
   Sha256Stream hash;
   std::uint64_t bytes = 0;
+  bool is_blank = true;
   for (bool ended = false; !ended;) {
     std::vector<Slicer::Slice> slices(workers.width());
     for (Slicer::Slice& slice : slices) {
       TF_ASSIGN(slice, slicer.Next());
       bytes += slice.text.size();
+      is_blank = is_blank && slice.text.find('{') == std::string::npos;
     }
     ended = slices.back().text.empty();
     // The size has set the length of the prefixes, and so the memory that each takes.
@@ -191,7 +193,7 @@ Status OpeningFile::ReadInto(HashSorter& sorter, WorkerPool& workers) const {
                  "short, edited or given other line endings",
                  ToHex(found), ToHex(hash_));
   }
-  if (bytes == 0) return Error(Code::kInvalid, "it is empty, as after an export that failed");
+  if (is_blank) return Error(Code::kInvalid, "it is empty, as after an export that failed");
   return {};
 }
 

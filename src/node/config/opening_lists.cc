@@ -1,9 +1,12 @@
 #include "node/config/opening_lists.h"
 
 #include <algorithm>
+#include <array>
+#include <fstream>
 #include <map>
 #include <mutex>
 #include <optional>
+#include <ranges>
 #include <utility>
 
 #include "base/check.h"
@@ -18,6 +21,7 @@ namespace {
 
 // A parsed document takes twenty times the memory of its text.
 constexpr std::size_t kSliceBytes = 256 << 10;
+constexpr std::size_t kMostFileBytes = 256 << 20;
 // What a packed entry may take beyond its line.
 constexpr std::uint64_t kHeldBytesPerLine = 10;
 // Long lines count as several entries, so that no prefix holds too much.
@@ -25,18 +29,45 @@ constexpr std::size_t kTextBytesPerEntry = 160;
 // What a node needs beside the lists to build version 0.
 constexpr std::uint64_t kBuildingBytes = 96 << 20;
 
+constexpr std::array<std::string_view, 3> kListHeaders = {"[opening.accounts]", "[opening.records]",
+                                                          "[opening.clients]"};
+
 // The end of the line that `position` is in, past its line feed.
 std::size_t EndOfLine(std::string_view text, std::size_t position) {
   return std::min(text.find('\n', position), text.size() - 1) + 1;
 }
 
-// The start of the first line from `position` on that opens a table.
+// The start of the first line from `position` on that opens a table, after any byte order mark.
 std::size_t NextHeader(std::string_view text, std::size_t position) {
   for (; position < text.size(); position = EndOfLine(text, position)) {
-    const std::size_t first = text.find_first_not_of(" \t", position);
+    const std::size_t first = text.find_first_not_of(" \t\xef\xbb\xbf", position);
     if (first != std::string_view::npos && text[first] == '[') break;
   }
   return position;
+}
+
+// The plain form of a list's header, however the line spaces and quotes it. Empty for other lines.
+std::string_view ListHeaderIn(std::string_view line) {
+  const std::size_t open = line.find('[');
+  std::string header;
+  for (const auto part : std::views::split(line.substr(open + 1, line.find(']') - open - 1), '.')) {
+    std::string_view key(part.begin(), part.end());
+    key = key.substr(0, key.find_last_not_of(" \t") + 1);
+    key.remove_prefix(std::min(key.find_first_not_of(" \t"), key.size()));
+    if (key.size() > 1 && key.front() == key.back() &&
+        (key.front() == '"' || key.front() == '\'')) {
+      key = key.substr(1, key.size() - 2);
+    }
+    header.append(header.empty() ? "[" : ".").append(key);
+  }
+  const auto found = std::ranges::find(kListHeaders, header + "]");
+  return found == kListHeaders.end() ? "" : *found;
+}
+
+// A string of several lines could be cut in two, or hold what looks like a header.
+bool MayHoldLongString(std::string_view text) {
+  return text.find(R"(""")") != std::string_view::npos ||
+         text.find("'''") != std::string_view::npos;
 }
 
 Status ReadSlice(const std::string& text, const Path& path, OpeningState& opening) {
@@ -75,6 +106,33 @@ void ReadOpeningLists(TomlTable& table, OpeningState& opening) {
   }
 }
 
+Result<std::string> ReadGenesisText(const Path& path, ListReading lists) {
+  const auto read_whole = [&] { return ReadLocalFile(path, Secrecy::kPublic, kMostFileBytes); };
+  std::error_code unknown;
+  if (lists == ListReading::kWhole || std::filesystem::file_size(path, unknown) > kMostFileBytes) {
+    return read_whole();
+  }
+  std::ifstream file(path, std::ios::binary);
+  std::string text;
+  std::optional<std::size_t> list_start;  // In the text, while it reads a list.
+  std::size_t list_bytes = 0;
+  for (std::string line; std::getline(file, line);) {
+    text.append(line).push_back('\n');
+    if (NextHeader(line, 0) < line.size()) {
+      list_start = ListHeaderIn(line).empty() ? std::nullopt : std::optional(text.size());
+      list_bytes = 0;
+    } else if (list_start) {
+      if (MayHoldLongString(line)) return read_whole();
+      list_bytes += line.size() + (file.eof() ? 0 : 1);
+      if (list_bytes <= kSliceBytes) continue;
+      const std::size_t lines =
+          std::ranges::count(std::string_view(text).substr(*list_start), '\n');
+      list_start = text.erase(*list_start).append(lines, '\n').size();
+    }
+  }
+  return file.eof() ? text : read_whole();
+}
+
 // Each slice's text is freed as it is packed.
 struct LongLists::Contents {
   std::vector<Slice> slices;
@@ -86,10 +144,8 @@ LongLists::LongLists(Path path, std::string& text) : path_(std::move(path)) {
   std::vector<Slice> slices;
   for (std::size_t at = NextHeader(text, 0); at < text.size();) {
     const std::size_t body = EndOfLine(text, at);
-    for (const std::string_view header :
-         {"[opening.accounts]", "[opening.records]", "[opening.clients]"}) {
-      if (std::string_view(text).substr(at).starts_with(header)) Take(header, body, text, slices);
-    }
+    const std::string_view header = ListHeaderIn(std::string_view(text).substr(at, body - at));
+    if (!header.empty()) Take(header, body, text, slices);
     at = NextHeader(text, body);
   }
   if (slices.empty()) return;
@@ -100,11 +156,7 @@ LongLists::LongLists(Path path, std::string& text) : path_(std::move(path)) {
 void LongLists::Take(std::string_view header, std::size_t begin, std::string& text,
                      std::vector<Slice>& slices) {
   const auto list = std::string_view(text).substr(begin, NextHeader(text, begin) - begin);
-  // A string of several lines could be cut in two.
-  if (list.size() <= kSliceBytes || list.find(R"(""")") != std::string_view::npos ||
-      list.find("'''") != std::string_view::npos) {
-    return;
-  }
+  if (list.size() <= kSliceBytes || MayHoldLongString(list)) return;
   const std::size_t before = std::ranges::count(std::string_view(text).substr(0, begin), '\n');
   std::size_t lines = 0;
   for (std::size_t at = 0; at < list.size(); at += slices.back().text.size()) {

@@ -5,6 +5,7 @@
 // is first read.
 
 #include <cstddef>
+#include <cstdint>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -17,6 +18,10 @@ namespace tallyfold {
 
 // Adds what the tables `accounts`, `records` and `clients` under `table` list.
 void ReadOpeningLists(TomlTable& table, OpeningState& opening);
+
+// A reader that needs no opening state may skip the long lists, and then never holds one.
+enum class ListReading : std::uint8_t { kWhole, kSkippingLong };
+Result<std::string> ReadGenesisText(const Path& path, ListReading lists);
 
 // Any thread may call it.
 class LongLists {

@@ -125,7 +125,7 @@ Status LiveMembers::Reload() {
 }
 
 Result<std::string> LiveMembers::TakeFiles() {
-  TF_ASSIGN(MemberSetup read, LoadMemberFiles(config_path_));
+  TF_ASSIGN(MemberSetup read, LoadMemberFiles(config_path_, ListReading::kSkippingLong));
   TF_TRY(CheckIsSameMember(setup_, read));
   // This is the last step that can fail.
   if (read.server.listen_address != files_.listen_address) {

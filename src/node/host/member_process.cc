@@ -22,6 +22,7 @@
 #include "node/host/fault_seams.h"
 #include "node/host/log_writer.h"
 #include "node/host/process.h"
+#include "replica/voting/pin.h"
 #include "replica/voting/pin_writer.h"
 #include "rpc/client/grpc_library.h"
 #include "rpc/services/node_status.h"
@@ -149,11 +150,6 @@ class MemberProcess {
   }
 
   Result<std::uint64_t> Reload() {
-    // The genesis file's long lists are read again, and a node that cannot make room reloads
-    // anyway.
-    if (const std::uint64_t held = setup_.network.long_lists.held_bytes(); held > 0 && replica_) {
-      static_cast<void>(replica_->MakeRoom(2 * held));
-    }
     TF_TRY(members_.Reload());
     gossip_.Wake();
     return setup_.network.cards->Find(setup_.member().key.value_or(PublicKey())).serial;
@@ -193,6 +189,15 @@ class MemberProcess {
     return faults_ ? static_cast<Transport&>(faults_->partition()) : server_.transport();
   }
 
+  // Only a founder can, and only until its pin shows a later version.
+  bool MayFoundLedger(const Genesis& genesis) const {
+    const std::optional<PublicKey>& key = setup_.member().key;
+    if (!key || std::ranges::count(genesis.validators, *key) == 0) return false;
+    const Result<replica::Pin> pin =
+        replica::ReadPin(*real_disk_, setup_.config.pin, genesis, *key);
+    return !pin.ok() || pin->version == Version{0};
+  }
+
   Status StartReplica(Genesis genesis) {
     LogHowReadsAreBatched(runtime_);
     const NodeConfig& config = setup_.config;
@@ -205,7 +210,8 @@ class MemberProcess {
                      (lists.least_memory_bytes() >> 20) + 1, config.name,
                      FormatSize(config.memory_bytes));
       }
-      TF_TRY(setup_.network.CheckOpeningState());
+      using enum OpeningFile::Holds;
+      TF_TRY(setup_.network.CheckOpeningState(MayFoundLedger(genesis) ? kChecked : kTakenAsListed));
     }
     ReplicaOptions options;
     options.genesis = std::move(genesis);
