@@ -44,7 +44,7 @@ class Go:
 
     def _call(self, do, **fields):
         self._calls += 1
-        self._answered.clear()
+        self._answered = threading.Event()
         self._tell(do, **fields)
         answer = self._process.stdout.readline()
         self._answered.set()
@@ -52,8 +52,9 @@ class Go:
 
     def expire(self):
         """It waits, or a copy for a second node could arrive once the nodes behave again."""
+        answered = self._answered  # The next call may begin before this wakes.
         self._tell("expire")
-        self._answered.wait(harness.PATIENCE_SECONDS)
+        answered.wait(harness.PATIENCE_SECONDS)
 
     def hurry(self, seconds):
         self._tell("hurry", count=int(1000 * seconds))

@@ -74,7 +74,7 @@ class Submission:
     refusal: errors.TallyfoldError | None = None
     # The ledger went back to before it, so it too is never sent again, and must be given up.
     gap: GapError | None = None
-    # It ended as early. It is in doubt, but holds up nothing, since the gap must be filled first.
+    # It is in doubt, but holds up nothing: its gap must be filled first, or its uses are pruned.
     is_set_aside: bool = False
     ending: Ran | DidNotRun | None = None
     # Another call was refused while it was open, and that caller may ask to settle too.
