@@ -6,9 +6,11 @@
 
 **Cause.** Paths are resolved as they are read, and `.pin` was added to the result.
 
-**Fix.** The pin, and so the saved cards and any halt record, are beside the link. Those that an earlier release left beside the target count until the member's next start, which moves them.
-Refusing such a key was the other choice, but it would have stopped those validators at the upgrade.
+**A failed attempt.** The first fix kept the pin beside the link, and moved it there at a start. A second independent model tester lost payments through that in two ways.
+The link's folder may be the one that deployments replace. And a start that was refused beside a running 0.4.0 had already moved the pin, whose stale copy then outranked the real one. `config check` also passed a move that the start refused.
 
-**Cost.** If the link's folder is read-only, the member must now be given `keys.pin`.
+**Fix.** Nothing shows which of the two folders lasts. So `config check`, a start and a newcomer's signature refuse a validator's linked key until `keys.pin` is set, and name the present pin. Nothing is moved.
 
-**Tests.** The first two of `tests/e2e/test_pin_places.py`.
+**Cost.** Such a validator needs that setting before it is upgraded. A key that is a plain file in a folder that gets replaced still cannot be noticed, and the manual says to set `keys.pin` for it.
+
+**Test.** `test_a_linked_key_needs_a_place_for_its_pin`.

@@ -5,55 +5,35 @@ import shutil
 import signal
 import subprocess
 
-from harness import BINARY, wait_for
+from harness import BINARY, INVALID, tallyfold, wait_for
 from revival import open_one, wait_for_reason
+from test_pins import set_pin
 
 
-def link_key(own, secrets, *others):
-    """Leaves a link to the key, which goes to a folder of secrets with those other files."""
+def test_a_linked_key_needs_a_place_for_its_pin(make_cluster, tmp_path):
+    cluster = make_cluster(validators=1)
+    own, secrets = cluster.directory / "v0", tmp_path / "secrets"
+    open_one(cluster, "early")
+    cluster.down()
+    shutil.copytree(own / "data", tmp_path / "image")
+    cluster.up()
+    open_one(cluster, "acknowledged")
+    cluster.down()
+    # This is where 0.4.0 kept the pin of such a key.
     secrets.mkdir()
-    for name in ("signing.key", *others):
+    for name in ("signing.key", "signing.key.pin"):
         shutil.move(own / name, secrets / name)
     (own / "signing.key").symlink_to(secrets / "signing.key")
 
+    for command in (("config", "check"), ("node",)):
+        refusal = tallyfold(*command, own / "node.toml", code=INVALID).stderr
+        assert "set keys.pin" in refusal and "secrets/signing.key.pin" in refusal
 
-def test_a_pin_outlasts_the_folder_that_its_key_links_to(make_cluster, tmp_path):
-    cluster = make_cluster(validators=1)
-    own, secrets = cluster.directory / "v0", tmp_path / "secrets"
-    cluster.down()
-    link_key(own, secrets)
-    cluster.up()
-    open_one(cluster, "early")
-    cluster.down()
-    shutil.copytree(own / "data", tmp_path / "image")
-    cluster.up()
-    open_one(cluster, "acknowledged")
-    cluster.down()
-    assert [file.name for file in secrets.iterdir()] == ["signing.key"]
-
+    set_pin(cluster, secrets / "signing.key.pin")
     shutil.rmtree(own / "data")
     shutil.move(tmp_path / "image", own / "data")
     cluster.start("v0")
     wait_for_reason(cluster, "v0", "blank disks")
-
-
-def test_a_pin_that_an_earlier_release_left_beside_the_target_counts(make_cluster, tmp_path):
-    cluster = make_cluster(validators=1)
-    own, secrets = cluster.directory / "v0", tmp_path / "secrets"
-    open_one(cluster, "early")
-    cluster.down()
-    shutil.copytree(own / "data", tmp_path / "image")
-    cluster.up()
-    open_one(cluster, "acknowledged")
-    cluster.down()
-    link_key(own, secrets, "signing.key.pin")
-    shutil.rmtree(own / "data")
-    shutil.move(tmp_path / "image", own / "data")
-
-    cluster.start("v0")
-    wait_for_reason(cluster, "v0", "blank disks")
-    assert [file.name for file in secrets.iterdir()] == ["signing.key"]
-    assert "pin shows that the ledger reached version 2" in cluster.manage("permit").stderr
 
 
 def test_a_folder_that_allows_writes_and_takes_none_is_refused(make_cluster):

@@ -10,7 +10,6 @@
 #include "base/check.h"
 #include "base/text.h"
 #include "node/config/card_files.h"
-#include "node/config/pin_place.h"
 #include "node/config/toml_file.h"
 #include "node/host/process.h"
 
@@ -294,7 +293,9 @@ Result<NodeConfig> LoadNodeConfig(const Path& path) {
   if (config.pin.empty() && !config.signing_key.empty()) {
     Path key_as_written;
     keys.ReadUnresolved("signing_key", key_as_written);
-    PlacePin(key_as_written, config);
+    std::error_code ignored;
+    config.pin_is_unsure = std::filesystem::is_symlink(key_as_written, ignored);
+    config.pin = config.signing_key.string() + ".pin";
   }
   // A file that is no pin would be taken for a damaged one, and replaced.
   if (!config.pin.empty() && config.pin.extension() != ".pin") {

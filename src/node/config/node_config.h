@@ -31,7 +31,7 @@ struct NodeConfig {
 
   Path signing_key;  // A follower need not have one.
   Path pin;  // Only a validator uses it. Loading puts it beside the signing key, if it is not set.
-  Path move_pin_to;  // Set while the pin is still where an earlier release put it.
+  bool pin_is_unsure = false;  // It is not set, and the key is a link.
   Path tls_key;
   Path tls_certificate;
 

@@ -112,6 +112,14 @@ Status CheckStorage(const NodeConfig& config, const Network& network) {
 }
 
 Status CheckPin(const NodeConfig& config, const Network& network) {
+  if (config.pin_is_unsure) {
+    return Error(
+        Code::kInvalid,
+        "the signing key is a link, so a deployment may replace its folder or its "
+        "target's: set keys.pin to {0} if that folder lasts, or else to a file in one that "
+        "does, and move any {0} and {1}.* there",
+        config.pin.string(), config.name);
+  }
   if (IsWithin(config.pin, config.data_dir)) {
     return Error(Code::kInvalid, "the pin {} must be outside data_dir, which may be put back",
                  config.pin.string());

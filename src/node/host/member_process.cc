@@ -15,7 +15,6 @@
 #include "engine/cold/cold_volume.h"
 #include "node/config/ledger_note.h"
 #include "node/config/member_setup.h"
-#include "node/config/pin_place.h"
 #include "node/config/storage_checks.h"
 #include "node/host/card_gossip.h"
 #include "node/host/control_group.h"
@@ -357,7 +356,6 @@ Status RunUntilSignalled(MemberProcess& process, const sigset_t& signals, Runtim
 Status RunMemberProcess(const MemberProcessOptions& options) {
   const sigset_t signals = BlockSignals();
   TF_ASSIGN(MemberSetup setup, LoadMemberSetup(options.config));
-  TF_TRY(MovePin(setup.config));
   if (options.memory_bytes != 0) setup.config.memory_bytes = options.memory_bytes;
   TF_TRY(CheckControlGroup(setup.config.memory_bytes));
   setup.server.memory_bytes = setup.config.memory_bytes;
