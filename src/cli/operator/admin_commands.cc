@@ -222,9 +222,11 @@ std::vector<std::string> Signers(const Network& network, const v1::Certificate& 
   CardBook& book = *network.cards;
   const Result<Header> header = FromMessage(certificate.header());
   const auto knows_epoch = [&] { return book.chain().NamedBy(*header) != nullptr; };
-  if (header.ok() && !knows_epoch()) SeekNews(book, knows_epoch);
+  const bool has_heard = header.ok() && !knows_epoch() && SeekNews(book, knows_epoch);
   const MemberChain chain = book.chain();
-  const ValidatorSet* const set = header.ok() ? chain.NamedBy(*header) : nullptr;
+  const ValidatorSet* set = header.ok() ? chain.NamedBy(*header) : nullptr;
+  // A network that has never changed has no other list to go by.
+  if (set == nullptr && has_heard && chain.epoch() == Epoch{0}) set = &chain.founders();
   std::vector<std::string> names;
   for (const v1::Certificate::Vote& vote : certificate.votes()) {
     const bool is_known = set != nullptr && vote.validator() < set->validators.size();
