@@ -24,7 +24,7 @@ def test_version_zero_is_proved_once_the_logs_have_gone(make_cluster, tmp_path):
 
     def horizon():
         status = json.loads(cluster.run("status", "--node", "f0", "--json").stdout)
-        return int(status["storage"]["log_horizon"])
+        return int(status.get("storage", {}).get("log_horizon", 0))
 
     wait_for(lambda: horizon() > 1, "the first logs to go")
     read = ("get", "--node", "f0", "--prove", "--version", 0, "account", "alice")

@@ -17,7 +17,7 @@ def seal_all(cluster, name):
     cluster.start(name)
 
     def horizon():
-        return int(status_of(cluster, name)["storage"]["log_horizon"])
+        return int(status_of(cluster, name).get("storage", {}).get("log_horizon", 0))
 
     wait_for(lambda: horizon() > newest - 80, "the first logs to go")
     cluster.stop(name)
