@@ -188,8 +188,10 @@ void Committer::Stage(std::vector<LedgerVersion> versions,
 }
 
 void Committer::RunRounds() {
-  std::unique_lock lock(mutex_);
-  for (bool stamped = stamper_.raised();; stamped = true) {
+  std::unique_lock marker_lock(marker_mutex_);
+  bool stamped = stamper_.raised();
+  marker_lock.unlock();
+  for (std::unique_lock lock(mutex_);; stamped = true) {
     staged_or_stopping_->Wait(lock, [this] { return stopping_ || staged_ > synced_; });
     if (stopping_ || !error_.ok()) return;
     const Version version = *staged_;
