@@ -159,6 +159,11 @@ func (s *Sender) finish(ctx context.Context, sub *submission) ([]*Receipt, error
 		err := ErrBlocked
 		if sub.isReplay {
 			s.hasReplayed = true
+			// Giving up a refused try would use the very numbers that this one will settle.
+			if o := s.open; o != nil && o.isReplay && errors.Is(o.refusal, ErrInvalid) &&
+				o.first() == sub.first() && o.end() <= sub.end() {
+				s.open = nil
+			}
 		}
 		// Its caller may have dropped the error of the one in the way, which keeps its ending.
 		if s.open != nil && s.open != sub {

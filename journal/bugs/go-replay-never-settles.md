@@ -6,6 +6,6 @@
 
 **Cause.** Only the first try's error, which the caller had dropped, could finish that one.
 
-**Fix.** A replay finishes the submission in its way, as in Python.
+**Fix.** A replay finishes the submission in its way, as in Python. At first that gave up a refused try of the same numbers, and so spoilt the new one, as a tester of the fix found. The new try now takes its place.
 
-**Test.** The scenario "a replay that is tried again settles".
+**Test.** The scenario "a replay that is tried again settles", and `test_a_refused_replay_runs_once_the_cause_is_gone`.

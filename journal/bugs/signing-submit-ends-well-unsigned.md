@@ -6,6 +6,6 @@
 
 **Cause.** The keys were checked once, for one name. A repeated line began a batch, so its cover failed as a duplicate, and took the new lines with it.
 
-**Fix.** The keys are checked for each prefix before its first line is sent. Repeated lines get a cover of their own. A line that the run's own cover leaves unsigned ends it with an error.
+**Fix.** The keys are checked for each prefix before its first line is sent. Repeated lines get a cover of their own. A line that the run's own cover leaves unsigned ends it with an error. A tester of the fix found that the file's own expired cover still exited 0, which is now `denied`.
 
 **Test.** `test_signing_submit.py`.

@@ -6,6 +6,7 @@ import pytest
 from client_drivers import Go, Python
 from harness import open_account
 from known_issues import known_issue, promised
+from test_members import members, submit
 from test_payments import prune_past
 
 
@@ -14,6 +15,18 @@ def test_a_cover_that_no_node_takes_ends_as_invalid(make_cluster, options, signe
     with closing(Go(make_cluster(*options, validators=1), [])) as go:
         ending = go.submit([open_account("carol", 0)], "A/pay", None, signers)
         assert (go.settle() if ending == "refused" else ending) == "invalid"
+
+
+@pytest.mark.parametrize("kind", [Go, Python])
+def test_a_refused_replay_runs_once_the_cause_is_gone(make_cluster, tmp_path, kind):
+    cluster, proposal = make_cluster(validators=1), tmp_path / "rules.toml"
+    batch = [{"group": {"reference": "", "steps": [open_account("carol", 0)]}}]
+    with closing(kind(cluster, [])) as client:
+        assert client.submit(batch, "payer", 1, "") == "refused"
+        members(cluster, "v0", "propose", "--rules", 1, proposal)
+        members(cluster, "v0", "sign", "--yes", proposal)
+        submit(cluster, "v0", proposal)
+        assert client.submit(batch, "payer", 1, "") == ["ok"]
 
 
 FIRST = [open_account("alice", 1)]

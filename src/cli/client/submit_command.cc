@@ -265,6 +265,10 @@ Exit SubmitNumbered(const SubmitArguments& arguments, BlockSpool& spool, const C
                     "numbers are still free, so a signed copy can yet run.",
                     tally.left_unsigned));
   }
+  if (status.ok() && tally.left_unsigned > 0 && !start.signers.empty()) {
+    return Error(Code::kDenied,
+                 "some lines are unsigned, and --sign replaces no cover that the file has");
+  }
   if (status.ok() && tally.printed == 0) PrintNote("The file holds no transactions.");
   if (tally.refused && status.code() != Code::kUnavailable) return AfterRefusal(status);
   if (status.code() == Code::kUnavailable) {
