@@ -1,13 +1,30 @@
 """A retention window is the way out of a full disk."""
 
 import shutil
+import time
 
 from harness import wait_for
 from known_issues import known_issue, promised
 from test_filling_in import puts
 from test_history import edit
-from test_sync import data_of
+from test_sync import data_of, floor_of, status_of
 from test_volumes import add_below, mount  # noqa: F401
+
+
+def serves_soon(cluster, name, version):
+    """Failed commits may keep even the floor from rising, which is the same broken promise."""
+    wait_for(lambda: floor_of(cluster, name) is not None, f"{name} to open its stores")
+    wait_for(
+        lambda: status_of(cluster, name).get("history", {}).get("custody") == "PRUNES",
+        f"{name} to show its window",
+    )
+    deadline = time.monotonic() + 30
+    while time.monotonic() < deadline:
+        node = cluster.nodes()[name]
+        if node["state"] == "serving" and node["version"] >= version:
+            return True
+        time.sleep(0.2)
+    return False
 
 
 def wait_until_serving(cluster, name, version):
@@ -43,7 +60,7 @@ def test_a_window_and_a_segment_size_that_are_set_later_free_a_full_disk(make_cl
 
 def test_they_free_a_disk_that_is_out_of_inodes_too(make_cluster):
     cluster, last = set_window_on_full_disk(make_cluster, lacks_inodes=True)
-    wait_until_serving(cluster, "f0", last)
+    assert serves_soon(cluster, "f0", last)
 
 
 def with_a_shard_on(volume, mount, make_cluster, size="1m"):  # noqa: F811
