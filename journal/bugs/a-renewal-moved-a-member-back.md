@@ -6,7 +6,7 @@
 
 **Cause.** It took the serial from the members' newest card, and the address from its own files.
 
-**Fix.** It takes the newest card's address too, unless `listen.grpc` shows that the member is at the other. Always taking it would have broken a member whose whole folder was put back.
+**Fix.** It takes the newest card's address too, if `listen.grpc` names that. The first fix took it unless `listen.grpc` named the other, and an independent model tester of the fix showed that this strands a member with a wildcard that has returned to its old host. A wildcard tells nothing, so there the bug is a known issue.
 
 **Test.** `test_a_renewal_of_files_from_before_a_move_keeps_the_new_address`.
 

@@ -9,6 +9,7 @@ import harness
 import pytest
 import tomllib
 from harness import wait_for
+from known_issues import known_issue, promised
 from test_access import edit
 from test_cards import await_card, files_problem, outsider
 
@@ -72,6 +73,34 @@ def test_a_renewal_of_files_from_before_a_move_keeps_the_new_address(bank, base_
     wait_for(lambda: accepts("127.0.0.1", base_port), "it to listen")
     assert outside.balance("alice", "--node", "f0", "--version", 1) == 1000
     assert not files_problem(bank, "f0")
+
+
+def renewed_card_behind_a_wildcard(bank, tmp_path, put_back):
+    """The member moves to 127.0.0.2, and renews with some files from before that."""
+    own, old = bank.directory / "f0", listen_address(bank, "f0")
+    port = old.split(":")[1]
+    edit(own / "node.toml", f'"{old}"', f'"0.0.0.0:{port}"')
+    saved = [shutil.copy(path, tmp_path) for path in own.glob(put_back) if path.is_file()]
+    bank.run("move", "--node", "f0", "--address", f"127.0.0.2:{port}")
+    bank.run("renew", "--node", "f0")
+    await_card(bank, "f0", "v0")
+    bank.stop("f0")
+    (own / "tls.crt.card").unlink()
+    for path in saved:
+        shutil.copy(path, own)
+    bank.run("renew", "--node", "f0")
+    return bytes.fromhex((own / "tls.crt.card").read_text().split(":")[-1])
+
+
+def test_a_renewal_on_the_old_host_brings_the_member_back_there(bank, tmp_path):
+    assert b"127.0.0.1:" in renewed_card_behind_a_wildcard(bank, tmp_path, "*")
+
+
+@known_issue("Behind a wildcard, renewing old files moves a member back")
+def test_a_renewal_on_the_new_host_keeps_the_member_there(bank, tmp_path):
+    card = renewed_card_behind_a_wildcard(bank, tmp_path, "tls.*")
+    with promised():
+        assert b"127.0.0.2:" in card
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root gives files away")

@@ -109,10 +109,12 @@ Result<Card> SignNextCard(const NodeConfig& config, const Member& own, const Car
     }
   }
   // Its own card may have been put back to before a move, in which case listen.grpc tells.
-  const bool is_at_newest =
-      newest.serial > 0 &&
-      config.grpc_address ==
-          ListenAddressAfter(config.grpc_address, own.endpoint.address, newest.address);
+  const auto names = [&](const std::string& one, const std::string& other) {
+    return ListenAddressAfter(config.grpc_address, one, other) != config.grpc_address;
+  };
+  const bool is_at_newest = newest.serial > 0 && !own.endpoint.address.empty() &&
+                            names(newest.address, own.endpoint.address) &&
+                            !names(own.endpoint.address, newest.address);
   return SignOwnCard(
       {own.endpoint.cards->ledger(), key, newest.serial, change.joins ? config.name : newest.name},
       change.address.value_or(is_at_newest ? newest.address : own.endpoint.address), identity);

@@ -25,10 +25,12 @@ Status Reload(const CardArguments& arguments) {
   return {};
 }
 
-Status Publish(const CardArguments& arguments, const CardChange& change, std::string_view what) {
+Status Publish(const CardArguments& arguments, const CardChange& change) {
   TF_ASSIGN(const bool taken, ChangeCard(arguments.target, change));
+  TF_ASSIGN(const Target target, ResolveMember(arguments.target));
   PrintLine(fmt::format(
-      "Signed a card for {}. {}", what,
+      "Signed a card for {}{}. {}", change.identity ? "a new certificate at " : "",
+      target.client.nodes[0].address,
       taken ? "The member has taken it, and is telling the others."
             : "The member was not reached, and takes it when it starts or gets SIGHUP."));
   return {};
@@ -40,12 +42,11 @@ Status Renew(const CardArguments& arguments) {
   TF_ASSIGN(const TlsIdentity identity,
             from.empty() ? GenerateTlsIdentity(target.client.nodes[0].name)
                          : LoadTlsIdentity(from / kTlsCertificateFile, from / kTlsKeyFile));
-  return Publish(arguments, {.identity = identity},
-                 "a new certificate at " + target.client.nodes[0].address);
+  return Publish(arguments, {.identity = identity});
 }
 
 Status Move(const CardArguments& arguments) {
-  return Publish(arguments, {.address = arguments.address}, arguments.address);
+  return Publish(arguments, {.address = arguments.address});
 }
 
 }  // namespace
