@@ -8,6 +8,8 @@
 
 **Fix.** Each later backup of another era is compared too, and reading back checks the seams.
 
+An independent model tester of the fix took the manifest away instead, which leaves nothing to compare. That is a known issue.
+
 **Test.** `test_a_damaged_backup_of_given_up_versions_still_refuses_the_new`.
 
 **Cost.** None.

@@ -8,6 +8,8 @@
 
 **Fix.** It plans one backup for each span that is offered. The blocks end where the span does, which the manifest could already say of a backup that was cut short. A first backup whose `--since` the source lacks names the next version that it holds.
 
+An independent model tester of the fix lost a file in the middle of history, and backups and the filler still stopped: the proofs of the span below need accumulator nodes from that file. Both now go on to the later spans (`Spans.OneThatCannotBeProvedHoldsUpNoLaterOne`). That the versions just below the file cannot be proved is a known issue.
+
 **Test.** `Spans.ABackupSavesEachAndNamesTheGaps` and `Spans.ALostFileCostsAPeerAndABackupOnlyItsOwnVersions`.
 
 **Cost.** A snapshot for each span.

@@ -8,6 +8,8 @@
 
 **Fix.** A folder gets its name only once it has its plan, and loses it before that is removed. An empty one above the last finished backup is damage, like a lost manifest.
 
+The first fix still passed over a folder that held only another program's temporary file, as an independent model tester of the fix showed.
+
 **Test.** `MixedBackups.AnEmptyFolderIsDamageUntilABackupFollowsIt`.
 
 **Cost.** One more rename. A folder that an earlier release left empty counts as damage until the next backup.

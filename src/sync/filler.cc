@@ -208,17 +208,24 @@ Status FillGap(SyncSession& session, Engine& engine, Intake& intake, const Gap& 
   const auto survey = pool.AskForOffers([](const Offer&) { return Status(); }, covers_all);
   if (pool.cancelled()) return survey.error;
 
+  Status obstacle;
   for (const Piece& piece : PiecesOf(whole, survey.offers, held)) {
     const std::optional<Gap> left = NextGap(engine, Previous(gap.before));
-    if (!left || left->before != gap.before) return {};
+    if (!left || left->before != gap.before) return obstacle;
     const bool is_heard =
         piece.span.first == options.from || survey.silent <= survey.offers.size() / 2;
     const bool may_start = is_heard && piece.span.first >= options.from;
     if (left->after >= piece.span.last || (left->after < piece.span.first && !may_start)) continue;
     Status status = FillPiece(session, engine, intake, *left, piece, options);
-    if (status.ok() && piece.span.last == gap.before) return {};
-    if (status.code() != Code::kPruned) TF_TRY(status);
+    if (status.ok() && piece.span.last == gap.before) return obstacle;
+    // The proofs of a lower piece may need the very file whose loss ends it.
+    if (status.code() == Code::kUnavailable && piece.span.last < gap.before) {
+      obstacle = std::move(status);
+    } else if (status.code() != Code::kPruned) {
+      TF_TRY(status);
+    }
   }
+  TF_TRY(obstacle);
   if (survey.silent == 0) return {};
   return Error(Code::kUnavailable,
                "it keeps what it has fetched, and waits for a silent source: {}",

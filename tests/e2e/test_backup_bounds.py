@@ -127,6 +127,7 @@ def test_a_large_file_is_checked_for_damage_in_any_memory(dear, tmp_path):
     dear.submit([[open_account("alice", 1)]])
     assert peak_mib_of(*create, "--memory", "64MiB", code=INVALID) <= 64
     assert peak_mib_of(*create, "--memory", "256MiB") <= 256
+    dear.submit([[open_account("bob", 1)]])
     assert peak_mib_of(*create, "--memory", "64MiB", "--quick") <= 64
 
     (records,) = snapshot.glob("*/records")

@@ -1,6 +1,10 @@
 """A backup directory must refuse the history that followed going back."""
 
+import shutil
+
+import pytest
 from harness import MISMATCH, open_account, tallyfold
+from known_issues import known_issue, promised
 
 
 def pay(cluster, name, count):
@@ -26,3 +30,28 @@ def test_a_damaged_backup_of_given_up_versions_still_refuses_the_new(make_cluste
         (tmp_path / "off-site").rename(damaged)
     if created.returncode != MISMATCH:
         tallyfold("restore", "--from", backups, "--data", tmp_path / "drill", "--version", 25)
+
+
+@known_issue("A backup joins a given-up history whose manifest is away")
+@pytest.mark.parametrize("lost", ["manifest", "*"])
+def test_a_given_up_backup_with_no_manifest_spoils_no_later_one(make_cluster, tmp_path, lost):
+    cluster, backups = make_cluster(validators=1), tmp_path / "backups"
+    for name in ("kept", "lost"):
+        pay(cluster, name, 10)
+        cluster.run("backup", "create", "--to", backups)
+    [folder] = backups.glob("backup-*20")
+    shutil.copytree(folder, tmp_path / "off-site")
+    for file in list(folder.glob(lost)):
+        file.unlink()
+    cluster.down()
+    back = ("--version", 10, "--go-back", "--yes", "--last-copy")
+    cluster.run("restore", "--from", backups, "--node", "v0", *back)
+    cluster.manage("permit")
+    cluster.up()
+    pay(cluster, "new", 15)
+
+    created = cluster.run("backup", "create", "--to", backups, code=None)
+    shutil.copytree(tmp_path / "off-site", folder, dirs_exist_ok=True)
+    with promised():
+        if created.returncode != MISMATCH:
+            tallyfold("restore", "--from", backups, "--data", tmp_path / "drill")

@@ -92,7 +92,8 @@ TEST(MixedBackups, AnEmptyFolderIsDamageUntilABackupFollowsIt) {
     ledger.Grow(2);
     ASSERT_OK(CreateDirectories(node.disk(), FolderOf(4)));
     EXPECT_TRUE(HasCode(VerifyBackups(ContextOf(node)), Code::kCorrupt));
-    EXPECT_TRUE(HasCode(Restore(node), Code::kCorrupt));
+    ASSERT_OK(WriteRawFile(node.disk(), FolderOf(4) + "/.manifest.part", "half"));
+    ASSERT_TRUE(HasCode(Restore(node), Code::kCorrupt));
     EXPECT_EQ(RestoreBackup(ContextOf(node), RestoreOptionsOf(node, Version{2}))->reached,
               Version{4});
     ASSERT_OK(Create(node, ledger));
@@ -124,6 +125,20 @@ TEST(MixedBackups, ABadFileCostsAnUnfinishedOneNoOtherBlocks) {
     ASSERT_OK(node.disk().FlipStoredBit(std::prev(contents.end(), 2)->first));
     ASSERT_OK(Create(node, ledger));
     EXPECT_TRUE(Restores(node, ledger.model(), Version{5}));
+  });
+}
+
+TEST(MixedBackups, NorDoesItsSnapshotHideTheBlocksThatItLacks) {
+  Simulate(1, [](Runtime& runtime) {
+    ServingLedger ledger(runtime, {.accounts = 40, .versions = 2});
+    TestNode node(runtime, 1);
+    ASSERT_OK(Create(node, ledger));
+    ledger.Grow(6);
+    ASSERT_OK(Create(node, ledger, {.full = true}));
+    ASSERT_OK(node.disk().Rename(FolderOf(8) + "/manifest", FolderOf(8) + "/plan"));
+    ASSERT_OK(node.disk().FlipStoredBit("/history-"));
+    ASSERT_OK(Create(node, ledger, {.full = true}));
+    EXPECT_OK(VerifyBackups(ContextOf(node)));
   });
 }
 

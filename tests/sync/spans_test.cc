@@ -3,6 +3,7 @@
 #include "sync/spans.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "base/check.h"
 #include "disk/files.h"
@@ -64,14 +65,19 @@ void ExpectToRestore(TestNode& node, const Model& model, const Spans& spans) {
   }
 }
 
-// The ledger has 300 versions, and has lost the records of 1 to 100.
-void LoseFirstRecords(ServingLedger& ledger) {
+// The ledger has 300 versions, and has lost the records after the first `kept`, up to 100.
+void LoseRecords(ServingLedger& ledger, std::size_t kept = 0) {
   TestNode& node = ledger.node();
-  ledger.Grow(100);
+  const std::string folder = JoinPath(node.options().directory, "transactions");
+  ledger.Grow(kept);
   ASSERT_OK(node.engine().Compact());
-  std::vector<std::string> files =
-      *ListFiles(node.disk(), JoinPath(node.options().directory, "transactions"));
-  std::erase_if(files, [](const std::string& path) { return !path.ends_with(".sealed"); });
+  const std::vector<std::string> before = *ListFiles(node.disk(), folder);
+  ledger.Grow(100 - kept);
+  ASSERT_OK(node.engine().Compact());
+  std::vector<std::string> files = *ListFiles(node.disk(), folder);
+  std::erase_if(files, [&](const std::string& path) {
+    return !path.ends_with(".sealed") || std::ranges::count(before, path) > 0;
+  });
   ASSERT_EQ(files.size(), 1);
   for (int i = 0; i < 200; ++i) ledger.Commit({});
   ASSERT_OK(node.engine().Compact());
@@ -162,7 +168,7 @@ TEST(Spans, ALostFileCostsAPeerAndABackupOnlyItsOwnVersions) {
     ServingLedger ledger(runtime, {.accounts = 20, .versions = 0});
     TestNode earlier(runtime, 3);
     ASSERT_OK(Create(earlier, ledger));
-    ASSERT_NO_FATAL_FAILURE(LoseFirstRecords(ledger));
+    ASSERT_NO_FATAL_FAILURE(LoseRecords(ledger));
     EXPECT_THAT(CreateBackup(ContextOf(earlier), Serve({&ledger.node()}), {}).status().message(),
                 HasSubstr("--since 1"));
     ExpectToRestore(earlier, ledger.model(), {Span(101, 300)});
@@ -180,6 +186,28 @@ TEST(Spans, ALostFileCostsAPeerAndABackupOnlyItsOwnVersions) {
     ASSERT_OK(CreateBackup(ContextOf(keeper), Serve({&ledger.node()}), {.since = Version{101}}));
     ExpectToRestore(keeper, ledger.model(), {Span(101, 300)});
   });
+}
+
+// Known issue: The versions just below a lost file cannot be proved
+TEST(Spans, OneThatCannotBeProvedHoldsUpNoLaterOne) {
+  bool saved_all = false;
+  Simulate(1, [&](Runtime& runtime) {
+    ServingLedger ledger(runtime, {.accounts = 20, .versions = 0});
+    TestNode keeper(runtime, 2);
+    ASSERT_OK(Create(keeper, ledger));
+    ASSERT_NO_FATAL_FAILURE(LoseRecords(ledger, 90));
+    EXPECT_THAT(CreateBackup(ContextOf(keeper), Serve({&ledger.node()}), {}).status().message(),
+                HasSubstr("--since"));
+    ExpectToRestore(keeper, ledger.model(), {Span(101, 300)});
+    saved_all = RestoresBelowAGap(keeper, ledger.model(), Version{90});
+
+    TestNode node(runtime, 1);
+    ASSERT_OK(node.Open());
+    ASSERT_OK(SyncUpTo(node, Serve({&ledger.node()}), ledger.newest()));
+    std::ignore = FillFrom(node, {&ledger.node()});
+    EXPECT_EQ(node.engine().floor(), Version{101});
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(saved_all) << "not saved", "not saved");
 }
 
 TEST(Spans, AnEngineWithAWindowCopiesThatWindow) {

@@ -197,6 +197,12 @@ class Writer {
     if (ReadFolder(disk_, copied) && copied.manifest) {
       TF_TRY(FindUsable(copied));
       const Version after = copied.manifest->after;
+      if (copied.snapshot_usable &&
+          copied.manifest->snapshot->header.version > copied.history_end) {
+        // With a snapshot above them, the missing blocks would never be fetched again.
+        TF_ASSIGN(const VersionSpan span, origin_.BestSpan(copied.version, std::nullopt));
+        copied.snapshot_usable = span.first > copied.version;
+      }
       const bool leads_on = copied.history_end > after && FindRoute(folders_, after).ok();
       if (copied.snapshot_usable || leads_on) {
         TF_TRY(CutShort(disk_, copied));
@@ -281,7 +287,8 @@ class Writer {
 
   // Adds a backup. Succeeds also if that fails and another plan may do better, and notes why.
   Status Attempt(const std::optional<Base>& base, int& attempts, Status& failure) {
-    if (base && base->version == std::exchange(planned_cut_, std::nullopt)) attempts = 0;
+    const CommitPoint cut = std::exchange(planned_cut_, std::nullopt);
+    if (base && base->version == cut) attempts = 0;
     if (attempts == kMostAttempts) {
       return failure.ok() ? Error(Code::kIo, "{} does not keep what is written to it", directory_)
                           : failure;
@@ -295,6 +302,7 @@ class Writer {
         attempts == 0 || IsWorthAnotherPlan(failure) ? origin_.AsTheRestSeeIt(failure) : failure;
     if (!IsWorthAnotherPlan(cause)) return failure;
     origin_.NotePlanFailed();
+    if (planned_cut_ && cause.code() == Code::kCorrupt) origin_.PassOver(*planned_cut_);
     return !folders_.empty() && !folders_.back().finished ? GiveUpLast() : Status();
   }
 

@@ -284,8 +284,7 @@ Result<std::vector<Folder>> ReadFolders(Disk& disk, const std::string& directory
                   .path = JoinPath(directory, name)};
     if (folder.name() != name) continue;
     if (!ReadFolder(disk, folder)) {
-      TF_ASSIGN(const std::vector<std::string> others, disk.List(folder.path));
-      if (others.empty()) emptied.push_back(std::move(folder));
+      emptied.push_back(std::move(folder));
       continue;
     }
     if (folder.manifest) {

@@ -104,7 +104,8 @@ Status Missing(std::string_view path);
 bool ReadFolder(Disk& disk, Folder& folder);
 
 // Every backup in the directory, oldest first. It fails, naming the backup, if they are not all of
-// one ledger. An empty folder counts, as a damaged backup, only if no finished one follows it.
+// one ledger. A folder with none of its files counts, as a damaged backup, only if no finished one
+// follows it.
 Result<std::vector<Folder>> ReadFolders(Disk& disk, const std::string& directory);
 
 // The size of the files that can be opened.

@@ -57,7 +57,7 @@ Result<VersionSpan> Origin::BestSpan(Version wanted, std::optional<Version> need
       if (!CanServe(offer)) continue;
       for (const VersionSpan& span : offer.spans()) {
         const bool reaches = span.last >= std::min(needed.value_or(wanted), version());
-        if (reaches && (!best || rank(span) < rank(*best))) best = span;
+        if (reaches && span.last > passed_over_ && (!best || rank(span) < rank(*best))) best = span;
       }
     }
     return best;

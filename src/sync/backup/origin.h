@@ -23,6 +23,8 @@ class Origin {
   // Whether a source that was waited for in vain may hold what the others have pruned.
   bool holder_away() const { return holder_away_; }
   void NotePlanFailed() { a_plan_failed_ = true; }
+  // The proofs of the spans up to there need a file that the source has lost.
+  void PassOver(Version last) { passed_over_ = last; }
 
   // Comes first, and settles the version that is being saved.
   Status ChooseNewest(Version least);
@@ -64,6 +66,7 @@ class Origin {
   const std::string& directory_;
   BackupSession session_;
   Committed newest_;
+  CommitPoint passed_over_;
   bool holder_away_ = false;
   bool a_plan_failed_ = false;
 };
