@@ -8,7 +8,6 @@ import socket
 import harness
 import pytest
 import tomllib
-from harness import wait_for
 from known_issues import known_issue, promised
 from test_access import edit
 from test_cards import await_card, files_problem, outsider
@@ -70,7 +69,7 @@ def test_a_renewal_of_files_from_before_a_move_keeps_the_new_address(bank, base_
     bank.run("renew", "--node", "f0")
     bank.start("f0")
     await_card(bank, "f0", "v0")
-    wait_for(lambda: accepts("127.0.0.1", base_port), "it to listen")
+    bank.converge()
     assert outside.balance("alice", "--node", "f0", "--version", 1) == 1000
     assert not files_problem(bank, "f0")
 
