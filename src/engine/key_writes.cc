@@ -43,7 +43,7 @@ class Walk {
        const Snapshot::WritesQuery& query)
       : view_(view), newest_(newest), key_(key), query_(query), nodes_(view, newest) {}
 
-  Result<Snapshot::WritesPage> Run() {
+  Result<Snapshot::WritesPage> Run() && {
     if (query_.before && query_.before->version < unread_end_) {
       const auto [version, index] = *query_.before;
       unread_end_ = index == 0 ? version : Next(version);
@@ -67,9 +67,6 @@ class Walk {
     TF_TRY(Prove());
     return std::move(page_);
   }
-
-  Version floor() const { return floor_; }
-  std::size_t count() const { return count_; }
 
  private:
   // Whether the query began within the history that has now run out.
@@ -376,20 +373,10 @@ class Walk {
 
 }  // namespace
 
-// If retention overtakes a walk, the next one ends at the new floor. Any after that is shorter
-// too, so that a page is not overtaken for ever.
-Result<Snapshot::WritesPage> ReadKeyWrites(const std::function<Result<Gate::Pass>()>& enter,
-                                           const Header& newest, std::string_view key,
+Result<Snapshot::WritesPage> ReadKeyWrites(const View& view, const Header& newest,
+                                           std::string_view key,
                                            const Snapshot::WritesQuery& query) {
-  Snapshot::WritesQuery attempt = query;
-  for (CommitPoint last_floor;;) {
-    TF_ASSIGN(const Gate::Pass pass, enter());
-    Walk walk(*pass, newest, key, attempt);
-    Result<Snapshot::WritesPage> page = walk.Run();
-    if (page.status().code() != Code::kPruned || last_floor == walk.floor()) return page;
-    if (last_floor) attempt.limit = std::max<std::size_t>(walk.count() / 2, 1);
-    last_floor = walk.floor();
-  }
+  return Walk(view, newest, key, query).Run();
 }
 
 }  // namespace tallyfold

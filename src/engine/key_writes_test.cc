@@ -88,29 +88,27 @@ TEST_F(KeyWrites, OfABusyKeyAreReadFromSealedFilesInShortLots) {
   EXPECT_EQ(all->versions.size(), kVersions);
 }
 
-TEST_F(KeyWrites, EndAtAFloorThatRisesWhileTheyAreRead) {
+TEST_F(KeyWrites, StayWholeThoughTheFloorRisesWhileTheyAreRead) {
   ledger.options.retained_versions = 100;
   ledger.Reopen();
-  const auto commit = [&](int versions) {
-    for (int count = 0; count < versions; ++count) {
-      TestBlock block;
-      block.AddTransaction({{"busy", std::to_string(Number(ledger.model.tip()))}});
-      ledger.model.Apply(block);
-    }
-    ledger.CatchUp(*ledger.engine, ledger.model.tip());
-  };
-  commit(80);
+  Result<std::unique_ptr<Pin>> lease = (*ledger.engine->ReadAt(Version{0}))->Lease();
+  ASSERT_OK(lease);
+  while (ledger.model.tip() < Version{190}) {
+    TestBlock block;
+    block.AddTransaction({{"busy", std::to_string(Number(ledger.model.tip()))}});
+    ledger.model.Apply(block);
+  }
+  ledger.CatchUp(*ledger.engine, ledger.model.tip());
   const std::shared_ptr<const Snapshot> newest = *ledger.engine->ReadAt(Version{100});
   const auto overtake = [&] {
-    if (ledger.model.tip() > Version{100}) return false;
-    commit(70);
-    EXPECT_TRUE(ledger.Eventually([&] { return ledger.engine->floor() > Version{21}; }));
+    if (std::exchange(*lease, nullptr) == nullptr) return false;
+    EXPECT_TRUE(ledger.Eventually([&] { return ledger.engine->floor() == Version{91}; }));
     return false;
   };
   const Result<Snapshot::WritesPage> page = newest->Writes("busy", {.should_end = overtake});
   ASSERT_OK(page);
-  ASSERT_FALSE(page->versions.empty());
-  EXPECT_EQ(page->versions.size(), 101 - Number(page->versions.back().header.version));
+  EXPECT_EQ(page->first, Version{0});
+  EXPECT_EQ(page->versions.size(), 80U);
 }
 
 }  // namespace

@@ -113,7 +113,8 @@ class GatedSnapshot final : public Snapshot {
   }
 
   Result<WritesPage> Writes(std::string_view key, const WritesQuery& query) const override {
-    return ReadKeyWrites([this] { return Enter(); }, header(), key, query);
+    TF_ASSIGN(const Gate::Pass pass, Enter());
+    return ReadKeyWrites(*pass, header(), key, query);
   }
 
   Result<ReadingBytes> BytesToRead() const override {
