@@ -8,6 +8,8 @@
 
 **Fix.** Each distinct prefix costs 1,024 bytes more, and the state points into the reads. A charge for every mention would have refused 100,000 transfers between a few banks.
 
-**Test.** `BlockLimit.EachOwnerCountsOnceAtItsLargest`.
+**Failed attempt.** `restore` at first judged old blocks by the new cost, so a backup of 0.4.0 needed more memory than its nodes had, as an independent model tester showed. It now leaves that charge out.
+
+**Tests.** `BlockLimit.EachOwnerCountsOnceAtItsLargest` and `BlockLimit.ABlockThatWasOrderedBeforeOwnersCountedStillRuns`.
 
 **Cost.** A block holds about half as many tiny writes under distinct prefixes. `submit` adds up its lines' own costs, so it splits a little sooner.

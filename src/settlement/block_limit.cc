@@ -65,6 +65,7 @@ BlockCost AddedCost(std::string_view transaction, std::set<std::string_view>& as
       cost.memory_bytes += kCostPerKey + prefix.size();
       if (asked.contains(prefix)) return;
       cost.memory_bytes += kCostPerOwner;
+      cost.owner_bytes += kCostPerOwner;
       if (asked.size() < kMostRememberedOwners) asked.insert(prefix);
     });
   });
@@ -80,6 +81,7 @@ BlockCost AddedCost(std::string_view transaction, std::set<std::string_view>& as
 BlockCost& BlockCost::operator+=(const BlockCost& other) {
   keys += other.keys;
   memory_bytes += other.memory_bytes;
+  owner_bytes += other.owner_bytes;
   return *this;
 }
 
@@ -103,6 +105,10 @@ std::uint64_t BlockLimit::cost_bytes() const {
 std::uint64_t BlockLimit::most_keys() const { return cost_bytes() / kCostPerKey; }
 
 std::uint64_t BlockLimit::most_bytes() const { return cost_bytes() / kCostPerValueByte; }
+
+bool BlockLimit::TakesOrdered(const BlockCost& cost) const {
+  return std::min(cost.memory_bytes - cost.owner_bytes, kHighestCostBytes) <= cost_bytes();
+}
 
 Status BlockLimit::Check(const BlockCost& cost) const {
   if (cost.memory_bytes <= cost_bytes()) return {};

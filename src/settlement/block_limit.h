@@ -22,6 +22,8 @@ inline constexpr std::uint64_t kCostPerValueByte = 6;
 struct BlockCost {
   std::uint64_t keys = 0;  // Each mention of a key of the state.
   std::uint64_t memory_bytes = 0;
+  // The part of that for owners' values. Release 0.4.0 ordered blocks without counting it.
+  std::uint64_t owner_bytes = 0;
 
   BlockCost& operator+=(const BlockCost& other);
 };
@@ -52,6 +54,8 @@ class BlockLimit {
 
   // kInvalid, with the memory that such a block needs.
   Status Check(const BlockCost& cost) const;
+  // Whether a block that is in a ledger may be run in this memory. The highest limit takes any.
+  bool TakesOrdered(const BlockCost& cost) const;
 
  private:
   std::uint64_t least_memory_bytes_ = kUsualMemoryBytes;

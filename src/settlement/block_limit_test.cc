@@ -41,6 +41,18 @@ TEST(BlockLimit, EachOwnerCountsOnceAtItsLargest) {
   EXPECT_TRUE(BlockLimit().Check(Repeated(kMaxBlockTransactions, payment)).ok());
 }
 
+TEST(BlockLimit, ABlockThatWasOrderedBeforeOwnersCountedStillRuns) {
+  ByteList block;
+  for (int i = 0; i < 20'000; ++i) {
+    const std::string key = std::to_string(i) + "/";
+    block.Add(EncodeTransaction({WriteRecords{.deletes = {key}}}));
+  }
+  const BlockCost cost = CostOf(block);
+  EXPECT_FALSE(BlockLimit(48 << 20).Check(cost).ok());
+  EXPECT_TRUE(BlockLimit(48 << 20).TakesOrdered(cost));
+  EXPECT_FALSE(BlockLimit(32 << 20).TakesOrdered(cost));
+}
+
 TEST(BlockLimit, ARefusalNamesEnoughMemory) {
   const BlockCost deletes =
       Repeated(1000, {WriteRecords{.deletes = std::vector<std::string_view>(1000, "k")}});

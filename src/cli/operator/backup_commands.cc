@@ -68,10 +68,8 @@ struct Arguments {
 // A restore that stops here goes on when it is run again with more memory.
 Result<std::vector<Header>> ExecuteWithin(const BlockLimit& limit, Engine& engine,
                                           std::span<const BlockPointer> blocks) {
-  // Whatever is in a ledger restores, with the memory that the dearest legal block needs.
-  const std::uint64_t highest_bytes = BlockLimit(UINT64_MAX).cost_bytes();
   for (const BlockPointer& block : blocks) {
-    if (std::min(CostOf(block->transactions).memory_bytes, highest_bytes) > limit.cost_bytes()) {
+    if (!limit.TakesOrdered(CostOf(block->transactions))) {
       return Error(Code::kInvalid,
                    "the block of version {} needs more than {} of memory: run the restore again "
                    "with as much --memory as the nodes have",
