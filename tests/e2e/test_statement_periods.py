@@ -224,6 +224,36 @@ def test_entries_whose_times_retention_overtakes_are_given_down_to_there(make_cl
         assert ledger.by_python(ledger.clients[0].entries("bob")) == ([6, 5, 4], (PRUNED, 3))
 
 
+def test_an_overtaken_statement_keeps_its_lines_and_names_its_exact_reach(make_cluster, cleanup):
+    def prune(method, request):
+        asked = request.before if method == "GetEntries" else request
+        is_old = method in ("GetEntries", "GetStatement", "GetBatch") and 0 < asked.version < floor
+        if is_old or method == "FindVersion":
+            raise Refusal("pruned")
+
+    def shorten(method, request):
+        if method == "GetEntries":
+            request.limit = 2
+            prune(method, request)
+
+    cluster = make_cluster("--rules", 1, validators=1, followers=1)
+    ledger = cleanup.enter_context(Ledger(cluster, "f0"))
+    ledger.pay(6)
+    start, client, floor = ledger.times[1], ledger.clients[0], 4
+    with in_place_of_follower(cluster) as relay:
+        relay.rewrite = prune
+        kept = [6, 5, 4], (PRUNED, 3)
+        assert ledger.by_command(from_time=start) == kept
+        for each in ledger.clients:
+            assert ledger.by_python(each.statement("bob", from_time=start)) == kept
+
+        relay.rewrite, floor = shorten, 6
+        reach = "only to version 6, and has version 5 from transaction 1 on"
+        asked = ("statement", "--node", "f0", "--entries", "account", "bob")
+        assert reach in cluster.run(*asked, code=PRUNED).stderr
+        pytest.raises(PrunedError, list, client.entries("bob")).match(reach)
+
+
 def test_a_node_that_hides_a_periods_start_adds_no_line_to_it(make_cluster, cleanup):
     def hide(method, _):
         if method == "FindVersion":

@@ -25,6 +25,8 @@ class EntriesAudit {
   bool ended() const { return ended_; }
   // Every entry from this version up has been taken.
   std::optional<std::uint64_t> covered() const;
+  // Unless it is 0, so has every one from this transaction on in the version before.
+  std::uint32_t covered_index() const { return place_.index; }
 
   v1::GetEntriesRequest NextRequest(std::uint64_t wanted) const;
   // Gives the entries in the reply to that request, asking its node for the state proofs. A false

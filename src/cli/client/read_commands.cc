@@ -107,10 +107,14 @@ class Provers {
   std::map<std::string, ProvedLedger> provers_;
 };
 
-Status SayHowFarBack(const Status& status, std::optional<std::uint64_t> covered) {
+Status SayHowFarBack(const Status& status, std::optional<std::uint64_t> covered,
+                     std::uint32_t index = 0) {
   if (status.code() != Code::kPruned || !covered) return status;
-  return status.During(fmt::format(
-      "the statement goes back only to version {0}, as --since {0} would ask", *covered));
+  const std::string more =
+      index == 0 ? fmt::format("as --since {} would ask", *covered)
+                 : fmt::format("and has version {} from transaction {} on", *covered - 1, index);
+  return status.During(
+      fmt::format("the statement goes back only to version {}, {}", *covered, more));
 }
 
 Status ListEntries(const ReadArguments& arguments, const Period& period, EntriesAudit audit,
@@ -123,7 +127,7 @@ Status ListEntries(const ReadArguments& arguments, const Period& period, Entries
   std::uint64_t left = arguments.number == 0 ? UINT64_MAX : arguments.number;
   while (left > 0 && !audit.ended()) {
     const Status status = client.Call(&Ledger::GetEntries, audit.NextRequest(left), check).status();
-    TF_TRY(SayHowFarBack(status, audit.covered()));
+    TF_TRY(SayHowFarBack(status, audit.covered(), audit.covered_index()));
     if (entries.size() > left) entries.resize(left);
     Result<bool> goes_on = true;
     const auto is_listed = [&](const v1::AccountEntry& entry) {

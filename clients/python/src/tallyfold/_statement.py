@@ -98,7 +98,7 @@ class _Audit:
         except (PrunedError, SilenceError):
             if not proved:
                 raise
-            return self._linked(Page(proved[-1][0], page.last, proved))
+            return self._linked(replace(page, first=proved[-1][0], changes=proved))
 
     def _linked(self, page: Page) -> Page:
         if self._reads.verifier is None:

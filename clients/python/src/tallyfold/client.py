@@ -73,8 +73,9 @@ from tallyfold.v1 import status_pb2
 T = TypeVar("T")
 
 
-def _goes_back_only_to(version: int, error: PrunedError) -> PrunedError:
-    return PrunedError(f"the statement goes back only to version {version}: {error}")
+def _goes_back_only_to(version: int, error: PrunedError, index: int = 0) -> PrunedError:
+    more = f", and has version {version - 1} from transaction {index} on" if index else ""
+    return PrunedError(f"the statement goes back only to version {version}{more}: {error}")
 
 
 class Client:
@@ -283,7 +284,7 @@ class Client:
             except PrunedError as error:
                 if position is pages.start:
                     raise
-                raise _goes_back_only_to(position.covered, error) from None
+                raise _goes_back_only_to(position.covered, error, position.place[1]) from None
             for entry in entries:
                 if not period.lists(entry.version, entry.time):
                     return
