@@ -12,3 +12,5 @@ If the old file is put back, the rest is copied out of it. Retiring it would hav
 **Cost.** The version at the peers' floor stays lost. A file starts with the shards' roots of the version before it, which they have pruned.
 
 **Test.** `TheRestOfAFileThatWasFetchedInPartComesBackLater` in `tests/faults/mending_without_logs_test.cc`.
+
+**Still open.** That one version is a known issue. `LostHistory.TheVersionAtThePeersFloorComesBack` is expected to fail.

@@ -8,3 +8,5 @@
 The price is that replays of another stub's shards can hold an equal share of the room. With the least memory and two stubs, a bulletin of over 2 MiB may then need a repair.
 
 **Test.** `Shards.AnotherStubsHigherTermCrowdsOutNothing`.
+
+**Still open.** That price is a known issue. `Shards.AnotherStubsOldShardsLeaveRoomForALargeBulletin` is expected to fail.

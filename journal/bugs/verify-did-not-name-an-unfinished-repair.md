@@ -9,3 +9,5 @@
 **Fix.** Its verdict now starts by saying that a repair is unfinished, and that the next start takes it up.
 
 **Test.** `test_verify_names_a_repair_that_is_unfinished` in `tests/e2e/test_mending.py`.
+
+**Still open.** The node logs "stopped cleanly" all the same. No fix has been tried. `test_a_stop_that_leaves_a_repair_unfinished_is_not_called_clean` is expected to fail.

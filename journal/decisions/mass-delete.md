@@ -40,3 +40,5 @@ The start that merged the last eight shards took 5.0 s of processor time, and th
 - The nodes wait for a start, and that start can miss the goal of 3 s.
 - Tier nodes that recent traffic has touched stay. Under heavy traffic that keeps up to 131,000 buckets, or 8 million in a state that had over 300 million keys.
 - A node that never prunes keeps every deleted key's hash.
+
+The wait for a start is a known issue. `Shrinking.NodesComeBackWithNoStart` counts the checkpoint's nodes, and is expected to fail.

@@ -1,5 +1,7 @@
 #include "protocol/shards.h"
 
+#include <gtest/gtest-spi.h>
+
 #include <algorithm>
 #include <random>
 
@@ -126,6 +128,25 @@ TEST_F(Shards, AnotherStubsHigherTermCrowdsOutNothing) {
     EXPECT_LE(collector.pending_bytes(), wire::kMostPackedBytes);
     EXPECT_NE(collector.Add(kHolder, shards[1])->bulletin, nullptr) << bytes;
   }
+}
+
+// Known issue: Another stub's shards can crowd out a large block in little memory
+TEST_F(Shards, AnotherStubsOldShardsLeaveRoomForALargeBulletin) {
+  const std::string bulletin = Noise(wire::kMostPackedBytes / 4 * 3);
+  const std::vector<wire::Shard> shards = CutIntoShards(bulletin, {Term{2}, 1, kMostShards}, key_);
+  const auto rebuilds = [&](ShardCollector& collector) {
+    return std::ranges::any_of(shards, [&](const wire::Shard& shard) {
+      return collector.Add(kHolder, shard)->bulletin != nullptr;
+    });
+  };
+  ASSERT_TRUE(rebuilds(collector_));
+
+  ShardCollector crowded(genesis_, wire::kMostPackedBytes);
+  const std::string old = Noise(wire::kMostPackedBytes / 8);
+  for (std::uint64_t serial = 0; serial < 16; ++serial)
+    ASSERT_OK(crowded.Add(kHolder, CutIntoShards(old, {Term{1}, serial, 6}, standby_key_)[0]));
+  const bool is_rebuilt = rebuilds(crowded);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_rebuilt), "is_rebuilt");
 }
 
 }  // namespace

@@ -683,6 +683,28 @@ TEST(LostHistory, TheRestOfAFileThatWasFetchedInPartComesBackLater) {
   }
 }
 
+// Known issue: A lost version at the peers' floor is not fetched
+TEST(LostHistory, TheVersionAtThePeersFloorComesBack) {
+  bool is_served = false;
+  CrashRig::Run(Options(), [&](CrashRig& rig) {
+    ASSERT_OK(Age(rig));
+    Remove(rig, {SealedPaths(rig, Kind::kRecords).front()});
+    ASSERT_OK(rig.Open());
+    rig.Settle();
+    Peer peer(rig);
+    peer.floor = Version{2};
+    EXPECT_TRUE(HasCode(rig.engine().FetchLostHistory(peer), Code::kPruned));
+    rig.runtime().Sleep(2min);
+    const auto has_records = [&](Version version) {
+      const auto snapshot = rig.engine().ReadAt(version);
+      return snapshot.ok() && (*snapshot)->Records().ok();
+    };
+    ASSERT_TRUE(has_records(Version{3}));
+    is_served = has_records(Version{2});
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_served), "is_served");
+}
+
 TEST(LostHistory, ASnapshotWhoseRecordsArePrunedIsGivenUpWithNoPeer) {
   CrashRig::Run(Options(), [](CrashRig& rig) {
     ASSERT_OK(Age(rig));

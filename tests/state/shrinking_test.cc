@@ -1,5 +1,7 @@
 // What comes back after a mass delete.
 
+#include <gtest/gtest-spi.h>
+
 #include <chrono>
 
 #include "base/check.h"
@@ -134,6 +136,20 @@ class Pair {
   StateDriver twin_;
   std::mt19937_64 random_;
 };
+
+// Known issue: After a mass delete the tree's memory returns only at a start
+TEST(Shrinking, NodesComeBackWithNoStart) {
+  bool has_shrunk = false;
+  Pair::Run(0, [&](Pair& pair) {
+    ASSERT_OK(pair.subject.state().PrepareHorizon(pair.subject.tip()));
+    const std::size_t nodes = pair.NodeCount();
+    ASSERT_OK(pair.subject.Prune(pair.subject.tip()));
+    has_shrunk = pair.NodeCount() < nodes;
+    ASSERT_NO_FATAL_FAILURE(pair.Restart());
+    ASSERT_LT(pair.NodeCount(), nodes);
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_shrunk), "has_shrunk");
+}
 
 TEST(Shrinking, PagesComeBackWithPruningAndNodesWithTheNextStart) {
   Pair::Run(0, [](Pair& pair) {
