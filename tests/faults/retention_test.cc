@@ -201,7 +201,7 @@ TEST(Retention, ASizeThatIsSetLaterFreesAFullDiskOfSealedFilesOrOfOneLargeSegmen
         rig.runtime().Sleep(20s);
       }
       rig.Settle();
-      EXPECT_LT(BytesUnder(rig, CrashRig::kDirectory), full_bytes * 7 / 8);
+      EXPECT_LT(BytesUnder(rig, CrashRig::kDirectory), full_bytes * 3 / 4);
       rig.RecoverAndCheck();
     });
   }
