@@ -232,6 +232,7 @@ TEST(StoreGaps, Gap17_ASecondEngineOnOneDirectoryIsRefused) {
   CrashRig::Run({}, [](CrashRig& rig) {
     ASSERT_OK(Booted(2)(rig));
     ASSERT_OK(RunAhead(rig, 1));
+    rig.Settle();  // The first engine's checkpoints would change the image too.
     const DiskImage before = rig.Image();
     EXPECT_TRUE(
         HasCode(Engine::Open(rig.engine_options(), rig.disk(), rig.runtime()), Code::kLocked));
