@@ -8,6 +8,8 @@
 
 **Fix.** A report shows only that a clock is at least that far, so the stub takes the latest time that a validator's recent reports give. Reports age only while others arrive, so a pause of any length forgets nothing.
 
+The first fix aged a validator's reports only by its own, and kept them across terms. An independent model tester of the fix showed that a clock which had long been mended could then move the ledger's time a day ahead. They now age by any validator's reports, and each claim starts afresh (`QuorumClock.ForgetsTheReportsOfOneThatWasAwayWhileOthersCame`).
+
 **Test.** `QuorumClock.IsNotSetBackByReportsThatWaited` and `QuorumClock.FollowsAClockThatIsSetBack`.
 
-**Cost.** A clock that is set back counts as ahead for up to 4 s more, or for 16 of its reports if they come seldom.
+**Cost.** A clock that is set back counts as ahead for up to 4 s more, or for 16 reports if they come seldom.

@@ -6,6 +6,7 @@
 namespace tallyfold::orderer {
 namespace {
 
+constexpr std::size_t kCountedFailures = 4;
 constexpr int kHearingHeartbeats = 5;
 // The first may have been sent before a stall of the whole network ended.
 constexpr std::size_t kAppealsBeforeClaim = 2;
@@ -142,12 +143,15 @@ void Campaign::Claim(Time now) {
   const Timing& timing = context_.timing;
   // While their lists agree each stub has its own terms, so of two that claim at once, one wins
   // everywhere. Otherwise they may split a term's grants, and both back off.
-  claimed_ = Next(highest_);
+  // A rival that dies during each claim raises the term faster than the news of it comes, so a
+  // stub that was refused aims further each time.
   const std::size_t stubs = context_.genesis.ListedStubs().size();
+  claimed_ = Term{Number(highest_) + 1 + 2 * stubs * std::min(failures_, kCountedFailures)};
   while ((Number(claimed_) - 1) % stubs != context_.rank() % stubs) {
     claimed_ = Next(claimed_);
   }
   highest_ = claimed_;
+  context_.clock = QuorumClock(context_.genesis.quorum());  // The grants bring the time.
   NoteObstacle({});
   asking_.reset();
   hearing_.reset();
@@ -209,7 +213,7 @@ std::optional<Campaign::Grants> Campaign::ChooseQuorum(const Grants& all, Time n
 
 void Campaign::BackOff(Time now) {
   claiming_.reset();
-  const Duration longest = context_.timing.Backoff(std::min<std::size_t>(++failures_, 4));
+  const Duration longest = context_.timing.Backoff(std::min(++failures_, kCountedFailures));
   ask_at_ = now + Duration(context_.runtime.Random() % longest.count());
 }
 

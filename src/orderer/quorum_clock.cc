@@ -20,10 +20,14 @@ std::uint64_t QuorumClock::Reading::AdvancedTo(Time now) const {
 
 void QuorumClock::Note(NodeId validator, std::uint64_t clock_ms, Time now) {
   const Reading reading{clock_ms, now};
-  Reports& reports = reports_.try_emplace(validator, Reports{reading, reading, now}).first->second;
-  reports.round += std::min(now - std::exchange(reports.heard_at, now), kLongestCountedSilence);
-  if (reports.round >= kRound) {
-    reports = {.best = reading, .best_before = reports.best, .heard_at = now};
+  awake_ += std::min(now - std::exchange(heard_at_, now), kLongestCountedSilence);
+  const Reports fresh{reading, reading, now, awake_};
+  Reports& reports = reports_.try_emplace(validator, fresh).first->second;
+  reports.heard_at = now;
+  if (awake_ - reports.round_began >= 2 * kRound) {
+    reports = fresh;
+  } else if (awake_ - reports.round_began >= kRound) {
+    reports = {reading, reports.best, now, awake_};
   } else if (clock_ms > reports.best.AdvancedTo(now)) {
     reports.best = reading;
   }

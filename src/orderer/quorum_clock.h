@@ -14,7 +14,8 @@ namespace tallyfold::orderer {
 //
 // A report may have waited for any time, on its way or while the stub was paused, so it shows only
 // that the clock is at least that far. A validator's time is therefore the latest that its recent
-// reports give. Reports age only while others arrive, so a silence makes it forget nothing.
+// reports give. Reports age only while some validator's arrive, so a pause makes it forget nothing.
+// Each term needs a new one.
 class QuorumClock {
  public:
   explicit QuorumClock(std::size_t quorum) : quorum_(quorum) {}
@@ -35,10 +36,12 @@ class QuorumClock {
     Reading best;
     Reading best_before;
     Time heard_at;
-    Duration round{};
+    Duration round_began{};  // By `awake_`.
   };
 
   std::size_t quorum_;
+  Time heard_at_{};
+  Duration awake_{};  // For how long reports have been arriving.
   std::map<NodeId, Reports> reports_;
 };
 

@@ -44,5 +44,13 @@ TEST(QuorumClock, FollowsAClockThatIsSetBack) {
   EXPECT_EQ(clock.NowMs(At(4000)), 9000U);
 }
 
+TEST(QuorumClock, ForgetsTheReportsOfOneThatWasAwayWhileOthersCame) {
+  QuorumClock clock(1);
+  clock.Note(NodeId{0}, 9'000'000, At(0));
+  for (int ms = 100; ms <= 4000; ms += 100) clock.Note(NodeId{1}, 5000 + ms, At(ms));
+  clock.Note(NodeId{0}, 9100, At(4100));
+  EXPECT_EQ(clock.NowMs(At(4100)), 9100U);
+}
+
 }  // namespace
 }  // namespace tallyfold::orderer
