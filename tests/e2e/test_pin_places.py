@@ -34,6 +34,7 @@ def test_a_linked_key_needs_a_place_for_its_pin(make_cluster, tmp_path):
     shutil.move(tmp_path / "image", own / "data")
     cluster.start("v0")
     wait_for_reason(cluster, "v0", "blank disks")
+    assert "pin shows that the ledger reached version 2" in cluster.manage("permit").stderr
 
 
 def test_a_folder_that_allows_writes_and_takes_none_is_refused(make_cluster):

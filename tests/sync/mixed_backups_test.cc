@@ -92,6 +92,7 @@ TEST(MixedBackups, AnEmptyFolderIsDamageUntilABackupFollowsIt) {
     ledger.Grow(2);
     ASSERT_OK(CreateDirectories(node.disk(), FolderOf(4)));
     EXPECT_TRUE(HasCode(VerifyBackups(ContextOf(node)), Code::kCorrupt));
+    EXPECT_TRUE(HasCode(Restore(node), Code::kCorrupt));
     ASSERT_OK(WriteRawFile(node.disk(), FolderOf(4) + "/.manifest.part", "half"));
     ASSERT_TRUE(HasCode(Restore(node), Code::kCorrupt));
     EXPECT_EQ(RestoreBackup(ContextOf(node), RestoreOptionsOf(node, Version{2}))->reached,

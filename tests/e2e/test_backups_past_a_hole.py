@@ -1,0 +1,68 @@
+"""A lost file in the middle of history costs a backup only its own versions."""
+
+import shutil
+
+import pytest
+from harness import open_account, tallyfold, wait_for
+from known_issues import known_issue, promised
+from test_sync import data_of, status_of
+from test_volumes import add_below
+
+
+@pytest.fixture
+def holed(make_cluster, tmp_path):
+    """Version 5 is backed up, and v0 knows that it has lost the records of 11 to 20, of 120."""
+    cluster = make_cluster(validators=1, followers=1)
+    cluster.stop("f0")
+    shutil.rmtree(data_of(cluster, "f0"))
+    data_of(cluster, "f0").mkdir()
+    cluster.stop("v0")
+    add_below(cluster.directory / "v0/node.toml", "data_dir =", 'seal_interval = "2s"')
+    cluster.start("v0")
+
+    def pay(name, count):
+        blocks = [[open_account(f"{name}{i}", 1)] for i in range(count)]
+        cluster.submit(blocks, "--as-blocks", "--node", "v0")
+
+    def pay_until(field, version, name, count):
+        pay(name, count)
+        wait_for(lambda: int(status_of(cluster, "v0")["storage"].get(field, 0)) >= version, field)
+        return set(data_of(cluster, "v0").glob("transactions/*.sealed"))
+
+    pay("z", 5)
+    cluster.run("backup", "create", "--to", tmp_path / "backups", "--node", "v0")
+    kept = pay_until("sealed_version", 10, "a", 5)
+    lost = pay_until("sealed_version", 20, "b", 10) - kept
+    pay_until("log_horizon", 20, "c", 100)
+    cluster.stop("v0")
+    for file in lost:
+        file.unlink()
+    cluster.start("v0")
+    cluster.wait_for_state("v0", "serving")
+    assert cluster.balance("z0", "--node", "v0", "--version", 30) == 1
+    return cluster
+
+
+@pytest.mark.quiet
+@known_issue("A lost file in the middle of history stops backups of a stopped node")
+def test_a_stopped_nodes_newest_version_is_saved(holed, tmp_path):
+    backups = tmp_path / "backups"
+    holed.down()
+    for options in ((), ("--full",)):
+        tallyfold(
+            "backup", "create", "--to", backups, "--data", data_of(holed, "v0"), *options, code=None
+        )
+    drill = ("--data", tmp_path / "drill", "--version", 120, "--accept-unproved-opening")
+    with promised():
+        tallyfold("restore", "--from", backups, *drill)
+
+
+@pytest.mark.quiet
+@known_issue("A lost file in the middle of history costs later backups their proof of version 0")
+def test_a_backup_past_the_file_restores_with_no_override(holed, tmp_path):
+    backups = tmp_path / "fresh"
+    holed.run("backup", "create", "--to", backups, "--node", "v0", "--timeout", "3s", code=None)
+    restore = ("restore", "--from", backups, "--data")
+    tallyfold(*restore, tmp_path / "overridden", "--accept-unproved-opening")
+    with promised():
+        tallyfold(*restore, tmp_path / "drill", "--genesis", holed.directory / "genesis.toml")

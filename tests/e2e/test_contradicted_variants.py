@@ -1,0 +1,53 @@
+"""The runbook for `contradicted` ends in a ledger that commits."""
+
+import time
+
+from harness import block_lines, open_account, tallyfold
+from known_issues import known_issue, promised
+from revival import STUBS, empty, open_one, start
+
+
+def commits(cluster, seconds):
+    lines = block_lines([[open_account("last", 1)]])
+    return (
+        cluster.run("submit", "-", "--timeout", f"{seconds}s", input=lines, code=None).returncode
+        == 0
+    )
+
+
+def contradict(make_cluster, *odd, followers=0):
+    """The odd ones keep a trial of 20 versions, and the rest have a ledger of 10."""
+    cluster = make_cluster(followers=followers)
+    cluster.submit([[open_account(f"t{n}", 1)] for n in range(20)], "--as-blocks")
+    cluster.converge()
+    fresh = [name for name in cluster.nodes() if name not in odd]
+    cluster.down()
+    empty(cluster, *fresh)
+    for name in fresh:
+        cluster.remove_pin(name)
+        if name[0] == "v":
+            folder = cluster.directory / name
+            places = "--dir", folder / "unused", "--data-dir", folder / "data"
+            tallyfold("init", *places, "--name", name, "--new-ledger")
+    start(cluster, *fresh, *STUBS)
+    for number in range(10):
+        open_one(cluster, f"r{number}")
+    for name in fresh:
+        cluster.stop(name)
+    start(cluster, *odd)
+    time.sleep(1)
+    start(cluster, *fresh[:2])
+    time.sleep(2)
+    start(cluster, *fresh[2:])
+    cluster.wait_for_state(odd[0], "halted")
+    time.sleep(3)
+    assert cluster.nodes()["v0"]["reason"] == "at version 10 of 20"
+    return cluster
+
+
+@known_issue("A resync of a contradicted validator leaves the ledger stopped")
+def test_the_ledger_goes_on_after_a_resync(make_cluster):
+    cluster = contradict(make_cluster, "v3")
+    cluster.run("resync", "--node", "v3", "--last-copy", "--yes")
+    with promised():
+        assert commits(cluster, 15)
