@@ -249,7 +249,7 @@ class Writer {
     for (int attempts = 0;; ++attempts) {
       TF_ASSIGN(const std::optional<Version> missing, LowestMissing(since));
       if (!missing) return {};
-      TF_ASSIGN(const VersionSpan span, origin_.BestSpan(*missing, *missing));
+      TF_ASSIGN(const VersionSpan span, origin_.BestSpan(*missing, missing));
       if (span.first > *missing && origin_.holder_away()) return HolderAway(*missing);
       if (span.first > *missing) {
         return Error(Code::kPruned,
