@@ -4,7 +4,7 @@
 
 **How it showed.** They restore only with `--accept-unproved-opening`.
 
-**Cause.** Not traced. The path to the newest version seems to need that file.
+**Cause.** The path to the newest version needs that file, unless the node had already kept the proof. The test first left that to a race, and now removes the kept proof.
 
 **Fix.** None has been tried. It is a known issue.
 

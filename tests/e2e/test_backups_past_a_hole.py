@@ -37,6 +37,8 @@ def holed(make_cluster, tmp_path):
     cluster.stop("v0")
     for file in lost:
         file.unlink()
+    # The node may have stopped before it kept the proof, and 0.4.0 kept none.
+    (data_of(cluster, "v0") / "opening-proof").unlink(missing_ok=True)
     cluster.start("v0")
     cluster.wait_for_state("v0", "serving")
     assert cluster.balance("z0", "--node", "v0", "--version", 30) == 1
