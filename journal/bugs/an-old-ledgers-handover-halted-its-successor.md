@@ -11,7 +11,7 @@
 **Fix.** Members keep track of where a handover came from. The **opening mark** is a checksum of what the genesis says of the opening state. Members whose marks differ swap no handovers, on links or with cards.
 Each notes its mark in `NAME.opening`, and refuses to start under another while its cards, pin or data hold a handover.
 
-**What remains** is a known issue. Votes, proposals and signed payments still name only the ledger. A folder that no release after 0.4.0 has run in has no note, and very long lists in the genesis itself are left out of the mark.
+**What remains** is a known issue. Votes, proposals and signed payments still name only the ledger. A folder that no release after 0.4.0 has run in has no note, and very long lists in the genesis itself are left out of the mark. Handovers also [pass through `members.cards`](old-handovers-pass-through-members-cards.md).
 
 **Cost.** A member whose genesis spells the same opening state in another way gets no handovers from the others.
 

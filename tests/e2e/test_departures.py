@@ -24,5 +24,13 @@ def test_the_only_keeper_of_old_versions_is_removed_only_with_last_copy(make_clu
     assert "last copy" in members(cluster, "v1", "submit", proposal[-1], code=DENIED).stderr
     assert shown(cluster) == (0, ["v0", "v1"])
 
+    # While it is down, nothing shows that it lacks what the other has pruned.
+    cluster.stop("v0")
+    refusal = members(cluster, "v1", "propose", *proposal[:2], tmp_path / "down.toml", code=DENIED)
+    assert "last copy of versions 1 to" in refusal.stderr
+    assert "last copy" in members(cluster, "v1", "submit", proposal[-1], code=DENIED).stderr
+    cluster.start("v0")
+    cluster.wait_until_serving()
+
     cluster.manage("remove", "v0", "--last-copy")
     assert shown(cluster) == (1, ["v1"])

@@ -24,12 +24,14 @@ void Subtract(Ranges& ranges, const VersionRange& held) {
   }
 }
 
-// One that does not answer may hold whatever the others lack. Of one that prunes, only that counts.
+// One that does not answer may hold whatever the others lack or have pruned. Of one that prunes,
+// only what they lack counts.
 Ranges AtStake(const Holding& leaver, std::span<const Holding> staying) {
   if (leaver.versions && leaver.custody != Custody::kPrunes) return RangesOf(leaver);
   Ranges lacked;
   for (const Holding& member : staying) {
-    for (const VersionRange& gap : member.Gaps(member.custody == Custody::kKeeps))
+    for (const VersionRange& gap :
+         member.Gaps(!leaver.versions || member.custody == Custody::kKeeps))
       lacked.push_back(gap);
   }
   for (const VersionRange& gap : leaver.Gaps(/*keeps_all=*/true)) Subtract(lacked, gap);

@@ -49,9 +49,9 @@ Status CheckLedgerNote(const NodeConfig& config, const Network& network) {
   const std::vector<std::string> files = FilesWithHandovers(config, network);
   if (files.empty()) return {};
   return Error(Code::kMismatch,
-               "{} last ran with a genesis of another opening state, and that ledger's handovers "
-               "are in {}. Put that genesis back, or to join a new ledger, move those away and "
-               "delete {}",
+               "{} last ran with a genesis of another opening state, and has handovers in {}. "
+               "Put that genesis back, or to join a new ledger, move those away and delete {}. "
+               "If that genesis was a mistake that no network ran with, delete only that file",
                config.name, fmt::join(files, " and "), NotePath(config).string());
 }
 
