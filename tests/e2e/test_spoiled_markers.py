@@ -1,4 +1,4 @@
-"""A halt and its evidence outlast restarts, unless the disk is new (CORE18)."""
+"""A halt and its evidence outlast restarts, unless the disk is new."""
 
 from harness import wait_for
 from known_issues import known_issue, promised
