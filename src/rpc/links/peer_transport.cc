@@ -99,9 +99,13 @@ void PeerTransport::Adopt(NodeId from, Socket socket) {
 }
 
 void PeerTransport::Send(NodeId to, std::shared_ptr<const std::string> message) {
-  if (Number(to) >= peer_count_) return;
+  // Sockets get one turn for each batch of posted work, so a batch must not grow without bound.
+  constexpr std::size_t kMostPostedMessages = 32'768;
+  if (Number(to) >= peer_count_ || posted_messages_ >= kMostPostedMessages) return;
   context_.NoteDeparture(message);
+  ++posted_messages_;
   loop_.Post([this, to, message = std::move(message)] {
+    --posted_messages_;
     links::Peer& peer = *peers_[Number(to)];
     const bool is_prompt = wire::IsPrompt(*message, peer.endpoint().validates);
     peer.Send(is_prompt ? links::Lane::kVotes : links::Lane::kBlocks, message);

@@ -78,6 +78,7 @@ class PeerTransport final : public Transport {
   std::vector<std::unique_ptr<links::Peer>> peers_;  // Indexed by NodeId.
   bool disconnected_ = false;                        // Only the loop uses this and the last.
   std::atomic<std::size_t> peer_count_ = 0;
+  std::atomic<std::size_t> posted_messages_ = 0;  // Those that the loop has yet to take.
   std::atomic<std::uint64_t> next_call_id_ = 0;
 };
 

@@ -1,0 +1,13 @@
+# A fast sender starved its own links
+
+**Found by** a run of the tests under the address sanitizer.
+
+**How it showed.** `PeerTransportTest.StopsInTheMiddleOfTraffic` once delivered only 161 messages in its whole wait.
+
+**Cause.** By reading: each message is posted to the loop, which serves its sockets once between batches of posted work. If the sender is the faster, every batch is longer than the last. The bound on what waits in links had made each message dearer for the loop.
+
+**Fix.** Messages are dropped while 32,768 wait for the loop, as they are when a link's queue is full.
+
+**Test.** That test, unchanged. It shows the fault only when the sender outruns the loop.
+
+**Cost.** Those drops are not counted in a peer's traffic.
