@@ -8,6 +8,6 @@
 
 **Fix.** Messages are dropped while 32,768 wait for the loop, as they are when a link's queue is full.
 
-**Test.** That test, unchanged. It shows the fault only when the sender outruns the loop.
+**Test.** That test, unchanged. Side by side on a busy machine it took 9 to 10 s with the fix, and 59 s or more without, in three runs of each.
 
 **Cost.** Those drops are not counted in a peer's traffic.
