@@ -12,6 +12,7 @@
 #include "sealed/policy.h"
 #include "sealed/records/boundary.h"
 #include "sealed/table/table.h"
+#include "support/sampling.h"
 
 namespace tallyfold {
 namespace {
@@ -821,8 +822,8 @@ TEST(BadPages, EmptyTheCacheAtTheNextRollback) {
 
 struct MendingSweep : SweepTest {
   static void Run(Fault::Kind kind, const Harm& harm, bool takes_snapshots = true) {
-    if ((kind != Fault::Kind::kPowerCut || GetParam() > 0) && ExtraSeed() == 0) {
-      GTEST_SKIP() << "The whole sweep is long, and runs when TALLYFOLD_SWEEP_SEED is set.";
+    if ((kind != Fault::Kind::kPowerCut || GetParam() > 0) && kSamplesLongSweeps) {
+      GTEST_SKIP() << "The build without sanitizers runs the whole sweep.";
     }
     RunSweep({.rig = Options(5, 24),
               .fault = {.kind = kind},

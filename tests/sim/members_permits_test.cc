@@ -53,7 +53,7 @@ void CloseTwoAndCommitTwo(Scenario& s, const Handover& closing) {
 }
 
 class WithPermits : public testing::TestWithParam<std::uint64_t> {};
-INSTANTIATE_TEST_SUITE_P(Members, WithPermits, testing::Range<std::uint64_t>(1, 3));
+INSTANTIATE_TEST_SUITE_P(Members, WithPermits, testing::Range<std::uint64_t>(1, 4));
 
 // M2.2, M7.2.
 TEST_P(WithPermits, AnEraInheritsNoChangeAndBeginsWithNone) {

@@ -34,7 +34,7 @@ TEST(WideArea, WeakHostsDoNotCollapse) {
   given.measured = 4s;
   const WideAreaFigures figures = Measure(given);
   EXPECT_GT(figures.transfers_per_second, 2'800);
-  EXPECT_LT(figures.p99, 2s);
+  EXPECT_LT(figures.p99, 1s);
   EXPECT_LT(figures.stub_repairs, 1);
 }
 
@@ -80,8 +80,8 @@ TEST(WideArea, ABareQuorumsStallsDoNotSpaceItsBlocksOut) {
                                            .transfers_per_second = 4'000,
                                            .dying_validators = 5,
                                            .warm_up = 200ms,
-                                           .measured = 5s});
-  EXPECT_GT(figures.blocks_per_second, 27);
+                                           .measured = 3s});
+  EXPECT_GT(figures.blocks_per_second, 28);
 }
 
 TEST(WideArea, StartsThatAreSpreadOutShareOneChangeOfTerm) {

@@ -75,7 +75,7 @@ TEST_P(PagedSweep, CommitsSplitsAndCheckpoints) {
 TEST_P(PagedSweep, RollbacksThatKeepTheCache) {
   const auto work = [](PagedRig& rig) -> Status {
     std::uint64_t struck = 0;
-    for (std::size_t round = 0; round < 3; ++round) {
+    for (std::size_t round = 0; round < 6; ++round) {
       std::vector<Write> writes;
       for (std::size_t i = round; i < rig.keys.size(); i += 3) writes.push_back({rig.keys[i], "x"});
       TF_TRY(rig.driver.Apply(BlockOf(writes)).status());

@@ -11,6 +11,7 @@
 #include "stores/paged/cache/page_reader.h"
 #include "stores/paged/paged_state.h"
 #include "stores/paged/shard.h"
+#include "support/sampling.h"
 #include "support/sim_runtime.h"
 #include "support/sweep.h"
 
@@ -172,35 +173,39 @@ TEST(Shrinking, PagesComeBackWithPruningAndNodesWithTheNextStart) {
 }
 
 TEST(Shrinking, AMergedTreeGrowsAgainAndCanBeRebuiltFromItsLog) {
-  Pair::Run(0, [](Pair& pair) {
-    const std::size_t nodes = pair.NodeCount();
-    ASSERT_OK(pair.subject.Prune(pair.subject.tip()));
-    for (int i = 0; i < 2; ++i) ASSERT_NO_FATAL_FAILURE(pair.CommitRandomPuts(1));
-    ASSERT_NO_FATAL_FAILURE(pair.Restart());
-    EXPECT_LT(pair.NodeCount(), nodes / 2);
-    for (int i = 0; i < 5; ++i) ASSERT_NO_FATAL_FAILURE(pair.CommitRandomPuts(100));
-    ASSERT_NO_FATAL_FAILURE(pair.Restart());
-    ASSERT_NO_FATAL_FAILURE(pair.ExpectSameHistory());
+  for (std::uint64_t seed = 0; seed < 4; ++seed) {
+    Pair::Run(seed, [](Pair& pair) {
+      const std::size_t nodes = pair.NodeCount();
+      ASSERT_OK(pair.subject.Prune(pair.subject.tip()));
+      for (int i = 0; i < 2; ++i) ASSERT_NO_FATAL_FAILURE(pair.CommitRandomPuts(1));
+      ASSERT_NO_FATAL_FAILURE(pair.Restart());
+      EXPECT_LT(pair.NodeCount(), nodes / 2);
+      for (int i = 0; i < 5; ++i) ASSERT_NO_FATAL_FAILURE(pair.CommitRandomPuts(100));
+      ASSERT_NO_FATAL_FAILURE(pair.Restart());
+      ASSERT_NO_FATAL_FAILURE(pair.ExpectSameHistory());
 
-    pair.subject.Close();
-    ASSERT_OK(pair.Checkpoints().RemoveAll());
-    ASSERT_NO_FATAL_FAILURE(pair.Restart());
-    pair.ExpectSameHistory();
-  });
+      pair.subject.Close();
+      ASSERT_OK(pair.Checkpoints().RemoveAll());
+      ASSERT_NO_FATAL_FAILURE(pair.Restart());
+      pair.ExpectSameHistory();
+    });
+  }
 }
 
 TEST(Shrinking, CommitsGoOnBesideTheSweep) {
-  Pair::Run(0, [](Pair& pair) {
-    bool pruned = false;
-    auto pruner = pair.runtime.Spawn("prune", [&, floor = pair.subject.tip()] {
-      EXPECT_OK(pair.subject.Prune(floor));
-      pruned = true;
+  for (std::uint64_t seed = 0; seed < 4; ++seed) {
+    Pair::Run(seed, [](Pair& pair) {
+      bool pruned = false;
+      auto pruner = pair.runtime.Spawn("prune", [&, floor = pair.subject.tip()] {
+        EXPECT_OK(pair.subject.Prune(floor));
+        pruned = true;
+      });
+      while (!pruned && !testing::Test::HasFailure()) pair.CommitRandomPuts(10);
+      pruner.reset();
+      ASSERT_NO_FATAL_FAILURE(pair.Restart());
+      pair.ExpectSameHistory();
     });
-    while (!pruned && !testing::Test::HasFailure()) pair.CommitRandomPuts(10);
-    pruner.reset();
-    ASSERT_NO_FATAL_FAILURE(pair.Restart());
-    pair.ExpectSameHistory();
-  });
+  }
 }
 
 Fault FullDiskAt(std::string path) {
@@ -289,7 +294,7 @@ TEST_F(SweptBucket, AgreesWithItsPageAfterARollback) {
 class ShrinkingSweep : public testing::TestWithParam<std::tuple<Fault::Kind, std::string>> {};
 
 TEST_P(ShrinkingSweep, AFaultInTheSweepOrTheMergeLosesNothing) {
-  const std::uint64_t stride = ExtraSeed() == 0 ? 7 : 1;
+  const std::uint64_t stride = kSamplesLongSweeps ? 5 : 1;
   bool struck = true;
   std::uint64_t point = static_cast<std::uint64_t>(std::get<0>(GetParam())) % stride;
   for (; struck && !HasFailure(); point += stride) {

@@ -39,9 +39,5 @@ inline auto AllSlices() { return testing::Range<std::uint64_t>(0, kSweepSlices);
 
 // TALLYFOLD_SWEEP_SEED, or 0.
 std::uint64_t ExtraSeed();
-// For a costly sweep: one slice, or all of them if that seed is set.
-inline auto SlicesBySeed() {
-  return testing::Range<std::uint64_t>(0, ExtraSeed() == 0 ? 1 : kSweepSlices);
-}
 
 }  // namespace tallyfold

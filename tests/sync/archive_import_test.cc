@@ -4,6 +4,7 @@
 #include "base/check.h"
 #include "disk/files.h"
 #include "engine/marker.h"
+#include "support/sampling.h"
 #include "support/sweep.h"
 #include "support/test_ledger.h"
 #include "sync/sweep.h"
@@ -82,7 +83,7 @@ TEST_P(ImportSweep, TheLastCopyIsNeverLostOrCalledPruned) {
     ASSERT_OK(OpenArchived(image, ledger, {Version{3}, Version{0}}));
     image.Close();
     Sweep([&](Fault fault, bool& struck) {
-      if (ExtraSeed() == 0) fault.after *= 7;  // A soak takes every point.
+      if (kSamplesLongSweeps) fault.after *= 7;
       TestNode node(runtime, fault.after);
       const std::string& directory = node.options().directory;
       ASSERT_OK(CopyAll(image.disk(), directory, node.disk(), directory));

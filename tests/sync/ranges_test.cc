@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "support/sampling.h"
 #include "sync/range_rig.h"
 #include "sync/sweep.h"
 
@@ -458,7 +459,6 @@ TEST(Ranges, NoOrderOfStepsLosesOrMisreadsAVersion) {
   });
 }
 
-// Sealing has sweeps of its own, so without TALLYFOLD_SWEEP_SEED these strike only some points.
 class RangeSweep : public FaultSweep {
  protected:
   using Step = std::function<Status(Rig&)>;
@@ -467,7 +467,7 @@ class RangeSweep : public FaultSweep {
     Simulate(1 + ExtraSeed(), [&](Runtime& runtime) {
       ServingLedger ledger(runtime, {.accounts = 4, .versions = 4});
       Sweep([&](Fault fault, bool& struck) {
-        fault.after *= ExtraSeed() == 0 ? 37 : 1;
+        fault.after *= kSamplesLongSweeps ? 37 : 1;
         Rig rig(runtime, ledger, fault.after);
         ASSERT_OK(rig.Hold(0, 2));
         ASSERT_OK(before(rig));
