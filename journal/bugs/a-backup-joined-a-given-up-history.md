@@ -8,8 +8,9 @@
 
 **Fix.** Each later backup of another era is compared too, and reading back checks the seams.
 
-An independent model tester of the fix took the manifest away instead, which leaves nothing to compare. That is a known issue.
+An independent model tester of the fix took the manifest away instead, which leaves nothing to compare. `backup create` now refuses such a last backup if an era has begun since the one before it.
+Nothing can tell it of a folder that is wholly away. So `restore` refuses versions for which a backup of a later era has other headers. It used to restore them.
 
-**Test.** `test_a_damaged_backup_of_given_up_versions_still_refuses_the_new`.
+**Test.** `test_a_damaged_backup_of_given_up_versions_still_refuses_the_new`, and the rest of `test_backups_after_going_back.py`.
 
-**Cost.** None.
+**Cost.** After permits, a directory whose last manifest is lost takes no backup until that folder is mended or moved out.

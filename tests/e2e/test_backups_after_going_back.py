@@ -4,7 +4,6 @@ import shutil
 
 import pytest
 from harness import MISMATCH, open_account, tallyfold
-from known_issues import known_issue, promised
 
 
 def pay(cluster, name, count):
@@ -32,7 +31,6 @@ def test_a_damaged_backup_of_given_up_versions_still_refuses_the_new(make_cluste
         tallyfold("restore", "--from", backups, "--data", tmp_path / "drill", "--version", 25)
 
 
-@known_issue("A backup joins a given-up history whose manifest is away")
 @pytest.mark.parametrize("lost", ["manifest", "*"])
 def test_a_given_up_backup_with_no_manifest_spoils_no_later_one(make_cluster, tmp_path, lost):
     cluster, backups = make_cluster(validators=1), tmp_path / "backups"
@@ -52,6 +50,31 @@ def test_a_given_up_backup_with_no_manifest_spoils_no_later_one(make_cluster, tm
 
     created = cluster.run("backup", "create", "--to", backups, code=None)
     shutil.copytree(tmp_path / "off-site", folder, dirs_exist_ok=True)
-    with promised():
-        if created.returncode != MISMATCH:
-            tallyfold("restore", "--from", backups, "--data", tmp_path / "drill")
+    if created.returncode != MISMATCH:
+        tallyfold("restore", "--from", backups, "--data", tmp_path / "drill")
+
+
+@pytest.mark.parametrize("newest", [15, 25])
+def test_a_given_up_backup_that_was_wholly_away_is_not_restored(make_cluster, tmp_path, newest):
+    cluster, backups = make_cluster(validators=1), tmp_path / "backups"
+    for name in ("kept", "lost"):
+        pay(cluster, name, 10)
+        cluster.run("backup", "create", "--to", backups)
+    [folder] = backups.glob("backup-*20")
+    away = folder.rename(tmp_path / "off-site")
+    cluster.down()
+    back = ("--version", 10, "--go-back", "--yes", "--last-copy")
+    cluster.run("restore", "--from", backups, "--node", "v0", *back)
+    cluster.manage("permit")
+    cluster.up()
+    pay(cluster, "new", newest - 10)
+    cluster.run("backup", "create", "--to", backups)
+
+    away.rename(folder)
+    restore = ("restore", "--from", backups, "--data")
+    for version in ((), ("--version", 18), ("--version", 20)):
+        refusal = tallyfold(*restore, tmp_path / "drill", *version, code=MISMATCH)
+        assert f"{folder} has a history" in refusal.stderr
+    tallyfold(*restore, tmp_path / "shared", "--version", 10)
+    folder.rename(away)
+    assert f"version {newest} " in tallyfold(*restore, tmp_path / "drill").stdout

@@ -128,6 +128,7 @@ class Writer {
       if (!folder.manifest) continue;
       TF_TRY(CheckSameLedger(folder.manifest->identity(), source.identity(), folder.path));
     }
+    TF_TRY(CheckNoneOfUnknownHistory());
     TF_TRY(SetAsideIfGivenUp());
     if (folders_.empty()) return {};
     const Folder& last = folders_.back();
@@ -146,6 +147,28 @@ class Writer {
     if (!IsWorthAnotherPlan(resumed)) return resumed;
     TF_TRY(CheckOpenings());
     return GiveUpLast();
+  }
+
+  // Only its manifest tells which history a backup has, and that may yet be put back. One with a
+  // later backup was judged when that was made.
+  Status CheckNoneOfUnknownHistory() const {
+    if (!context_.era_of) return {};
+    const Folder* unknown = nullptr;
+    std::uint64_t era = 0;
+    for (const Folder& folder : folders_) {
+      if (folder.manifest) {
+        unknown = nullptr;
+        era = context_.era_of(folder.manifest->newest);
+      } else if (folder.finished && folder.version > Version{0}) {
+        unknown = &folder;
+      }
+    }
+    if (unknown == nullptr || era == context_.era_of(origin_.newest())) return {};
+    TF_TRY(UnlessDamage(unknown->damage));
+    return Error(Code::kMismatch,
+                 "nothing was backed up, since {} may hold a history that was given up: {}. Put "
+                 "that back, or use another directory",
+                 unknown->path, unknown->damage.message());
   }
 
   // What a source with another opening state has pruned is no reason to give up a backup.

@@ -86,6 +86,22 @@ Status CheckNoUnprovedGapAbove(const BackupContext& context, std::span<const Fol
   return CheckNothingLaterApart(context, folders.back().version);
 }
 
+Status CheckNotGivenUp(const BackupContext& context, std::span<const Folder> folders,
+                       const Folder& folder, Version version) {
+  if (!context.era_of) return {};
+  for (const Folder& later : folders | std::views::filter(IsReadable)) {
+    if (context.era_of(later.manifest->newest) <= context.era_of(folder.manifest->newest)) continue;
+    const Version shared = std::min(version, later.version);
+    if (!HasHeader(folder, shared) || !HasHeader(later, shared)) continue;
+    const Result<Header> own = BackedUpHeader(context, folder, shared);
+    const Result<Header> kept = BackedUpHeader(context, later, shared);
+    if (!own.ok() || !kept.ok() || *own == *kept) continue;
+    return Error(Code::kMismatch, "{} has a history that {} has gone back on: move it elsewhere",
+                 folder.path, later.name());
+  }
+  return {};
+}
+
 const Folder* FindUnprovedOpening(const BackupContext& context, std::span<const Folder> folders,
                                   std::span<const Folder* const> wanted) {
   std::set<const Folder*> proved;

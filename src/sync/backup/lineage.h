@@ -27,6 +27,11 @@ bool ErasShowKept(const BackupContext& context, const Manifest& backup, const Co
 Status CheckNoUnprovedGapAbove(const BackupContext& context, std::span<const Folder> folders,
                                Version version);
 
+// kMismatch if a backup of a later era has another history than the folder, up to this version.
+// It may have been made while the folder was away.
+Status CheckNotGivenUp(const BackupContext& context, std::span<const Folder> folders,
+                       const Folder& folder, Version version);
+
 // The first of `wanted` that no links join to a proof of version 0, or null. They point into the
 // folders.
 const Folder* FindUnprovedOpening(const BackupContext& context, std::span<const Folder> folders,
