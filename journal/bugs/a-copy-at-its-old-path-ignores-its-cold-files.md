@@ -6,6 +6,6 @@
 
 **Cause.** With no stamp to read, `ColdPathToRead` judges by the path, and takes the copy for the folder's owner.
 
-**Still open.** No fix has been tried. Always falling back on the copy would let a [stale one](borrowed-cold-files-counted-as-held.md) hide a volume that is only away.
+**Fix.** If the stamp cannot be read, the copy is read provided that it has every listed file. Always falling back on it would let a [stale one](borrowed-cold-files-counted-as-held.md) hide a volume that is only away. A warning says which folder was not checked.
 
-**Test.** `test_a_whole_copy_is_read_at_its_old_path_with_no_cold_volume` is expected to fail.
+**Test.** `test_a_whole_copy_is_read_at_its_old_path_with_no_cold_volume`.

@@ -6,6 +6,8 @@
 
 **Cause.** It reads the original folder's stamp to learn who owns that. This came with the fix of ownership.
 
-**Fix.** None has been tried. It is a known issue.
+**Fix.** A directory that has every cold file, at a path that the folder's name does not stand for, asks the volume nothing.
 
-**Test.** `test_whole_copy.py`, which is expected to fail.
+**Cost.** The owner itself passes for a copy if it holds such a folder and is reached through another mount. A warning says which folder was not checked.
+
+**Test.** `test_whole_copy.py`.

@@ -117,8 +117,11 @@ Status StoreSet::LoadCatalog() {
   TF_TRY(catalog.status());
   if (sealed::ColdFolder cold = catalog->cold();
       access_ == Access::kReadOnly && !cold.path.empty()) {
-    cold.path = ColdPathToRead(site_.disk, site_.cold->disk(), site_.options.directory, cold.path);
+    cold.path = ColdPathToRead(site_.disk, site_.cold->disk(), site_.options.directory, *catalog);
     if (cold != catalog->cold()) {
+      site_.runtime.Log(Severity::kWarning,
+                        fmt::format("reading {} in place of {}, which is not checked", cold.path,
+                                    catalog->cold().path));
       TF_ASSIGN(catalog, catalog->With({.cold = cold}));
     }
   }

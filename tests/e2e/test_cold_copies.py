@@ -4,7 +4,6 @@ import shutil
 import subprocess
 
 from harness import LOCKED, tallyfold, wait_for
-from known_issues import known_issue, promised
 from test_cold_tier import ColdNode
 from test_sync import data_of
 from test_volumes import mount  # noqa: F401
@@ -31,7 +30,6 @@ def test_a_copy_with_the_same_inodes_is_refused(make_cluster, mount, tmp_path): 
     tallyfold("verify", "--data", copy_to_volume(data, tmp_path / "copy"), code=LOCKED)
 
 
-@known_issue("A whole copy that is put back at its node's path ignores its own cold files")
 def test_a_whole_copy_is_read_at_its_old_path_with_no_cold_volume(make_cluster, tmp_path):
     node = ColdNode(make_cluster("--accounts", 100, validators=1), tmp_path / "cold")
     data, folder = data_of(node.cluster, "v0"), next(node.cold.iterdir())
@@ -42,5 +40,4 @@ def test_a_whole_copy_is_read_at_its_old_path_with_no_cold_volume(make_cluster, 
     shutil.rmtree(data)
     tallyfold("verify", "--data", copy)
     verdict = tallyfold("verify", "--data", copy.rename(data), code=None)
-    with promised():
-        assert verdict.returncode == 0, verdict.stderr
+    assert verdict.returncode == 0, verdict.stderr

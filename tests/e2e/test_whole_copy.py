@@ -5,12 +5,10 @@ import shutil
 import subprocess
 
 from harness import spawn
-from known_issues import known_issue, promised
 from machine import hanging
 from test_cold_tier import ColdNode
 
 
-@known_issue("A whole copy cannot be verified while the original's cold volume hangs")
 def test_a_whole_copy_needs_no_cold_volume(make_cluster, tmp_path):
     node = ColdNode(make_cluster("--accounts", 100, validators=1), tmp_path / "cold")
     node.cluster.down()
@@ -24,5 +22,4 @@ def test_a_whole_copy_needs_no_cold_volume(make_cluster, tmp_path):
         code = verify.poll()
         verify.kill()
     verify.communicate()
-    with promised():
-        assert code == 0
+    assert code == 0

@@ -164,11 +164,28 @@ Result<bool> IsColdFolderOf(Disk& disk, Disk& cold_disk, const std::string& dire
 }
 
 std::string ColdPathToRead(Disk& disk, Disk& cold_disk, const std::string& directory,
-                           const std::string& path) {
-  const std::string copied = CopiedColdPath(directory, path);
+                           const sealed::Catalog& catalog) {
+  const std::string& path = catalog.cold().path;
+  std::string copied = CopiedColdPath(directory, path);
   if (!disk.Stat(copied).ok()) return path;
+  const bool is_whole = std::ranges::all_of(catalog.listed(), [&](const sealed::ListedFile& file) {
+    const std::string own = JoinPath(copied, NameOf(file.identity));
+    return !file.is_cold() || disk.Stat(own).ok() || disk.Stat(DraftOf(own)).ok();
+  });
+  const bool is_named = NamesDirectory(path, directory);
+  // The original's volume may hang.
+  if (is_whole && !is_named) return copied;
   const Result<bool> is_own = IsColdFolderOf(disk, cold_disk, directory, path);
-  return (is_own.ok() ? *is_own : NamesDirectory(path, directory)) ? path : copied;
+  return (is_own.ok() ? *is_own : is_named && !is_whole) ? path : copied;
+}
+
+Result<bool> OwnsColdFolder(Disk& disk, Disk& cold_disk, const EngineOptions& options,
+                            const sealed::ColdFolder& folder) {
+  if (!IsNamedFor(options, folder.path)) return false;
+  TF_ASSIGN(const ColdOwner owner, ColdOwnerAt(disk, options.directory));
+  const Status checked = CheckColdStamp(cold_disk, folder, owner);
+  if (checked.code() != Code::kMismatch) TF_TRY(checked);
+  return checked.ok();
 }
 
 Status CheckColdStamp(Disk& disk, const sealed::ColdFolder& folder, ColdOwner owner) {

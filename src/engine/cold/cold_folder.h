@@ -40,9 +40,13 @@ bool IsNamedFor(const EngineOptions& options, std::string_view path);
 // The same for a command that knows only the data directory, by any of its paths.
 Result<bool> IsColdFolderOf(Disk& disk, Disk& cold_disk, const std::string& directory,
                             const std::string& path);
-// That copy, if there is one and the folder itself is another directory's. Otherwise the folder.
+// That copy, if there is one and the folder itself is another directory's, or if it has every file
+// and the folder is out of reach. Otherwise the folder.
 std::string ColdPathToRead(Disk& disk, Disk& cold_disk, const std::string& directory,
-                           const std::string& path);
+                           const sealed::Catalog& catalog);
+// Whether no other engine may delete the folder's files. It reads the stamp.
+Result<bool> OwnsColdFolder(Disk& disk, Disk& cold_disk, const EngineOptions& options,
+                            const sealed::ColdFolder& folder);
 // kMismatch if the stamp is another directory's, or a later copy's.
 Status CheckColdStamp(Disk& disk, const sealed::ColdFolder& folder, ColdOwner owner);
 

@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "disk/files.h"
+#include "engine/cold/cold_folder.h"
 #include "engine/history/certificates.h"
 #include "engine/history/range_starts.h"
 #include "engine/history/set_aside.h"
@@ -262,6 +263,11 @@ Result<bool> RangeKeeper::ReadBackCopyOf(VersionSpan versions, const OverallMark
   }
   bool is_whole = true;
   const auto read = [&]() -> Status {
+    // The owner of borrowed files may delete them at any time.
+    if (std::ranges::any_of(files, &ListedFile::is_cold)) {
+      TF_ASSIGN(is_whole,
+                OwnsColdFolder(site_.disk, *workshop_.cold_disk, site_.options, catalog.cold()));
+    }
     for (auto file = files.begin(); is_whole && file != files.end(); ++file) {
       TF_ASSIGN(is_whole, CheckSealedFile(site_, workshop_, *file));
     }
