@@ -23,8 +23,8 @@ HOLD = {"id": "h", "from": "alice", "to": "bob"}
 
 
 @pytest.fixture
-def saved(tmp_path):
-    return unpack("format-4", tmp_path / "saved")
+def saved(request, tmp_path):
+    return unpack(getattr(request, "param", "format-4"), tmp_path / "saved")
 
 
 @pytest.fixture
@@ -87,6 +87,7 @@ def test_the_backup_restores_across_its_handovers(saved, ledger):
     assert "versions 0 to 259" in tallyfold("verify", "--data", saved / "new").stdout
 
 
+@pytest.mark.parametrize("saved", ["format-4", "format-4-by-0.4.0"], indirect=True)
 def test_the_pin_alone_forbids_going_on_from_before_a_handover(saved, make_cluster):
     network = network_with_pin(saved, make_cluster, followers=0)
     shutil.rmtree(max((saved / "backup").glob("backup-*")))
