@@ -22,7 +22,7 @@ func keyOf(label rune) ed25519.PrivateKey {
 
 type memberVector struct{ Validators, Handover hexBytes }
 
-func memberVectors(t *testing.T) (founders *epoch, vectors [2]memberVector) {
+func memberVectors(t testing.TB) (founders *epoch, vectors [2]memberVector) {
 	file, err := os.ReadFile("../../conformance/member_vectors.jsonl")
 	must(t, err)
 	lines := json.NewDecoder(bytes.NewReader(file))
@@ -51,6 +51,18 @@ func TestOnlyTheNextWholeHandoverCounts(t *testing.T) {
 			t.Fatalf("handover %d gave %v", i, e)
 		}
 	}
+}
+
+func FuzzHandover(f *testing.F) {
+	founders, vectors := memberVectors(f)
+	for _, vector := range vectors {
+		f.Add([]byte(vector.Handover))
+	}
+	f.Fuzz(func(t *testing.T, handover []byte) {
+		if next := founders.handOver(handover); next != nil && !bytes.Equal(next.hash[:], vectors[0].Validators) {
+			t.Errorf("validators that nobody signed for took over: %x", next.keys)
+		}
+	})
 }
 
 func TestRetiredKeysCertifyNothing(t *testing.T) {
