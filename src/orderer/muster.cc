@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/text.h"
+#include "protocol/unready_change.h"
 #include "protocol/window.h"
 
 namespace tallyfold::orderer {
@@ -80,16 +81,17 @@ Status Muster::JudgeNewList() const {
   }
   if (ready < next_.quorum()) {
     return Error(Code::kInvalid,
-                 "the change would leave no live, caught-up quorum: {} of its {} validators are "
-                 "ready, and it needs {}. For one, {} {}",
-                 ready, listed_.size(), next_.quorum(), ToHex(unready->key.view()), Lack(*unready));
+                 "{}: {} of its {} validators are ready, and it needs {}. For one, {} {}",
+                 kUnreadyForChange, ready, listed_.size(), next_.quorum(),
+                 ToHex(unready->key.view()), Lack(*unready));
   }
   const std::size_t needed = 2 * (listed_.size() - next_.quorum()) + 1;
   if (healed >= needed) return {};
-  return Error(Code::kInvalid,
-               "only {} of the change's {} validators can vote now, and it needs {}: start those "
-               "that are down, or add fewer keys at a time, and before removing any",
-               healed, listed_.size(), needed);
+  return Error(
+      Code::kInvalid,
+      "{}: only {} of the change's {} validators can vote now, and it needs {}. Start those "
+      "that are down, or add fewer keys at a time, and before removing any",
+      kUnreadyForChange, healed, listed_.size(), needed);
 }
 
 Status Muster::JudgeClosers() const {
@@ -98,9 +100,9 @@ Status Muster::JudgeClosers() const {
   });
   if (closers >= context_.genesis.quorum()) return {};
   return Error(Code::kInvalid,
-               "the change would leave no live, caught-up quorum: only {} of the present "
-               "validators answer and can write their pins, and {} must close the epoch",
-               closers, context_.genesis.quorum());
+               "{}: only {} of the present validators answer and can write their pins, and {} must "
+               "close the epoch",
+               kUnreadyForChange, closers, context_.genesis.quorum());
 }
 
 }  // namespace tallyfold::orderer

@@ -27,14 +27,7 @@ def members(cluster, name, command, *arguments, **options):
 
 
 def submit(cluster, name, *proposals):
-    """A stub refuses a change while any validator that it needs is slow to answer."""
-
-    def attempt():
-        result = members(cluster, name, "submit", "--json", *PATIENT, *proposals, code=None)
-        assert result.returncode == 0 or "validators" in result.stderr, result.stderr
-        return result.stdout
-
-    return wait_for(attempt, "the change to be taken")
+    return members(cluster, name, "submit", "--json", *PATIENT, *proposals).stdout
 
 
 def shown(cluster):
@@ -181,6 +174,22 @@ def test_operators_replace_a_leaked_key_and_the_thief_is_shut_out(make_cluster, 
     for name in ("v0", "v1", "v3"):
         members(cluster, name, "sign", "--yes", tmp_path / "rash.toml")
     members(cluster, "v1", "submit", tmp_path / "rash.toml", code=harness.INVALID)
+
+
+def test_a_change_waits_for_a_validator_that_is_paused(make_cluster, cleanup, tmp_path):
+    cluster = make_cluster()
+    proposal = tmp_path / "remove.toml"
+    members(cluster, "v0", "propose", "--remove", "v3", proposal)
+    for name in ("v0", "v1", "v2"):
+        members(cluster, name, "sign", "--yes", proposal)
+    cluster.pause("v2")
+    options = ("--config", cluster.directory / "v0/node.toml", *PATIENT, proposal)
+    submitting = cleanup.enter_context(harness.spawn("members", "submit", *options))
+    cleanup.callback(submitting.kill)
+    assert "does not answer the ordering stub" in submitting.stderr.readline()
+    cluster.resume("v2")
+    assert submitting.wait(harness.PATIENCE_SECONDS) == 0
+    assert shown(cluster) == (1, ["v0", "v1", "v2"])
 
 
 def test_a_newcomer_that_one_validator_lists_comes_to_count_in_quorums(

@@ -9,6 +9,8 @@
 #include "cli/operator/card_change.h"
 #include "node/config/card_files.h"
 #include "node/config/storage_checks.h"
+#include "node/host/console.h"
+#include "protocol/unready_change.h"
 #include "rpc/cards/courier.h"
 #include "rpc/messages.h"
 #include "rpc/submission.h"
@@ -47,6 +49,18 @@ Status Send(Client& client, const SignedChange& change) {
                  doubt->cause.message());
   }
   return {};
+}
+
+// A validator may be slow or healing just now. The stub waits a while before each such refusal.
+Status SendOnceReady(Client& client, const SignedChange& change, Duration timeout) {
+  const auto deadline = std::chrono::steady_clock::now() + timeout;
+  while (true) {
+    Status sent = Send(client, change);
+    const bool may_pass = sent.code() == Code::kInvalid &&
+                          sent.message().find(kUnreadyForChange) != std::string::npos;
+    if (!may_pass || std::chrono::steady_clock::now() >= deadline) return sent;
+    PrintNote(fmt::format("Trying again: {}", sent.message()));
+  }
 }
 
 // The first change repeats the rules of the genesis file. If that was edited, the change would
@@ -122,7 +136,7 @@ Result<Version> SubmitProposal(const Target& target, const Proposal& proposal, D
   if (before.epoch() < proposal.epoch) {
     TF_TRY(CheckChange(before.newest(), change));
     Status sent = CheckFoundingRules(client, before);
-    if (sent.ok()) sent = Send(client, change);
+    if (sent.ok()) sent = SendOnceReady(client, change, timeout);
     is_acknowledged = sent.ok();
     // The handover is the proof, whatever the node has said.
     SeekNews(book, [&] { return has_ended() || !is_acknowledged; });
