@@ -261,9 +261,9 @@ Status FillHistory(SyncSession& session, Engine& engine, FillOptions options) {
   }
   session.meter().Begin(SyncPhase::kIdle, std::nullopt);
   if (obstacle.code() != Code::kDiskFull) return obstacle;
-  return Error(Code::kDiskFull,
-               "{}. It keeps what it has fetched, unless `tallyfold history drop` deletes it",
-               obstacle.message());
+  const bool holds_below_gap = engine.statistics().held.size() > 1;
+  return Error(Code::kDiskFull, "{}. It keeps what it has fetched{}", obstacle.message(),
+               holds_below_gap ? ", unless `tallyfold history drop` deletes it" : "");
 }
 
 Status FillSpan(SyncSession& session, Engine& engine, VersionSpan span) {
