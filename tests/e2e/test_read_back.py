@@ -7,6 +7,7 @@ from harness import DENIED, HALTED, spawn, tallyfold, transfer, wait_for
 from test_access import Code, call, connect, refusal
 from test_history import edit, resync, with_keepers
 from test_mending import flip_middle, segments
+from test_sealing import seal_all
 from test_sync import data_of, floor_of, open_accounts, pay_bob, status_of
 
 
@@ -55,6 +56,17 @@ def test_damage_that_a_cache_hides_is_found_and_mended_first(pair, store):
     wait_for(lambda: resync(pair, "f0", code=None).returncode == 0, "v0 to be mended")
     pair.stop("v0")
     tallyfold("verify", "--data", data_of(pair, "v0"))
+
+
+def test_unread_damage_in_a_sealed_file_is_found_too(pair):
+    pair.stop("v0")
+    seal_all(pair, "v0")
+    pair.stop("f0")
+    for path in data_of(pair, "v0").glob("transactions/*.sealed"):
+        path.write_bytes(bytes(path.stat().st_size))
+    pair.start("v0")
+    pair.wait_for_state("v0", "serving")
+    pair.run("resync", "--node", "f0", "--yes", code=DENIED)
 
 
 @pytest.mark.parametrize("command", ["resync", "restore", "start"])

@@ -9,6 +9,7 @@ from harness import transfer, wait_for
 from tallyfold import Client
 from tallyfold.v1 import ledger_pb2 as pb
 from test_readers import SERVICE, Connection
+from test_sealing import seal_all
 from test_volumes import add_below
 
 ACCOUNTS = 20_000
@@ -20,11 +21,11 @@ def account(number):
     return f"n{number:010}"
 
 
-@pytest.fixture
-def node(make_cluster):
+@pytest.fixture(params=["logs", "sealed"])
+def node(make_cluster, request):
     """Small blocks of one busy client, on a node that has restarted and so caches none of them."""
     cluster = make_cluster("--accounts", ACCOUNTS, "--allow-faults", validators=1)
-    # These are the costs of the logs, however long the test takes.
+    # No sealing may add its own reads to those that a test counts.
     config = cluster.directory / "v0/node.toml"
     cluster.stop("v0")
     add_below(config, "data_dir =", 'seal_interval = "1h"')
@@ -39,6 +40,8 @@ def node(make_cluster):
         ]
         writer.call("Submit", transactions=block)
     cluster.stop("v0")
+    if request.param == "sealed":
+        seal_all(cluster, "v0")
     config.write_text(re.sub("scrub_per_second = .*", "scrub_per_second = 0", config.read_text()))
     cluster.start("v0")
     cluster.converge()

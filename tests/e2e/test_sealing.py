@@ -5,10 +5,28 @@ import random
 from harness import tallyfold, transfer, wait_for
 from test_monitoring import fetch
 from test_readers import Connection
+from test_sync import status_of
 from test_volumes import add_below
 
 PAYER, PAYEE = "n0000000000", "n0000000001"
 VERSIONS = 100
+LOGGED_VERSIONS = 64
+
+
+def seal_all(cluster, name):
+    """Lets a stopped node replace its logs with sealed files, and stops it again."""
+    config = cluster.directory / name / "node.toml"
+    settings = config.read_text()
+    config.write_text(settings.replace('seal_interval = "1h"', 'seal_interval = "1s"'))
+    cluster.start(name)
+    last = cluster.converge()["version"]
+
+    def horizon():
+        return int(status_of(cluster, name)["storage"]["log_horizon"])
+
+    wait_for(lambda: horizon() >= last - LOGGED_VERSIONS, "the logs to go")
+    cluster.stop(name)
+    config.write_text(settings)
 
 
 def test_old_values_and_receipts_come_from_sealed_files(make_cluster):

@@ -82,13 +82,14 @@ TEST(Horizons, EveryVersionOutlastsItsLogsAndNewFramesAreThoseOfANodeThatNeverSe
 
 TEST(Horizons, AQuietVersionLastsAsUnderAThousandBytesWithTheDefaultSizes) {
   // Files merge sixteen at a time, so each round ends with as many of them.
-  constexpr std::uint64_t kVersions = 75;
-  for (const Duration pause : {0s, 61s}) {
+  using Load = std::pair<std::uint64_t, Duration>;
+  for (const Load& load : {Load{500, 0s}, Load{75, 0s}, Load{75, 61s}}) {
+    const auto [versions, pause] = load;
     CrashRig::Run({.sector_bytes = 4096, .history = kSmallHistory}, [&](CrashRig& rig) {
       rig.engine_options().tuning = {};
       ASSERT_OK(rig.Boot());
       const auto bytes_after_more = [&] {
-        for (std::uint64_t number = 0; number < kVersions; ++number) {
+        for (std::uint64_t number = 0; number < versions; ++number) {
           TestBlock block{.hash = ModelSha256(std::to_string(Number(rig.model().tip())))};
           block.AddTransaction({{"payer", std::to_string(number)}});
           EXPECT_OK(rig.Commit(block));
@@ -98,8 +99,8 @@ TEST(Horizons, AQuietVersionLastsAsUnderAThousandBytesWithTheDefaultSizes) {
         return BytesTaken(rig, ".log") + BytesTaken(rig, ".sealed");
       };
       const std::uint64_t before = bytes_after_more();
-      EXPECT_LT(bytes_after_more(), before + 1000 * kVersions);
-      EXPECT_EQ(HorizonOf(rig), Version{2 * kVersions - Tuning().logged_versions});
+      EXPECT_LT(bytes_after_more(), before + 1000 * versions);
+      EXPECT_EQ(HorizonOf(rig), Version{2 * versions - Tuning().logged_versions});
       EXPECT_LE(*ArchiveBytes(rig.files(), CrashRig::kDirectory), BytesTaken(rig));
     });
   }

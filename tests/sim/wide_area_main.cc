@@ -95,7 +95,7 @@ int main(int argc, char** argv) {
       {"overload",
        {.validator = {.megabits_per_second = 30},
         .transfers_per_second = 5'000,
-        .surge_per_second = 15'000,
+        .surge_per_second = 19'000,
         .measured = 30s}},
       {"storm",
        {.validators = 24,

@@ -273,12 +273,14 @@ void CrashRig::RecoverAndCheck() {
 }
 
 void CrashRig::CheckRecoveringAgain() {
-  const DiskImage logs = LogsOf(Image());
+  DiskImage logs = LogsOf(Image());
   CutPower();
+  const DiskImage left = LogsOf(Image());
   // Pruning goes on by itself, and so does dropping what lies below the horizons.
-  if (!options_.retained_versions && !options_.cuts_logs) {
-    EXPECT_TRUE(LogsOf(Image()) == logs) << "a log changed in a power cut after recovery";
+  if (options_.retained_versions || options_.cuts_logs) {
+    std::erase_if(logs, [&](const auto& file) { return !left.contains(file.first); });
   }
+  EXPECT_TRUE(left == logs) << "a log changed in a power cut after recovery";
   ASSERT_OK(Recover());
   if (engine_->phase() == Phase::kRestoring) return;
   for (const StoreRecovery& store : engine_->recovery_report().stores) {

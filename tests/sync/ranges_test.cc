@@ -53,7 +53,10 @@ TEST(Ranges, AStatementEndsAtAGapAndMayBeTakenUpBelowIt) {
       Snapshot::WritesQuery query{.before = {{Version{9}, 0}}};
       EXPECT_EQ(ours->Writes(key, query)->first, Version{6});
       // Only at a floor does a page have the deletions of a key that was absent.
-      query.since = Version{7};
+      const std::string_view name = key;
+      const bool is_there =
+          (*rig.engine().ReadAt(Version{6}))->Get({&name, 1})->front().has_value();
+      query.since = is_there ? Version{6} : Version{7};
       EXPECT_EQ(ours->Writes(key, query)->between, theirs->Writes(key, query)->between);
     }
   });
