@@ -447,10 +447,28 @@ TEST(Pins, HoldAnEraBeforeItsFirstVote) {
     s.oracle().GiveUpAbove(kOld, {kD});
     GivePermits(s, kCopied, {kOld, kSecondEra});
     SlowPins(s);
+    s.on_message = [&s](NodeId from, NodeId, const wire::Message& message) {
+      const auto* const ballot = std::get_if<wire::Ballot>(&message);
+      if (ballot == nullptr || ballot->votes.empty()) return;
+      if (PinOf(s, from).term >= kSecondEra) return;
+      EXPECT_THAT(s.Log(), HasSubstr("cannot write its pin")) << "it voted without waiting";
+    };
     s.Bring({kA, kB, kC, kStub});
     Write(s, kA);
     s.StopAll(Ending::kPowerCut);
     for (const NodeId validator : kCopied) EXPECT_GE(PinOf(s, validator).term, kSecondEra);
+  });
+}
+
+TEST(Pins, AStopDoesNotWaitForTheNextTryOfAFailedWrite) {
+  Scenario::Run([](Scenario& s) {
+    s.BringAll();
+    s.disk(kD).Inject({.operations = Operations::kWrite, .path = ".pin", .times = Fault::kForever});
+    const Version version = s.Pay(kA);
+    s.Await([&] { return s.CommittedAt(kD) == version && s.StatusOf(kD).pin_failing; });
+    s.disk(kD).ClearFaults();
+    s.Stop(kD, Ending::kClean);
+    EXPECT_EQ(PinOf(s, kD).version, version);
   });
 }
 

@@ -234,19 +234,22 @@ TEST_P(SecondProcess, AHealerClosesATermThatWasWonBetweenItsRounds) {
     AwaitServing(s, twin, version);
     twin.Seclude({});
     s.Sleep(seconds(1));
-    s.network().SetFilter([](NodeId from, NodeId to, const wire::Message* message) {
-      return from != kA ||
-             (to != kD && Is<wire::Ask>(message) && !std::get<wire::Ask>(*message).seating);
+    bool has_taken_seat = false;
+    s.network().SetFilter([&](NodeId from, NodeId to, const wire::Message* message) {
+      has_taken_seat |= from == kA && Is<wire::Seated>(message);
+      return from != kA || (!has_taken_seat && (to == kB || to == kC));
     });
     s.Start(kA);
-    s.Sleep(seconds(1));
+    s.Await([&] { return has_taken_seat; });
     s.Stop(kStub, Ending::kKill);
     s.Start(kStub);
     s.Await([&] { return s.StubStatusOf(kStub).ordering; });
+    const Term won = s.StubStatusOf(kStub).term;
     s.network().SetFilter([](NodeId from, NodeId to, const wire::Message*) {
       return from != kA || to == kB || to == kC;
     });
     s.AwaitServing({kA});
+    EXPECT_GT(s.StatusOf(kA).term, won);
 
     s.Isolate({kA, kD});
     twin.Seclude({kB, kC, kStub});
