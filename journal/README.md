@@ -124,6 +124,7 @@ each design decision, with the options that lost and their figures. Both record 
 ## Testing
 
 - [Fault testing](decisions/fault-testing.md)
+- [Putting weakened tests back](decisions/weakened-tests.md)
 - [Simulating whole clusters](decisions/simulation.md)
 - [Checking a real network against its promises](decisions/chaos.md)
 - [Checking what the commands claim](decisions/model-test.md)

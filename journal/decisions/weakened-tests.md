@@ -1,0 +1,47 @@
+# Putting weakened tests back
+
+An independent model reviewer read the changes to tests between 0.3.2 and 0.4.0, and listed 25 that had lost strictness for no recorded reason, and twelve gaps.
+Model developers who had not made those changes tried each in its old form. All verdicts here are model-made.
+
+## Put back, and passing
+
+| Test | What it has again |
+|---|---|
+| A size that is set later | It must free a quarter of the disk. Its full disk is 2 MB larger than it was, since the reserve has grown |
+| The cold, retention, freeing, mending, import, range and shrinking sweeps | Every point, in the build without sanitizers. None failed |
+| `Shrinking`, `PagedSweep.RollbacksThatKeepTheCache`, `WithPermits` | Their seeds and rounds |
+| `WideArea`: weak hosts, and a bare quorum | A p99 under 1 s, and over 28 blocks a second in 3 s. Both are tight: over six seeds each missed once, with 1,011 ms and with 25 blocks. The other eight tests passed on all six. The suite still runs one seed |
+| The `overload` case of `wide_area` | Its surge of 19,000. It is a measurement, and was not run again |
+| A quiet version's size | 500 versions, beside the two cases of 75 |
+| Read costs, and reading back | A case on sealed files beside the one on logs |
+| "A log changed in a power cut" | It now holds while logs are pruned or cut too, for each file that is left |
+
+## Put back, and failing until the system was fixed
+
+- [`members submit` with no retry](../bugs/a-slow-validator-made-a-change-invalid.md).
+- [The drop and 20 payments on a small disk](../bugs/status-advised-a-drop-with-nothing-to-drop.md).
+
+## Left as they are
+
+| Test | Why the change stands |
+|---|---|
+| `Sealing.FreesAFullDiskFromWithinTheReserve` | The old workload fails, and must: its logs take 2.2 MB in all, and commits resume only once 2.1 MB more is free. Sealing ran to the end and freed 1 MB |
+| `Tiers`, with half the size | Only sealed files count now, so the smaller size is what makes the node prune at all. The assertions are the same |
+| The simulated small disk, with more bulk and a longer wait | The wait ends before the minute in which no write is allowed, which is as long as it was |
+| Sealing is held off while a disk is filled | Sealing would free the disk before the test begins. It is on after the restart, where the assertion is |
+| Tests that damage a chosen log, with sealing off | They test mending from peers. A node that has sealed those versions needs no peer, which other tests cover |
+| A statement below a gap | It is compared from the floor again, but for keys that are absent there, whose deletions `Writes` may skip |
+| Clients' short timeouts | The tests move the client's clock past the deadline instead, so each timeout still happens |
+| Waiting for a status in `test_last_copies.py` | A status lists what is held as of the last heartbeat. The wait is in the set-up, and the refusal is checked as before |
+| The fuzzer of vote records | A compressed block has many spellings. Terms and block hashes are compared instead |
+| Too little memory or no threads, and `inspect` after two cuts | These are known issues again, or fixed |
+
+## Gaps
+
+The Go client and its driver run under the race detector, and its handovers are fuzzed. Shards, pins, stamps and cards have fuzzers, the fuzzer of messages has seeds,
+and a cluster test lowers the fan-out. The new fuzzers found nothing in 100 s each.
+
+All 256 mutants were run once, and 248 were killed. Three named tests that had moved. Two were killed by other tests than those they named: the random simulation no longer notices a discard at the replay limit.
+Three needed better tests. One of those tests had never let its healer's first round begin, and so passed without its rule.
+
+The dropped mutant of a key's changes across a gap between tables stays out. A second try to reach that guard, with a middle table and both catalogs lost, did not reach it either.
