@@ -48,6 +48,10 @@ def node(make_cluster, request):
     return Connection(cluster)
 
 
+# Sealed files give these statements in too few reads for a slow disk to hold them up.
+from_logs = pytest.mark.parametrize("node", ["logs"], indirect=True)
+
+
 def disk_reads(node):
     return node.call("GetStatus").counters["disk_reads"]
 
@@ -96,6 +100,7 @@ def test_the_old_values_of_a_batch_share_the_reads_that_check_them(node):
     assert reads_of(node, lambda: old_values(2000)) < 8 * reads_of(node, lambda: old_values(100))
 
 
+@from_logs
 @pytest.mark.alone
 def test_a_statement_from_a_slow_disk_ends_its_page_before_the_callers_deadline(node):
     request = pb.GetStatementRequest(key={"client": "busy"}, limit=10_000).SerializeToString()
@@ -125,6 +130,7 @@ def test_a_statement_from_a_slow_disk_ends_its_page_before_the_callers_deadline(
     ]
 
 
+@from_logs
 def test_a_crowd_of_statements_is_refused_before_its_reads_and_not_after(node):
     def ask():
         return node.start("GetStatement", key={"client": "busy"}, limit=40)
@@ -143,6 +149,7 @@ def test_a_crowd_of_statements_is_refused_before_its_reads_and_not_after(node):
     assert disk_reads(node) - before < 1.5 * sum(pages) * one_page
 
 
+@from_logs
 def test_long_statements_make_way_for_a_proof(node):
     # Each would keep its turn for longer than the proof waits, and there are four turns.
     node.cluster.fault("v0", "slow delay=5ms op=read")
