@@ -6,6 +6,11 @@
 
 **Cause.** No era begins, and the run checks its history only in a new one.
 
-**Fix.** None yet. Each reply would need a proof that the last one's header leads to it, with a rule for when that header is pruned.
+**Fix.** After it prints a request's lines, the run proves that they and the earlier ones are of one history. After a pause it also compares them with a fresh read, before it sends more. Terms cannot stand in for that proof, since machines that are put back use them again.
+A node that denies the link must prove the other history, so that no false one stops a sound run.
 
-**Test.** `test_a_run_stops_if_putting_back_gives_up_its_lines` is expected to fail.
+If every node has pruned the earlier version, no proof exists, for a sound run either. The run then goes on, and a note says what is unproved. After a new era it still stops.
+
+**Cost.** One more read for each request, unless its version directly follows the last.
+
+**Test.** `tests/e2e/test_submit_across_putting_back.py`.

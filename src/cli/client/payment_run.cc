@@ -23,6 +23,7 @@ namespace {
 constexpr std::size_t kBatchTransactions = 5'000;
 constexpr std::size_t kBatchBytes = 4 << 20;
 constexpr std::chrono::milliseconds kLongestPause{100};
+constexpr std::chrono::milliseconds kShortestRestart{500};
 constexpr std::uint64_t kCoverLifeMs = 60'000;
 
 Sender NumberOf(std::string_view transaction) { return SenderOf(transaction).value_or(Sender{}); }
@@ -357,11 +358,11 @@ Result<v1::SubmitReply> PaymentRun::Send(const ByteList& transactions, RequestId
     return {};
   };
   const auto deliver = [&]() -> Result<Ending> {
-    const Status kept = tally_.printed > 0 ? ledger_.CheckNothingGivenUp(*era_) : Status();
-    if (!kept.ok()) {
-      return Error(Code::kUnavailable,
-                   "the ledger may have gone back, and given up some of the {} lines above: {}",
-                   tally_.printed, kept.message());
+    // Machines that are put back begin no era, but that takes a while.
+    const bool era_has_ended = *era_ > ledger_.shown_in_era();
+    if (era_has_ended || std::chrono::steady_clock::now() > history_seen_at_ + kShortestRestart) {
+      TF_TRY(JudgeHistory(ledger_.CheckShownAreKept(era_has_ended), /*needs_proof=*/era_has_ended));
+      history_seen_at_ = std::chrono::steady_clock::now();
     }
     request.set_era(*era_);
     return Submit(client_, request, check);
@@ -420,12 +421,29 @@ void PaymentRun::Report(const Receipt& receipt, std::string_view outcome, bool r
 
 Status PaymentRun::Print() {
   if (lines_.empty()) return {};
+  history_seen_at_ = std::chrono::steady_clock::now();
   lines_.pop_back();
   PrintLine(std::exchange(lines_, {}));
-  return CheckOutput().During(
+  TF_TRY(CheckOutput().During(
       fmt::format("the first {} transactions were acknowledged, though some have no line, and no "
                   "more were sent",
-                  tally_.printed));
+                  tally_.printed)));
+  return JudgeHistory(ledger_.CheckShownAreOfOneHistory());
+}
+
+Status PaymentRun::JudgeHistory(const Status& proof, bool needs_proof) {
+  if (proof.ok()) return {};
+  if (needs_proof || proof.code() != Code::kPruned) {
+    return Error(Code::kUnavailable,
+                 "the ledger may have gone back, and given up some of the {} lines above: {}",
+                 tally_.printed, proof.message());
+  }
+  if (!std::exchange(has_noted_pruning_, true)) {
+    PrintNote(
+        "The nodes have pruned the versions of earlier lines. Each line was proved, but nothing "
+        "can show whether the ledger went back between them.");
+  }
+  return {};
 }
 
 }  // namespace tallyfold

@@ -8,11 +8,11 @@
 // - Nor after a line whose own number is used and pruned, which may be a conflict, unless the
 //   caller says that an earlier run got past it.
 // - Nothing is sent after a line could not be printed, or the ledger has given one up.
+// - All lines are proved to be of one history, or a note says that no node holds the proof.
 // - A cover of the file's goes with its whole batch, even if that has run, unless it is pruned or
 //   vouched for.
 // - A cover that the run makes has no line. None is made for a client that the keys cannot sign
-// for,
-//   and nothing is sent after one that left a line unsigned.
+//   for, and nothing is sent after one that left a line unsigned.
 // - One request is in flight at a time, so an error speaks for all that has not been printed.
 
 #include <chrono>
@@ -88,6 +88,7 @@ class PaymentRun {
   void ReportWithoutOutcome(bool is_own);
   void Report(const Receipt& receipt, std::string_view outcome, bool replayed);
   Status Print();
+  Status JudgeHistory(const Status& proof, bool needs_proof = false);
 
   Client client_;
   ProvedLedger& ledger_;
@@ -102,6 +103,8 @@ class PaymentRun {
   ByteList waiting_;
   std::uint64_t batch_left_ = 0;  // How many are still to come under the file's last cover.
   std::string lines_;             // Reported, and not yet printed.
+  std::chrono::steady_clock::time_point history_seen_at_;
+  bool has_noted_pruning_ = false;
   Tally tally_;
 
   std::set<std::string, std::less<>> signable_;  // Prefixes whose owners the keys have met.

@@ -155,10 +155,9 @@ Status ProvedLedger::ReadSequences(std::span<const std::string_view> clients, bo
     if (second.ok() && Recency(*second) > Recency(reply)) reply = *std::move(second);
   }
   sequences.version = Version{reply.version()};
-  sequences.header_hash.reset();
+  sequences.header.reset();
   if (needs_proof(reply)) {
-    TF_ASSIGN(const Header header, FromMessage(reply.confirmation().header()));
-    sequences.header_hash = HeaderHash(header);
+    TF_ASSIGN(sequences.header, FromMessage(reply.confirmation().header()));
   }
   for (int index = 0; index < request.keys_size(); ++index) {
     sequences.last.push_back(reply.entries(index).sequence());
@@ -263,6 +262,8 @@ Result<bool> ProvedLedger::Writes(const Header& header, const v1::Key& key, std:
 }
 
 Status ProvedLedger::CheckLeadsTo(const Header& older, const Header& newer) {
+  if (older.version >= newer.version)
+    return older == newer ? Status() : OtherHistory(older.version);
   if (Next(older.version) == newer.version) {
     return HeaderHash(older) == newer.parent ? Status() : OtherHistory(older.version);
   }
@@ -270,30 +271,40 @@ Status ProvedLedger::CheckLeadsTo(const Header& older, const Header& newer) {
   v1::GetConsistencyRequest request;
   request.set_older_version(Number(Next(older.version)));
   request.set_version(Number(newer.version));
-  Header child;
+  bool leads = false;
   const auto check = [&](const v1::GetConsistencyReply& reply) -> Status {
-    TF_ASSIGN(child, verifier_.Check(reply.older()));
-    return {};
+    TF_ASSIGN(const Header child, verifier_.Check(reply.older()));
+    TF_ASSIGN(const std::vector<Hash> path, FromMessage(reply.path()));
+    leads = child.parent == HeaderHash(older) &&
+            VerifyConsistency(HeadOf(child), HeadOf(newer), path).ok();
+    if (leads) return {};
+    // Two histories need a proof too, or one node could stop a sound run.
+    TF_ASSIGN(const Header top, verifier_.Check(reply.newer()));
+    if (child.version != Next(older.version) || top.version != newer.version)
+      return Error(Code::kCorrupt, "its proof of consistency is of other versions");
+    return VerifyConsistency(HeadOf(child), HeadOf(top), path);
   };
-  TF_ASSIGN(const v1::GetConsistencyReply reply,
-            entries_.Call(&Ledger::GetConsistency, request, check));
-  TF_ASSIGN(const std::vector<Hash> path, FromMessage(reply.path()));
-  const bool leads = child.parent == HeaderHash(older) &&
-                     VerifyConsistency(HeadOf(child), HeadOf(newer), path).ok();
+  TF_TRY(entries_.Call(&Ledger::GetConsistency, request, check).status());
   return leads ? Status() : OtherHistory(older.version);
 }
 
-Status ProvedLedger::CheckNothingGivenUp(std::uint64_t era) {
-  if (!shown_ || era <= shown_in_era_) return {};
-  acknowledged_ = {};
-  TF_ASSIGN(const Sequences fresh, SecondedSequences({}));
-  if (fresh.header_hash == HeaderHash(*shown_)) return {};
-  if (fresh.version <= shown_->version) return OtherHistory(shown_->version);
-  v1::Key key;
-  key.set_time(true);
-  TF_ASSIGN(const ProvedEntry newest, EntryAt(fresh.version, key));
-  if (fresh.header_hash != HeaderHash(newest.header)) return OtherHistory(fresh.version);
-  return CheckLeadsTo(*shown_, newest.header);
+Status ProvedLedger::CheckShownAreOfOneHistory() {
+  if (!newly_shown_) return {};
+  const std::optional<Shown> earlier = std::exchange(shown_, std::exchange(newly_shown_, {}));
+  if (!earlier) return {};
+  Header older = earlier->header;
+  if (older.version > shown_->header.version) std::swap(older, shown_->header);
+  entries_.MoveTo(leaves_.current());
+  return CheckLeadsTo(older, shown_->header);
+}
+
+Status ProvedLedger::CheckShownAreKept(bool era_has_ended) {
+  if (!shown_) return {};
+  if (era_has_ended) acknowledged_ = {};
+  TF_ASSIGN(const Sequences fresh, ReadInParts({}, /*seconded=*/era_has_ended));
+  // Within an era, that may be one node's stale word. The next reply will tell.
+  if (!era_has_ended && fresh.version < shown_->header.version) return {};
+  return fresh.header ? CheckLeadsTo(shown_->header, *fresh.header) : OtherHistory(fresh.version);
 }
 
 Status ProvedLedger::CheckBlockReply(const ByteList& transactions, Version after,
@@ -440,9 +451,11 @@ Status ProvedLedger::Fetch(Version version, std::uint32_t first_index, std::uint
   // Moving the reply leaves its strings where they are, and `proved` points into them.
   TF_ASSIGN(page_reply_, leaves_.Call(&Ledger::GetLeaves, page_request_, check));
   page_ = std::move(proved);
-  if (!shown_ || version > shown_->version) {
-    TF_ASSIGN(shown_, FromMessage(page_reply_.confirmation().header()));
-    shown_in_era_ = EraOf(Term{page_reply_.confirmation().certificate().term()});
+  const std::uint64_t era = EraOf(Term{page_reply_.confirmation().certificate().term()});
+  if (!newly_shown_ ||
+      std::pair(era, version) >= std::pair(newly_shown_->era, newly_shown_->header.version)) {
+    TF_ASSIGN(const Header header, FromMessage(page_reply_.confirmation().header()));
+    newly_shown_ = {era, header};
   }
   return {};
 }

@@ -26,8 +26,12 @@ class ProvedLedger {
 
   struct Sequences {
     Version version{};
-    std::optional<Hash> header_hash;  // Of that version, if it is proved.
+    std::optional<Header> header;     // Of that version, if it is proved.
     std::vector<std::uint64_t> last;  // For each client. Zero if it has used none.
+
+    std::optional<Hash> header_hash() const {
+      return header ? std::optional(HeaderHash(*header)) : std::nullopt;
+    }
   };
   // A fresh read.
   Result<Sequences> LastSequences(std::span<const std::string_view> clients);
@@ -63,8 +67,12 @@ class ProvedLedger {
   Result<bool> Writes(const Header& header, const v1::Key& key, std::uint32_t end = UINT32_MAX);
   // kMismatch unless the two are of one history.
   Status CheckLeadsTo(const Header& older, const Header& newer);
-  // kMismatch if the ledger, now in that era, has given up a transaction that this has shown.
-  Status CheckNothingGivenUp(std::uint64_t era);
+  // These two are kMismatch if the ledger has given up a transaction that this has shown, and
+  // kPruned if no node can tell. The first compares those since its last call with the earlier
+  // ones, and the second compares those with a fresh read.
+  Status CheckShownAreOfOneHistory();
+  Status CheckShownAreKept(bool era_has_ended);
+  std::uint64_t shown_in_era() const { return shown_ ? shown_->era : UINT64_MAX; }
 
   // For each client, a number that is known to be used, or zero.
   using UsedNumbers = std::map<std::string, std::uint64_t, std::less<>>;
@@ -102,9 +110,14 @@ class ProvedLedger {
   bool denied_by_trusted_ = false;
   bool spares_opening_ = false;
   std::size_t clients_per_read_ = 256;
-  Version acknowledged_{};       // The newest that a checked reply has named.
-  std::optional<Header> shown_;  // The newest whose transactions were fetched.
-  std::uint64_t shown_in_era_ = 0;
+  Version acknowledged_{};  // The newest that a checked reply has named.
+  struct Shown {
+    std::uint64_t era = 0;
+    Header header;
+  };
+  // The newest versions whose transactions were fetched before the last comparison, and since.
+  std::optional<Shown> shown_;
+  std::optional<Shown> newly_shown_;
 
   v1::GetLeavesRequest page_request_;
   v1::GetLeavesReply page_reply_;

@@ -226,7 +226,7 @@ Status Statement(const ReadArguments& arguments) {
     TF_ASSIGN(const ProvedLedger::Sequences newest,
               ProvedLedger(genesis, target.client, target.TrustedNodes()).LastSequences({}));
     request.set_version(Number(newest.version));
-    newest_hash = newest.header_hash;
+    newest_hash = newest.header_hash();
   }
   Period period{Version{arguments.since}, Version{request.version()}, times.from, times.to};
   TF_TRY(NarrowToTimes(target, period, newest_hash));
@@ -287,7 +287,8 @@ Status FindVersion(const ReadArguments& arguments) {
   TF_ASSIGN(Genesis genesis, target.network.ToGenesis());
   ProvedLedger ledger(std::move(genesis), target.client, target.TrustedNodes());
   TF_ASSIGN(ProvedLedger::Sequences newest, ledger.LastSequences({}));
-  TF_ASSIGN(const auto reply, ProveVersionAt(target, time, newest.version, newest.header_hash));
+  std::optional<Hash> newest_hash = newest.header_hash();
+  TF_ASSIGN(const auto reply, ProveVersionAt(target, time, newest.version, newest_hash));
   const std::uint64_t version = reply.found().version();
   const v1::Entry& entry = reply.found().entries(0);
   const bool is_final = version < reply.version();

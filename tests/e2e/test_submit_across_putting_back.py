@@ -1,0 +1,97 @@
+"""Machines that are put back begin no era, and `submit` notices all the same."""
+
+import select
+import shutil
+import threading
+from contextlib import closing
+
+import pytest
+from harness import (
+    PATIENCE_SECONDS,
+    UNAVAILABLE,
+    block_lines,
+    json_lines,
+    open_account,
+    spawn,
+    transfer,
+    wait_for,
+)
+from relay import Relay
+from tallyfold import Identity, Network
+from test_access import edit
+from test_cards import outsider
+from test_sync import floor_of
+
+
+@pytest.fixture
+def begin(make_cluster, tmp_path, cleanup):
+    """Gives a run whose first lines fill the pipe, which holds it before its second request."""
+
+    def begin(*options):
+        cluster, file = make_cluster(*options, validators=1), tmp_path / "file"
+        take_image(cluster, tmp_path / "image")
+        file.write_text(
+            block_lines([[transfer("alice", "bob", 1)] * 5000, [open_account("last", 0)]])
+        )
+        target = ("--cluster", cluster.directory, "--timeout", f"{PATIENCE_SECONDS}s")
+        run = spawn("submit", "--as-blocks", *target, file)
+        cleanup.callback(run.kill)
+        assert select.select([run.stdout], [], [], PATIENCE_SECONDS)[0]
+        return cluster, run
+
+    return begin
+
+
+def take_image(cluster, image):
+    cluster.submit([[open_account("alice", 5000), open_account("bob", 0)]])
+    cluster.down()
+    shutil.copytree(cluster.directory, image)
+    cluster.up()
+
+
+def put_back(cluster, image, versions_after):
+    cluster.down()
+    shutil.rmtree(cluster.directory)
+    image.rename(cluster.directory)
+    cluster.up()
+    cluster.submit([[]] * versions_after, "--as-blocks")
+    assert cluster.balance("bob") == 0
+
+
+@pytest.mark.parametrize("versions_after", [1, 2, 5])
+def test_a_run_stops_if_putting_back_gives_up_its_lines(begin, tmp_path, versions_after):
+    cluster, run = begin()
+    put_back(cluster, tmp_path / "image", versions_after)
+    errors = run.communicate(timeout=PATIENCE_SECONDS)[1]
+    assert run.returncode == UNAVAILABLE and "given up some of the" in errors
+
+
+@pytest.mark.parametrize("versions_after", [1, 5])
+def test_so_does_one_whose_last_request_was_under_way(make_cluster, tmp_path, versions_after):
+    cluster, image = make_cluster(validators=1), tmp_path / "image"
+    take_image(cluster, image)
+    network, seen = Network.load(cluster.directory), outsider(cluster, tmp_path)
+    keys = Identity.load(cluster.directory / "v0/tls.crt", cluster.directory / "v0/tls.key")
+    turn = threading.Lock()
+
+    def put_back_before_the_last(method, request):
+        with turn:
+            if method == "Submit" and request.transactions[0].HasField("open") and image.exists():
+                put_back(cluster, image, versions_after)
+
+    with closing(Relay(network.endpoints[0], network.identity, keys=keys)) as relay:
+        edit(seen.directory / "genesis.toml", network.endpoints[0].address, relay.endpoint.address)
+        relay.rewrite = put_back_before_the_last
+        lines = block_lines([[transfer("alice", "bob", 1)], [open_account("last", 0)]])
+        options = ("--as-blocks", "--timeout", f"{PATIENCE_SECONDS}s")
+        done = seen.run("submit", "-", *options, input=lines, code=UNAVAILABLE)
+    assert len(json_lines(done.stdout)) == 2 and "given up some of the" in done.stderr
+
+
+def test_a_run_that_retention_overtakes_goes_on_and_says_what_is_unproved(begin):
+    cluster, run = begin("--retain", 4)
+    cluster.submit([[]] * 30, "--as-blocks")
+    wait_for(lambda: floor_of(cluster, "v0") > 4, "the first block to be pruned")
+    lines, errors = run.communicate(timeout=PATIENCE_SECONDS)
+    assert (run.returncode, len(json_lines(lines))) == (0, 5001)
+    assert errors.count("nothing can show whether the ledger went back") == 1
