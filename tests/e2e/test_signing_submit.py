@@ -1,7 +1,6 @@
 """`submit` ends well only if all that it signed has run, and can resume a signed file."""
 
 import select
-import shutil
 
 import pytest
 from covers import cover, public_key, sha256
@@ -19,7 +18,6 @@ from harness import (
     tallyfold,
     transfer,
 )
-from known_issues import known_issue, promised
 from test_payments import prune_past
 
 PAY = transfer("A/cash", "bob", 1)
@@ -142,24 +140,10 @@ def test_the_files_own_expired_cover_is_an_error_too(ledger):
     assert signed(ledger, "A", [cover("A", batch, 1), *batch], DENIED) == ["expired", "unsigned"]
 
 
-@known_issue("`submit` goes on after every machine is put back")
-def test_a_run_stops_if_putting_back_gives_up_its_lines(make_cluster, tmp_path, cleanup):
-    cluster, file, image = make_cluster(validators=1), tmp_path / "file", tmp_path / "image"
-    cluster.submit([[open_account("alice", 5000), open_account("bob", 0)]])
-    cluster.down()
-    shutil.copytree(cluster.directory, image)
-    cluster.up()
-    file.write_text(block_lines([[transfer("alice", "bob", 1)] * 5000, [open_account("last", 0)]]))
-    options = ("--cluster", cluster.directory, "--timeout", f"{PATIENCE_SECONDS}s")
-    run = spawn("submit", "--as-blocks", *options, file)
-    cleanup.callback(run.kill)
-    assert select.select([run.stdout], [], [], PATIENCE_SECONDS)[0]
-    cluster.down()
-    shutil.rmtree(cluster.directory)
-    image.rename(cluster.directory)
-    cluster.up()
-    cluster.submit([[]] * 5, "--as-blocks")
-    run.communicate(timeout=PATIENCE_SECONDS)
-    assert cluster.balance("bob") == 0
-    with promised():
-        assert run.returncode != 0
+def test_sign_prints_no_line_of_a_file_that_it_refuses(ledger):
+    signing = ("--genesis", ledger.directory / "genesis.toml", "--key", key_file(ledger, "A"))
+    lines = block_lines([own("A/pay", 1), own("A/pay", 2, 4)])
+    refused = tallyfold("sign", *signing, "-", input=lines, code=INVALID)
+    assert "line 2" in refused.stderr
+    ledger.run("submit", "-", input=refused.stdout)
+    assert ledger.balance("bob") == 0

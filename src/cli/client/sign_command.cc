@@ -84,14 +84,18 @@ Status Sign(const SignArguments& arguments) {
     TF_ASSIGN(signer.expires, ParseLedgerTime(arguments.expires));
   }
   TF_ASSIGN(BlockSpool spool, BlockSpool::Read(arguments.file, genesis.block_limit.most_keys()));
-  const auto sign = [&](const ByteList& line) -> Status {
-    TF_ASSIGN(const ByteList covered, signer.Sign(line));
-    TF_TRY(CheckBlock(covered));
-    return PrintBlock(covered);
-  };
-  return spool.ForEach([&](const ByteList& line, std::size_t line_number) {
-    return sign(line).During(fmt::format("{}: line {}", arguments.file, line_number));
-  });
+  // A `submit` that reads the output would pay the lines before a bad one, so none is printed until
+  // all have passed.
+  for (const bool prints : {false, true}) {
+    const auto sign = [&](const ByteList& line) -> Status {
+      TF_ASSIGN(const ByteList covered, signer.Sign(line));
+      return prints ? PrintBlock(covered) : CheckBlock(covered);
+    };
+    TF_TRY(spool.ForEach([&](const ByteList& line, std::size_t line_number) {
+      return sign(line).During(fmt::format("{}: line {}", arguments.file, line_number));
+    }));
+  }
+  return {};
 }
 
 }  // namespace
