@@ -22,6 +22,9 @@ var (
 	ErrConflict        = errors.New("another transaction or sender used the sequence number")
 	ErrUnsigned        = errors.New("the owner of the sender's name has not signed")
 	ErrBlocked         = errors.New("an earlier submission must be settled first")
+	// ErrForgotten ends a submission whose numbers were all used so long ago that no node can say for
+	// what. Each receipt is a duplicate with no place. Do not pay again without checking.
+	ErrForgotten = fmt.Errorf("%w: the numbers were used, perhaps by these very operations", ErrPruned)
 	// ErrEarly is the Cause of an UnsettledError that lasts until the gap is filled.
 	ErrEarly = errors.New("its numbers leave a gap, and an earlier attempt may run once that is filled")
 )

@@ -175,8 +175,11 @@ func (s *Sender) finish(ctx context.Context, sub *submission) ([]*Receipt, error
 			if sub.ending, err = s.deliver(ctx, sub); err == nil || errors.Is(err, ErrEarly) {
 				s.open = nil
 			} else if errors.Is(err, ErrPruned) {
-				// Nor does one whose numbers are all used, though nobody can say for what.
-				if last, _, _ := s.lastSequence(ctx); last+1 >= sub.end() {
+				switch last, _, _ := s.lastSequence(ctx); {
+				case last+1 >= sub.end():
+					s.open, sub.ending, err = nil, forgotten(sub), nil
+				case last >= sub.first() && sub.isReplay:
+					// Only its caller can say whether the rest should run, by replaying that alone.
 					s.open, s.next = nil, 0
 				}
 			}
@@ -200,4 +203,13 @@ func (s *Sender) finish(ctx context.Context, sub *submission) ([]*Receipt, error
 		}
 	}
 	return sub.ending.receipts, sub.ending.err
+}
+
+// forgotten gives no nil receipt, since that would say that an operation did not run.
+func forgotten(sub *submission) *ending {
+	receipts := make([]*Receipt, len(sub.batch))
+	for i := range receipts {
+		receipts[i] = &Receipt{Outcome: api.Outcome_OUTCOME_DUPLICATE}
+	}
+	return &ending{receipts, ErrForgotten}
 }

@@ -6,6 +6,6 @@
 
 **Cause.** The empty writes that give a submission up had the same kind of cover. A doubt blocked its sender even once its numbers were proved used.
 
-**Fix.** A repeated key is refused before anything is sent, and empty writes go again with no cover. A pruned replay blocks nothing, in Python too. It stays a doubt, since nothing shows any more what used its numbers, and any other error would say that it did not run.
+**Fix.** A repeated key is refused before anything is sent, and empty writes go again with no cover. A pruned replay blocks nothing, in Python too. It later got [an ending](a-pruned-replay-never-ended.md).
 
 **Test.** `test_blocked_senders.py`.

@@ -83,6 +83,7 @@ class Python:
     lacks = set()
     _WORDS = {
         tallyfold.RefusedError: "refused",
+        tallyfold.ForgottenError: "forgotten",
         tallyfold.UnsettledError: "in doubt",
         tallyfold.BlockedError: "blocked",
         tallyfold.DeniedError: "denied",

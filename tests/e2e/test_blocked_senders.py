@@ -1,11 +1,12 @@
 """Nothing in plain use blocks a sender for good."""
 
+import copy
 from contextlib import closing
 
 import pytest
+import tallyfold
 from client_drivers import Go, Python
 from harness import open_account
-from known_issues import known_issue, promised
 from test_members import members, submit
 from test_payments import prune_past
 
@@ -29,7 +30,7 @@ def test_a_refused_replay_runs_once_the_cause_is_gone(make_cluster, tmp_path, ki
         assert client.submit(batch, "payer", 1, "") == ["ok"]
 
 
-FIRST = [open_account("alice", 1)]
+FIRST, SECOND = [open_account("alice", 1)], [open_account("bob", 1)]
 
 
 @pytest.fixture
@@ -41,16 +42,20 @@ def pruned(make_cluster):
 
 
 @pytest.mark.parametrize("kind", [Go, Python])
-def test_a_replay_whose_receipts_are_pruned_blocks_nothing(pruned, kind):
+def test_a_replay_whose_receipts_are_pruned_ends_and_blocks_nothing(pruned, kind):
     with closing(kind(pruned, [])) as client:
-        assert client.submit(FIRST, "payer", 1, "") == "in doubt"
-        assert client.submit([open_account("bob", 1)], "payer", 2, "") == ["ok"]
+        assert client.submit(FIRST, "payer", 1, "") == "forgotten"
+        # One that is only partly used may be in conflict, so its rest runs only if sent alone.
+        assert client.submit(FIRST + SECOND, "payer", 1, "") == "in doubt"
+        assert client.balance("bob") is None
+        assert client.submit(SECOND, "payer", 2, "") == ["ok"]
+        assert client.submit(FIRST + SECOND, "payer", 1, "") == "forgotten"
 
 
-@known_issue("A replay whose receipts are pruned stays in doubt")
-def test_such_a_replay_ends(pruned):
-    with closing(Go(pruned, [])) as client:
-        ending = client.submit(FIRST, "payer", 1, "")
-        ending = client.settle() if ending == "in doubt" else ending
-    with promised():
-        assert ending != "in doubt"
+def test_python_still_gives_the_pruning_as_the_cause_of_a_doubt(pruned):
+    batch = [tallyfold.Open("alice", 1)]
+    with tallyfold.Client(pruned.directory, name="payer") as client:
+        with pytest.raises(tallyfold.UnsettledError) as doubt:
+            client.submit(batch, first_sequence=1)
+        assert isinstance(doubt.value.__cause__, tallyfold.PrunedError)
+        assert copy.deepcopy(client.send(batch, first_sequence=1)).forgotten

@@ -121,7 +121,7 @@ func nameOf(err error) string {
 	for name, kind := range map[string]error{
 		"invalid": tallyfold.ErrInvalid, "denied": tallyfold.ErrDenied, "blocked": tallyfold.ErrBlocked,
 		"conflict": tallyfold.ErrConflict, "went back": tallyfold.ErrDiverged,
-		"false": tallyfold.ErrVerification, "unsigned": tallyfold.ErrUnsigned,
+		"false": tallyfold.ErrVerification, "unsigned": tallyfold.ErrUnsigned, "forgotten": tallyfold.ErrForgotten,
 	} {
 		if errors.Is(err, kind) {
 			return name

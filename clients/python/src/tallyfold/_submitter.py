@@ -16,6 +16,7 @@ import threading
 import uuid
 from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
+from dataclasses import replace
 from functools import partial
 from typing import TypeVar
 
@@ -340,8 +341,8 @@ class Submitter:
         except errors.TallyfoldError as error:
             if isinstance(error, errors.EarlyError):
                 submission.is_set_aside, self._open = True, None
-            elif isinstance(error, errors.PrunedError) and self._is_used_up(submission, deadline):
-                submission.is_set_aside, self._open, self._next_sequence = True, None, None
+            elif isinstance(error, errors.PrunedError):
+                return self._after_pruning(submission, error, deadline)
             return self._in_doubt(submission, error)
         if isinstance(ending, Refused):
             self._refused.append(submission)
@@ -353,10 +354,17 @@ class Submitter:
         submission.ending, self._open = ending, None if self._open is submission else self._open
         return ending
 
-    def _is_used_up(self, submission: Submission, deadline: float) -> bool:
+    def _after_pruning(
+        self, submission: Submission, cause: errors.PrunedError, deadline: float
+    ) -> InDoubt:
+        last = 0
         with suppress(errors.TallyfoldError):
-            return self._courier.last_sequence(submission.name, deadline) >= submission.numbers[-1]
-        return False
+            last = self._courier.last_sequence(submission.name, deadline)
+        is_used_up = last >= submission.numbers[-1]
+        # Only its caller can say whether the rest of a replay should run, by replaying that alone.
+        if is_used_up or (submission.may_repeat and last in submission.numbers):
+            submission.is_set_aside, self._open, self._next_sequence = True, None, None
+        return replace(self._in_doubt(submission, cause), forgotten=is_used_up)
 
     def _number_after(self, submission: Submission, ending: Ran | DidNotRun) -> None:
         """Only what tells the caller of a surprise may make the client forget its numbers."""

@@ -1,10 +1,17 @@
 """The four ways in which a submission ends."""
 
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, fields, replace
 from typing import Self
 
-from tallyfold.errors import EarlyError, SequenceError, TallyfoldError, UnsettledError, as_refusal
+from tallyfold.errors import (
+    EarlyError,
+    ForgottenError,
+    SequenceError,
+    TallyfoldError,
+    UnsettledError,
+    as_refusal,
+)
 from tallyfold.ledger import Receipt
 
 
@@ -30,8 +37,9 @@ class _Unproved:
     cause: TallyfoldError
     _settle: Callable[[], list[Receipt]] | None = field(default=None, compare=False, repr=False)
 
-    def __reduce__(self) -> tuple[type[Self], tuple[TallyfoldError]]:
-        return type(self), (self.cause,)
+    def __reduce__(self) -> tuple[type[Self], tuple[object, ...]]:
+        unbound = replace(self, _settle=None)
+        return type(self), tuple(getattr(unbound, each.name) for each in fields(self))
 
     def settle(self) -> list[Receipt]:
         """Finishes this submission, from any thread, and returns its receipts."""
@@ -46,7 +54,9 @@ class Refused(_Unproved):
 
 @dataclass(frozen=True, slots=True)
 class InDoubt(_Unproved):
-    """The submission may have run, or may yet. `settle` finds out."""
+    """The submission may have run, or may yet. `settle` finds out, unless it is `forgotten`."""
+
+    forgotten: bool = False  # As for ForgottenError.
 
 
 Ending = Ran | DidNotRun | Refused | InDoubt
@@ -58,6 +68,7 @@ def receipts_of(ending: Ending) -> list[Receipt]:
         raise ending.cause
     if isinstance(ending, InDoubt):
         kind = EarlyError if isinstance(ending.cause, EarlyError) else UnsettledError
+        kind = ForgottenError if ending.forgotten else kind
         raise kind(f"the outcome is not known: {ending.cause}", ending._settle) from ending.cause
     if isinstance(ending, Refused):
         raise as_refusal(ending.cause, ending._settle) from ending.cause

@@ -70,6 +70,11 @@ class EarlyError(UnsettledError):
     is filled. Until then `settle` cannot succeed."""
 
 
+class ForgottenError(UnsettledError):
+    """The submission's numbers were all used so long ago that no node can say for what. Nothing
+    more of it can run, and there is nothing left to settle."""
+
+
 class BlockedError(_AboutADoubt):
     """Nothing was sent, because an earlier submission is in doubt. `settle` finishes that one."""
 
