@@ -6,6 +6,6 @@
 
 **Cause.** A reload only closed the socket.
 
-**Fix.** Its subscriptions end as `denied`, and the socket closes a second later. Other calls under way still get no answer, since `denied` would tell a submitter that nothing was ordered.
+**Fix.** Its streams and reads end as `denied`, and the socket closes a second later. A submission or an admin's call that is under way ends as `unavailable`, which is the truth: it may yet take effect.
 
 **Test.** `test_withdrawn_reader.py`.

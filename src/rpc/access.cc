@@ -33,15 +33,15 @@ Status Caller::Require(Right right) const {
 
 bool Caller::HasSameRights(const Caller& other) const {
   const auto rights = [](const Caller& one) {
-    return std::tuple(one.member_ && !one.guest_, one.listed_, one.listed_ || one.anyone_reads_,
-                      one.submits_ && one.node_takes_submissions_, one.administers_,
-                      one.node_has_retired_);
+    return std::tuple(one.member_ && !one.only_links_, one.listed_,
+                      one.listed_ || one.anyone_reads_, one.submits_ && one.node_takes_submissions_,
+                      one.administers_, one.node_has_retired_);
   };
   return rights(*this) == rights(other);
 }
 
 Result<NodeId> Caller::RequireMember() const {
-  return guest_ ? Caller().RequirePeer() : RequirePeer();
+  return only_links_ ? Caller().RequirePeer() : RequirePeer();
 }
 
 Result<NodeId> Caller::RequirePeer() const {
@@ -78,8 +78,9 @@ AccessList::AccessList(const Membership& membership, NodeId self) {
     if (endpoint.welcome == Welcome::kGone || listed_.contains(endpoint.certificate)) continue;
     Caller& caller = list(endpoint.certificate);
     caller.member_ = NodeId{index};
-    caller.guest_ = endpoint.welcome == Welcome::kGuest;
-    caller.listed_ = !caller.guest_ && !membership.members[index].has_retired;
+    caller.only_links_ =
+        endpoint.welcome == Welcome::kGuest || membership.members[index].has_retired;
+    caller.listed_ = !caller.only_links_;
   }
   for (const std::string& reader : membership.readers) list(reader);
   for (const std::string& submitter : membership.submitters) list(submitter).submits_ = true;

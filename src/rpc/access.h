@@ -20,7 +20,7 @@ class Caller {
   // The certificate's dates are checked each time, since a connection may outlast them.
   Status Require(Right right) const;
   Result<NodeId> RequireMember() const;
-  // The same, but a guest will do.
+  // The same, but a guest or a validator that has just left will do.
   Result<NodeId> RequirePeer() const;
 
   // kUnavailable on a validator that has been removed, which will hear of nothing new.
@@ -36,7 +36,7 @@ class Caller {
   Status CheckDates() const;
 
   std::optional<NodeId> member_;
-  bool guest_ = false;
+  bool only_links_ = false;
   bool listed_ = false;
   bool submits_ = false;
   bool administers_ = false;

@@ -6,10 +6,12 @@ import time
 
 import harness
 import pytest
+import tomllib
 from harness import block_lines, open_account, tallyfold, transfer, wait_for
-from test_access import edit
+from test_access import Code, edit, refusal
 from test_cards import await_card
 from test_members import members, status, submit
+from test_readers import Connection
 from test_reload import reload
 
 
@@ -121,6 +123,23 @@ def test_a_node_that_cannot_reach_a_change_denies_its_leaver(make_cluster, fault
     cluster.manage("remove", "v1")
     wait_for(lambda: "v1 no longer validates" in cluster.log("f0"), "f0 to learn of the change")
     cluster.run(*as_leaver, code=harness.DENIED)
+
+
+def test_a_leaver_that_keeps_its_link_has_no_stores_read_back(make_cluster, tmp_path):
+    cluster = make_cluster("--allow-faults", validators=2, followers=1)
+    edit(cluster.directory / "f0/node.toml", "read = []", 'read = "anyone"')
+    reload(cluster, "f0")
+    cluster.fault("f0", "fail error=full times=forever")
+    cluster.submit([[open_account("alice", 9)]], "--node", "v0")
+    cluster.wait_for_state("f0", "disk_full")
+    cluster.manage("remove", "v1")
+    wait_for(lambda: "v1 no longer validates" in cluster.log("f0"), "f0 to learn of the change")
+    (tmp_path / "client").symlink_to(cluster.directory / "v1")
+    shutil.copy(cluster.directory / "genesis.toml", tmp_path)
+    (entry,) = tomllib.loads((cluster.directory / "followers.toml").read_text())["follower"]
+    leaver = Connection(harness.Cluster(tmp_path), entry=entry)
+    denial = refusal(leaver.channel, "Admin/ReadBack", b"\x0a\x02\x46\x00")
+    assert denial.code() == Code.PERMISSION_DENIED
 
 
 def test_a_paused_validator_is_not_taken_for_a_stopped_one(make_cluster, tmp_path):

@@ -206,7 +206,7 @@ void CallConnection::Dismiss(const Status& reason) {
   for (auto next = streams_.begin(); next != streams_.end();) {
     Stream& stream = next++->second;
     if (reason.code() == Code::kDenied && stream.call && stream.route != nullptr &&
-        stream.route->method.kind == RequestKind::kSubscription) {
+        stream.route->method.right == Right::kRead) {
       Refuse(stream, reason);
     } else {
       Forget(stream.id);

@@ -33,8 +33,7 @@ class CallConnection final : public Connection {
   void Send(std::int32_t id, OutgoingMessage message);
   void Finish(std::int32_t id, const grpc::Status& ending);
   void Cancel(std::int32_t id);
-  // Only subscriptions are told of kDenied. To a submitter that would mean that nothing was
-  // ordered.
+  // Only reads are told of kDenied. To a submitter that would mean that nothing was ordered.
   void Dismiss(const Status& reason) override;
 
   bool is_busy() const override { return !streams_.empty(); }
