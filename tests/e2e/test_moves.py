@@ -8,7 +8,6 @@ import socket
 import harness
 import pytest
 import tomllib
-from known_issues import known_issue, promised
 from test_access import edit
 from test_cards import await_card, files_problem, outsider
 
@@ -84,7 +83,9 @@ def renewed_card_behind_a_wildcard(bank, tmp_path, put_back):
     bank.run("renew", "--node", "f0")
     await_card(bank, "f0", "v0")
     bank.stop("f0")
-    (own / "tls.crt.card").unlink()
+    for path in own.glob(put_back):
+        if path.is_file():
+            path.unlink()
     for path in saved:
         shutil.copy(path, own)
     bank.run("renew", "--node", "f0")
@@ -95,11 +96,32 @@ def test_a_renewal_on_the_old_host_brings_the_member_back_there(bank, tmp_path):
     assert b"127.0.0.1:" in renewed_card_behind_a_wildcard(bank, tmp_path, "*")
 
 
-@known_issue("Behind a wildcard, renewing old files moves a member back")
 def test_a_renewal_on_the_new_host_keeps_the_member_there(bank, tmp_path):
-    card = renewed_card_behind_a_wildcard(bank, tmp_path, "tls.*")
-    with promised():
-        assert b"127.0.0.2:" in card
+    assert b"127.0.0.2:" in renewed_card_behind_a_wildcard(bank, tmp_path, "tls.*")
+
+
+def test_a_renewal_goes_by_the_machines_own_address_and_never_guesses(bank):
+    own, old = bank.directory / "f0", listen_address(bank, "f0")
+    card, port = own / "tls.crt.card", old.split(":")[1]
+    bank.down()
+    edit(own / "node.toml", f'"{old}"', f'"0.0.0.0:{port}"')
+
+    def move_and_put_back(address):
+        earlier = card.read_text()
+        bank.run("move", "--node", "f0", "--address", address)
+        shutil.copy(card, own / "f0.cards")
+        card.write_text(earlier)
+
+    # With an empty label, a name is no machine's, and no name server is asked.
+    first, second = f"first..invalid:{port}", f"second..invalid:{port}"
+    bank.run("renew", "--node", "f0")
+    move_and_put_back(first)
+    assert old in bank.run("renew", "--node", "f0").stdout
+
+    bank.run("move", "--node", "f0", "--address", first)
+    move_and_put_back(second)
+    assert "renew --address" in bank.run("renew", "--node", "f0", code=harness.MISMATCH).stderr
+    assert second in bank.run("renew", "--node", "f0", "--address", second).stdout
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root gives files away")

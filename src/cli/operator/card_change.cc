@@ -7,6 +7,7 @@
 #include "base/check.h"
 #include "node/config/card_files.h"
 #include "rpc/cards/courier.h"
+#include "rpc/net/address.h"
 #include "tallyfold/v1/admin.grpc.pb.h"
 
 namespace tallyfold {
@@ -73,6 +74,32 @@ Result<Card> NewestCard(const NodeConfig& config) {
   return network.cards->Find(*own.key);
 }
 
+// Its own card may have been put back to before a move, on the old host or on the new one.
+Result<std::string> PresentAddress(const NodeConfig& config, const std::string& own,
+                                   const Card& newest) {
+  if (newest.serial == 0 || own.empty() || own == newest.address) return own;
+  const auto listens_at = [&](const std::string& one, const std::string& other) {
+    return ListenAddressAfter(config.grpc_address, one, other) != config.grpc_address;
+  };
+  bool is_at_own = listens_at(own, newest.address);
+  bool is_at_newest = listens_at(newest.address, own);
+  if (is_at_own == is_at_newest) {
+    is_at_own = IsOfThisMachine(own);
+    is_at_newest = IsOfThisMachine(newest.address);
+  }
+  if (is_at_own && is_at_newest) {
+    // Either reaches it, so it stays at the last that this folder has heard of.
+    TF_ASSIGN(const News saved, LoadNews(SavedCardsOf(config)));
+    is_at_newest = std::ranges::count(saved.cards, newest.address, &Card::address) > 0;
+  }
+  if (is_at_newest) return newest.address;
+  if (is_at_own) return own;
+  return Error(Code::kMismatch,
+               "its files put it at {}, and a later card at {}. Nothing shows which of those "
+               "reaches this machine: run `tallyfold renew --address` with the one that does",
+               own, newest.address);
+}
+
 Result<Card> SignNextCard(const NodeConfig& config, const Member& own, const CardChange& change) {
   if (!own.key || config.signing_key.empty()) {
     return Error(Code::kInvalid,
@@ -108,16 +135,12 @@ Result<Card> SignNextCard(const NodeConfig& config, const Member& own, const Car
       return Error(Code::kExists, "{} has that address or certificate", other.endpoint.name);
     }
   }
-  // Its own card may have been put back to before a move, in which case listen.grpc tells.
-  const auto names = [&](const std::string& one, const std::string& other) {
-    return ListenAddressAfter(config.grpc_address, one, other) != config.grpc_address;
-  };
-  const bool is_at_newest = newest.serial > 0 && !own.endpoint.address.empty() &&
-                            names(newest.address, own.endpoint.address) &&
-                            !names(own.endpoint.address, newest.address);
+  TF_ASSIGN(const std::string address, change.address
+                                           ? Result<std::string>(*change.address)
+                                           : PresentAddress(config, own.endpoint.address, newest));
   return SignOwnCard(
       {own.endpoint.cards->ledger(), key, newest.serial, change.joins ? config.name : newest.name},
-      change.address.value_or(is_at_newest ? newest.address : own.endpoint.address), identity);
+      address, identity);
 }
 
 // Moves the key that the member's card names into place, if a renewal has yet to.

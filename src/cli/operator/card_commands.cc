@@ -42,7 +42,9 @@ Status Renew(const CardArguments& arguments) {
   TF_ASSIGN(const TlsIdentity identity,
             from.empty() ? GenerateTlsIdentity(target.client.nodes[0].name)
                          : LoadTlsIdentity(from / kTlsCertificateFile, from / kTlsKeyFile));
-  return Publish(arguments, {.identity = identity});
+  CardChange change{.identity = identity};
+  if (!arguments.address.empty()) change.address = arguments.address;
+  return Publish(arguments, change);
 }
 
 Status Move(const CardArguments& arguments) {
@@ -61,9 +63,10 @@ void AddCardCommands(Command program) {
     return command;
   };
   declare("reload", "Have a member read its lists of clients, followers and stubs again", Reload);
-  declare("renew", "Give a member a new TLS key and certificate", Renew)
-      .Add("--from", arguments->from, "Holds a tls.crt and a tls.key of your own")
-      .Named("DIR");
+  Command renew = declare("renew", "Give a member a new TLS key and certificate", Renew);
+  renew.Add("--address", arguments->address, "Where others reach it, if its files cannot tell")
+      .Named("HOST:PORT");
+  renew.Add("--from", arguments->from, "Holds a tls.crt and a tls.key of your own").Named("DIR");
   declare("move", "Give a member a new address", Move)
       .Add("--address", arguments->address, "Where others will reach it")
       .Named("HOST:PORT")

@@ -2,10 +2,12 @@
 
 #include <netdb.h>
 
+#include <algorithm>
 #include <cstring>
 #include <string>
 
 #include "base/check.h"
+#include "rpc/net/descriptor.h"
 
 namespace tallyfold {
 
@@ -27,6 +29,15 @@ Result<std::vector<SocketAddress>> Resolve(std::string_view address) {
   }
   freeaddrinfo(found);
   return addresses;
+}
+
+bool IsOfThisMachine(std::string_view address) {
+  const auto can_bind = [](const SocketAddress& one) {
+    const Descriptor probe(socket(one.storage.ss_family, SOCK_STREAM | SOCK_CLOEXEC, 0));
+    return probe.is_open() && bind(probe.number(), one.get(), one.size) == 0;
+  };
+  const auto found = Resolve(std::string(address.substr(0, address.rfind(':'))) + ":0");
+  return found.ok() && std::ranges::any_of(*found, can_bind);
 }
 
 }  // namespace tallyfold

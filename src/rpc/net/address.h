@@ -20,4 +20,7 @@ struct SocketAddress {
 // nothing, so a name that has moved is found at once.
 Result<std::vector<SocketAddress>> Resolve(std::string_view address);
 
+// Whether the address's host is this machine. It may block in the same way.
+bool IsOfThisMachine(std::string_view address);
+
 }  // namespace tallyfold
