@@ -15,7 +15,13 @@ new term inherited. That was thought through and not built. Until the new term h
 term may still inherit the old term's blocks, and an identical block from another sender can join the two chains. A
 mistake there pays twice, where today the sender is told the truth.
 
-**What is still open.** With no id, nothing can end the doubt. A whole block has one, so origins that were stored and backed up with
-their versions would. That needs a new store in every format, and has not been tried.
+**What is still open.** With no id, nothing can end the doubt. A whole block has one, and its case is a known issue.
 
-**Test.** `test_forgotten_origins.py` is expected to fail.
+**A failed attempt.** The node answered a retry with the identical version whenever nobody knew its origin. That ended the doubt after a restore. But a second sender of the same block was then
+acknowledged with the first one's version, so its payment was confirmed and never made.
+
+**Why no answer can be right.** In those two runs the ledger's blocks, its roots and the request are all the same, and the right answers differ: version 1 in one, and a new version in the other.
+So once the origin is gone, as it is from every backup that exists, only a doubt is true. Backups could carry origins from now on, but no certificate covers them, so one false source could have a payment
+confirmed or made twice, and nodes that sync would still lack them. Certifying them changes every root, which is what numbering the block's transactions does.
+
+**Tests.** Both runs are in `test_forgotten_origins.py`, where the first is expected to fail.

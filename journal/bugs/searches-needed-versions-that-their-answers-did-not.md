@@ -8,6 +8,6 @@
 
 **Fix.** Both use `FindRise`. It goes down from the newest version through every span, with strides that grow at most 17-fold, and searches on both sides of what it cannot read. A refusal names the versions that are lacking.
 
-No consistency proof crosses a gap, so clients could not tie a time below one to the newest version. They now accept it if both certificates are of one era and epoch, which has only one history. Otherwise it stays `pruned`, and a statement by version reaches those lines.
+No consistency proof crosses a gap, so clients could not tie a time below one to the newest version. They now accept it if both certificates are of one era and epoch, which has only one history. That holds for a time of an earlier era too, since a node confirms every version that it serves under its newest certificate.
 
-**Tests.** The `RiseSearch` tests, and `test_times_and_receipts_are_found_below_a_gap`.
+**Tests.** The `RiseSearch` tests, `test_times_and_receipts_are_found_below_a_gap` and `test_so_is_a_time_of_an_earlier_era`.

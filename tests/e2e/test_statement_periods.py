@@ -20,6 +20,7 @@ from harness import (
     wait_for,
 )
 from relay import Refusal, in_place_of_follower
+from revival import STUBS, empty, restore
 from tallyfold import InvalidError, NotFoundError, PrunedError
 from test_members import members, submit
 from test_readers import Connection
@@ -103,6 +104,20 @@ class Ledger(ExitStack):
         dated = reversed(self.times.items())
         return [at for at, then in dated if then and start <= then <= end and at >= floor]
 
+    def endings_of_every_split(self, *versions, more=()):
+        """Tries each period whose bounds lie on either side of these versions' times. Each lists
+        its own lines, or all of them above a version that it names. So does any split, since a
+        line is the own line of exactly one period: if it has no time, of the first."""
+        endings = set()
+        cuts = {0, NEVER, *more} | {self.times[at] + late for at in versions for late in (0, 1)}
+        for start, after in itertools.combinations(sorted(cuts), 2):
+            listed, ending = self.statement(start, after - 1)
+            lacked = -1 if ending is WHOLE else ending[1]
+            own = [at for at, then in reversed(self.times.items()) if start <= then < after]
+            assert listed == [at for at in own if at > lacked], (start, after, ending)
+            endings.add(ending)
+        return endings
+
 
 def test_adjoining_periods_share_no_line_and_skip_none(make_cluster, cleanup):
     cluster = make_cluster("--rules", 1, validators=1)
@@ -114,13 +129,7 @@ def test_adjoining_periods_share_no_line_and_skip_none(make_cluster, cleanup):
     wait_for(lambda: ledger.node.call("GetStatus").storage.sealed_version >= 3, "sealing")
     ledger.pay(3)
     times = list(ledger.times.values())
-    listed = []
-    for start, after in itertools.pairwise(
-        sorted({0, times[0], times[2], times[2] + 1, times[5] + 1, NEVER})
-    ):
-        assert ledger.statement(start, after - 1) == (ledger.within(start, after - 1), WHOLE)
-        listed += ledger.within(start, after - 1)
-    assert sorted(listed) == list(ledger.times)
+    assert ledger.endings_of_every_split(1, 3, 6) == {WHOLE}
 
     paid = datetime.fromtimestamp(0, UTC) + timedelta(milliseconds=times[2])
     listed = [[], []]
@@ -160,6 +169,7 @@ def test_a_line_from_before_the_rules_is_never_put_in_a_period_by_guess(
     assert ledger.statement(yesterday, NEVER) == (dated, undated)
     assert ledger.statement(opened.time, NEVER) == (dated, WHOLE)
     assert ledger.statement(0, NEVER) == ([*dated, 2, 1], WHOLE)
+    assert ledger.endings_of_every_split(*dated, more=(yesterday, opened.time)) == {WHOLE, undated}
 
 
 def test_a_period_that_starts_below_the_floor_gives_what_is_held(make_cluster, cleanup):
@@ -174,14 +184,29 @@ def test_a_period_that_starts_below_the_floor_gives_what_is_held(make_cluster, c
     assert ledger.statement(times[27] + 1, NEVER) == (ledger.within(times[27] + 1, NEVER), WHOLE)
     assert len(list(ledger.clients[0].entries("late", from_time=times[5]))) == 1
     assert cluster.run("statement", "--from-time", times[5], "account", "late").stdout
+    assert ledger.endings_of_every_split(26, 27) == {WHOLE, pruned}
+    ledger.pay(2)
+    wait_for(lambda: floor_of(cluster, "v0") == 29, "the floor to move")
+    assert ledger.endings_of_every_split(28, 29) == {WHOLE, (PRUNED, 28)}
 
 
-def test_times_and_receipts_are_found_below_a_gap(make_cluster, cleanup, tmp_path):
+def with_a_gap(make_cluster, cleanup, tmp_path, new_era=False):
+    """f0 lacks versions 9 to 36 of 40."""
     cluster = make_cluster("--rules", 1, "--allow-faults", validators=1, followers=1)
     ledger = cleanup.enter_context(Ledger(cluster, "f0"))
     ledger.pay(8)
     cluster.converge()
     cluster.stop("f0")
+    if new_era:
+        cluster.run("backup", "create", "--to", tmp_path / "all", "--node", "v0")
+        cluster.down()
+        empty(cluster, "v0")
+        restore(cluster, tmp_path / "all", "v0")
+        cluster.manage("permit")
+        for name in (*STUBS, "v0"):
+            cluster.start(name)
+        cluster.wait_for_state("v0", "serving")
+        ledger.writer = Connection(cluster)
     ledger.pay(29)
     cluster.stop("v0")
     backup, data = tmp_path / "backup", cluster.directory / "f0/data"
@@ -197,7 +222,11 @@ def test_times_and_receipts_are_found_below_a_gap(make_cluster, cleanup, tmp_pat
     wait_for(lambda: cluster.run(*old, code=None).returncode == 0, "the older history")
     (entry,) = tomllib.loads((cluster.directory / "followers.toml").read_text())["follower"]
     ledger.node = Connection(cluster, entry=entry)
+    return ledger
 
+
+def test_times_and_receipts_are_found_below_a_gap(make_cluster, cleanup, tmp_path):
+    ledger = with_a_gap(make_cluster, cleanup, tmp_path)
     times, gap = ledger.times, (PRUNED, 36)
     assert ledger.statement(times[2], times[5]) == (ledger.within(times[2], times[5]), WHOLE)
     assert ledger.statement(times[5], times[20]) == ([], gap)
@@ -205,8 +234,14 @@ def test_times_and_receipts_are_found_below_a_gap(make_cluster, cleanup, tmp_pat
     assert ledger.statement(times[5], NEVER) == ([40, 39, 38, 37], gap)
     for sequence in (1, 5, 8, 37):
         assert ledger.clients[0].receipt(sequence, client="c").version == sequence
-    refused = cluster.run("receipt", "--node", "f0", "c", 20, code=PRUNED)
+    refused = ledger.cluster.run("receipt", "--node", "f0", "c", 20, code=PRUNED)
     assert "lacks versions 9 to 36" in refused.stderr
+    assert ledger.endings_of_every_split(8, 37, more=(times[5], times[20])) == {WHOLE, gap}
+
+
+def test_so_is_a_time_of_an_earlier_era(make_cluster, cleanup, tmp_path):
+    ledger = with_a_gap(make_cluster, cleanup, tmp_path, new_era=True)
+    assert ledger.statement(0, ledger.times[5]) == ([5, 4, 3, 2, 1], WHOLE)
 
 
 def test_entries_whose_times_retention_overtakes_are_given_down_to_there(make_cluster, cleanup):
