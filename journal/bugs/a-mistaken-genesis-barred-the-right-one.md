@@ -6,10 +6,8 @@
 
 **Cause.** It wrote `NAME.opening` at its start, before anything showed that its genesis and the handovers in `members.cards` belonged together.
 
-**Fix.** A validator or follower that starts with handovers writes the note only once it has committed a version past 0. The refusal also says what to do after a mistake.
+**First fix.** Nodes wrote the note only after a commit. Stubs commit nothing, and so kept the bug.
 
-**Cost.** Until then its folder counts as [a fresh one](old-handovers-pass-through-members-cards.md).
+**Fix.** The mark and its note are deleted, since [the id](../decisions/a-ledger-is-its-id.md) now keeps ledgers apart.
 
-**What remains** is a known issue. A stub has no state to check its genesis by, and still writes the note at its start. By the code, a node that begins from a snapshot notes a mistaken genesis too. That was not run.
-
-**Tests.** `tests/e2e/test_opening_marks.py`, where the stub's is expected to fail.
+**Test.** `tests/e2e/test_genesis_mistakes.py`.

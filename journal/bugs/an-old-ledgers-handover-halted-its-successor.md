@@ -6,13 +6,10 @@
 
 **Cause.** A handover names its ledger by the name and the founders, and not by version 0.
 
-**Options.** Signing version 0 would change every handover and client, and leave those of 0.4.0 unbound. Refusing the old name needs a new line in `export`, and would break what the manual allows.
+**First fix.** Members compared a checksum of the opening state, the opening mark, and noted it beside their keys. Handovers [got past it](old-handovers-pass-through-members-cards.md), and it [stopped](another-spelling-of-the-opening-state-stops-a-member.md) and [barred](a-mistaken-genesis-barred-the-right-one.md) sound members. It is deleted.
 
-**Fix.** Members keep track of where a handover came from. The **opening mark** is a checksum of what the genesis says of the opening state. Members whose marks differ swap no handovers, on links or with cards.
-Each notes its mark in `NAME.opening`, and refuses to start under another while its cards, pin or data hold a handover.
+**Fix.** The export says what its ledger's handovers are signed for, and a genesis that they would also name refuses it. Under [a new id](../decisions/a-ledger-is-its-id.md), nothing of the old ledger counts.
 
-**What remains** is a known issue. Votes, proposals and signed payments still name only the ledger. A folder that no release after 0.4.0 has run in has no note, and very long lists in the genesis itself are left out of the mark. Handovers also [pass through `members.cards`](old-handovers-pass-through-members-cards.md).
+**Cost.** The export of a ledger that has had a change has one more line, which 0.4.0 does not open.
 
-**Cost.** A member whose genesis spells the same opening state in another way gets no handovers from the others.
-
-**Tests.** `tests/e2e/test_carried_ledgers.py` and `DeadEnds.AHandoverOfAnotherOpeningStateIsIgnored`.
+**Test.** `tests/e2e/test_carried_ledgers.py`.

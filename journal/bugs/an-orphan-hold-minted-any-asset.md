@@ -8,8 +8,13 @@
 
 **Fix.** `config check` and a founder's first start refuse a file whose hold lacks two accounts of one asset. The check joins holds and accounts on disk, so the file may still be larger than memory.
 
-Changing what `void` does was rejected: it would change the roots of a ledger that has such a hold, and fork a network that is upgraded one node at a time. Such a ledger's hold is a known issue, and its nodes still start on empty disks, except a founder that has lost its pin too, which needs a restore.
+A ledger that already has such a hold keeps it, and its nodes still start on empty disks, except a founder that has lost its pin too, which needs a restore.
+Its stubs find the hold in the opening file, keep the list in `NAME.holds`, and order nothing that names it.
 
-**Test.** `tests/e2e/test_opening_holds.py`. An older test founded a ledger with such a hold, and now expects the refusal. `OrphanHold.PaysNothingToAccountsThatAreOpenedLater` is expected to fail.
+**Why not in execution.** A ledger of 0.4.0 may have committed the very block that mints, and must replay to the same root. Nor can execution tell: once the accounts are open, the state equals that of a ledger whose hold was sound. A new number of rules would protect only those who switch it on, and would need the same list.
 
-**Cost.** Checking a file that has holds reads its sorted copy twice more.
+**What remains** is a known issue: a stub whose opening file was deleted before the upgrade has no list, and warns. Where version 0 is pruned too, no member has anything to make one from.
+
+**Tests.** `tests/e2e/test_opening_holds.py`, with a ledger that 0.4.0 founded. An older test founded a ledger with such a hold, and now expects the refusal. `OrphanHold` shows that execution is unchanged.
+
+**Cost.** Checking a file that has holds reads its sorted copy twice more. A stub of a ledger with rules and an opening file sorts that file at its first start. The hold's name stays barred even if it was ended under 0.4.0.

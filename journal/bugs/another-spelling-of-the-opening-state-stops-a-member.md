@@ -6,6 +6,6 @@
 
 **Cause.** The opening mark is a checksum of what the genesis says, and not of the state.
 
-**Still open.** No fix was tried. The root of version 0 would be the right mark, but stubs and commands never compute it. Dropping the mark would bring back a halt of every validator, which is worse.
+**Fix.** The mark and its note are deleted, since [the id](../decisions/a-ledger-is-its-id.md) now keeps ledgers apart.
 
-**Test.** `tests/e2e/test_opening_marks.py`, expected to fail.
+**Test.** `tests/e2e/test_genesis_mistakes.py`.

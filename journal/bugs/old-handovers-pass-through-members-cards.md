@@ -6,6 +6,6 @@
 
 **Cause.** The file does not say which opening state its handovers belong to, and commands ask with no mark.
 
-**Still open.** No fix was tried. A command's genesis need not have the opening state, so it cannot simply send its mark. The mark would have to go with each handover, in answers and in the file.
+**Fix.** The successor must have [another id](../decisions/a-ledger-is-its-id.md), so the old handovers fail their signatures by whatever way they come.
 
-**Tests.** Two in `tests/e2e/test_opening_marks.py`, expected to fail.
+**Test.** `tests/e2e/test_carried_ledgers.py`.

@@ -1,11 +1,14 @@
-# Two ledgers with one id accept each other's signed payments
+# Two ledgers with one id accepted each other's signed payments
 
-**Found by** an independent model tester of the settlement rules, by reading. It is open.
+**Found by** an independent model tester of the settlement rules, by reading.
 
-**How it shows.** A batch that was signed for one ledger runs in another, if both have the same id and owner, and the client's number is next in both. Every ledger that is made without `--ledger` has the same id.
+**How it showed.** A batch that was signed for one ledger ran in another, if both had the same id and owner, and the client's number was next in both.
 
-**Cause.** A cover signs the ledger's id, and nothing else of its genesis.
+**Cause.** A cover signs [only the id](../decisions/a-ledger-is-its-id.md), and every ledger that was made without `--ledger`, or by the guide, had the same one.
 
-**Why it is open.** No fix was tried. Signing more changes which covers are good, so it needs a new number of rules. A random default id would protect only new ledgers, and would break programs that sign for the documented default.
+**Fix.** `cluster plan` and the guide draw a random id.
 
-**Test.** `tests/e2e/test_ledger_ids.py`, which is expected to fail.
+**A failed attempt.** `cluster up` drew one too, though only for a ledger with a registrar. Three of the testers' programs then stopped working, since they make their own covers for its documented id, `tallyfold-dev`.
+So would `examples/settlement.jsonl`, and any program that computes such a cluster's roots. A cover that is good for that id in one such cluster is good in the next, so no default serves both ends. That was undone, and those clusters, which listen only on loopback, are a known issue.
+
+**Test.** `tests/e2e/test_ledger_ids.py`, where the one for `cluster up` is expected to fail.

@@ -26,6 +26,8 @@ The rule is that "it ran" needs a certificate, "it never will" needs a certifica
 These stay unproved, because nothing in the ledger can show them: that a fresh read, or the top of a statement, is the newest, and that a filter or a statement left out nothing that cancels.
 Each such answer is true of the version that it names.
 
+[The manual](../../docs/reference/proofs.md#what-a-client-takes-on-a-nodes-word) keeps the present list.
+
 ## Options that lost
 
 | Option | Why not |

@@ -4,6 +4,7 @@
 #include <iterator>
 #include <limits>
 
+#include "orderer/barred_holds.h"
 #include "protocol/era.h"
 #include "protocol/window.h"
 #include "settlement/block.h"
@@ -39,6 +40,11 @@ void Intake::OnOffer(NodeId from, wire::Offer offer) {
   const Original::Waiter waiter{{from, offer.stream.id}, offer.number};
   if (over_limit || era_ended) {
     return Refuse(waiter, {.over_limit = over_limit, .era_ended = era_ended});
+  }
+
+  if (const Status sound = CheckNoBarredHold(offer.transactions, context_.options.barred_holds);
+      !sound.ok()) {
+    return Refuse(waiter, {.refusal = std::string(sound.message())});
   }
 
   if (const std::shared_ptr<Original> original = originals_.Find(offer)) {

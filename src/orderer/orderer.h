@@ -8,6 +8,7 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "base/transport.h"
@@ -40,6 +41,7 @@ struct OrdererOptions {
   // For checking votes.
   std::size_t threads = 4;
   EpochHost epochs;
+  std::set<std::string> barred_holds;  // See barred_holds.h.
 };
 
 struct OrdererStatus {

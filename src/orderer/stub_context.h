@@ -62,8 +62,7 @@ struct StubContext {
   Runtime& runtime;
   Messenger messenger;
   WorkerPool workers;
-  HandoverExchange handovers{view->chain(), timing, runtime, messenger,
-                             options.epochs.opening_mark};
+  HandoverExchange handovers{view->chain(), timing, runtime, messenger};
   Seats seats;
   Pacer pacer{timing};               // What it knows of the links outlasts a term.
   Time had_spares_at = Time::min();  // When it last had well over a quorum that could vote.

@@ -22,8 +22,6 @@ struct EpochHost {
   // member's loop, so it must not wait. A sleeper skips epochs. Without it no epoch is entered.
   // It needs a genesis with a PeerList.
   std::function<std::vector<NodeId>(const MemberChain& chain)> link;
-  // Tells ledgers apart that have one name and the same founders. It is 0 if it is not known.
-  std::uint64_t opening_mark = 0;
 };
 
 }  // namespace tallyfold

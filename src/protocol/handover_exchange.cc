@@ -55,13 +55,6 @@ void HandoverExchange::AddClosing(const Handover& closing) {
 void HandoverExchange::OnStranger(NodeId link, Epoch epoch, const wire::Message& message,
                                   const wire::Bytes& bytes) {
   const auto* const told = std::get_if<wire::Handovers>(&message);
-  if (told != nullptr && AreOfOtherLedgers(opening_mark_, told->opening_mark)) {
-    if (foreigners_.insert(link).second) {
-      runtime_.Log(Severity::kWarning,
-                   "ignoring the handovers of a member whose genesis has another opening state");
-    }
-    return;
-  }
   if (told != nullptr) {
     for (const Handover& handover : told->handovers) {
       Learn(handover);
@@ -83,7 +76,7 @@ void HandoverExchange::Tell(NodeId link, Epoch known) {
   const Time now = runtime_.Now();
   if (known <= told.after && now < told.again_at) return;
   told = {known, now + timing_.takeover / 4};
-  wire::Handovers message{.opening_mark = opening_mark_};
+  wire::Handovers message;
   for (std::size_t bytes = 0; known < chain_.epoch() && bytes < kToldBytes;) {
     known = Next(known);
     bytes += EncodeHandover(message.handovers.emplace_back(chain_.HandoverInto(known))).size();
@@ -93,8 +86,7 @@ void HandoverExchange::Tell(NodeId link, Epoch known) {
 
 void HandoverExchange::Announce(const std::vector<NodeId>& links) {
   const Epoch epoch = chain_.epoch();
-  const wire::Bytes bytes =
-      wire::Encode(wire::Handovers{{chain_.HandoverInto(epoch)}, opening_mark_}, epoch);
+  const wire::Bytes bytes = wire::Encode(wire::Handovers{{chain_.HandoverInto(epoch)}}, epoch);
   for (const NodeId link : links) messenger_.SendOnLink(link, bytes);
 }
 

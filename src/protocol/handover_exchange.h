@@ -18,13 +18,8 @@ namespace tallyfold {
 // One thread at a time may use it.
 class HandoverExchange {
  public:
-  HandoverExchange(MemberChain known, const Timing& timing, Runtime& runtime, Messenger& messenger,
-                   std::uint64_t opening_mark)
-      : opening_mark_(opening_mark),
-        timing_(timing),
-        runtime_(runtime),
-        messenger_(messenger),
-        chain_(std::move(known)) {}
+  HandoverExchange(MemberChain known, const Timing& timing, Runtime& runtime, Messenger& messenger)
+      : timing_(timing), runtime_(runtime), messenger_(messenger), chain_(std::move(known)) {}
 
   // It may be ahead of the epoch that the member has entered.
   const MemberChain& chain() const { return chain_; }
@@ -59,8 +54,6 @@ class HandoverExchange {
   void Tell(NodeId link, Epoch known);
   void BeginEpoch();
 
-  const std::uint64_t opening_mark_;
-  std::set<NodeId> foreigners_;  // Links that it has warned of.
   const Timing& timing_;
   Runtime& runtime_;
   Messenger& messenger_;

@@ -34,11 +34,6 @@ struct Handover {
   friend bool operator==(const Handover&, const Handover&) = default;
 };
 
-// Handovers do not name version 0, so members swap none if their genesis files differ in that.
-inline bool AreOfOtherLedgers(std::uint64_t opening_mark, std::uint64_t other) {
-  return opening_mark != 0 && other != 0 && opening_mark != other;
-}
-
 // No encoding is longer.
 inline constexpr std::size_t kMaxHandoverBytes = 168 << 10;
 

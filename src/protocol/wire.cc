@@ -52,7 +52,7 @@ void Fields(auto& /*f*/, Is<Knock> auto& /*m*/) {}
 void Fields(auto& f, Is<Muster> auto& m) { f(m.nonce, m.badge); }
 void Fields(auto& f, Is<Mustered> auto& m) { f(m.nonce, m.serves, m.can_vote, m.rules, m.seat, m.pin_failing); }
 void Fields(auto& f, Is<Closing> auto& m) { f(m.closing); }
-void Fields(auto& f, Is<Handovers> auto& m) { f(m.handovers, m.opening_mark); }
+void Fields(auto& f, Is<Handovers> auto& m) { f(m.handovers); }
 // clang-format on
 void Fields(auto& f, Is<Answer> auto& m) {
   f(m.nonce, m.term, m.live_stub, m.committed, m.evidence, m.boot, m.blank, m.voted, m.founding,

@@ -382,7 +382,6 @@ struct Closing {
 
 struct Handovers {
   std::vector<Handover> handovers;
-  std::uint64_t opening_mark = 0;  // The sender's, as EpochHost has it.
 };
 
 using Message =

@@ -60,8 +60,7 @@ class Context {
   std::shared_ptr<const EpochView> view;
   Genesis genesis;      // The view's. `options` has that of epoch 0.
   Messenger messenger;  // See there for other threads.
-  HandoverExchange handovers{view->chain(), timing, runtime, messenger,
-                             options.epochs.opening_mark};
+  HandoverExchange handovers{view->chain(), timing, runtime, messenger};
 
   Epoch epoch() const { return view->epoch(); }
   NodeId self() const { return view->self(); }

@@ -96,8 +96,20 @@ Status MatchRules(Element line, const Rules& rules) {
                "the line to change them");
 }
 
-Status AddLine(simdjson::dom::parser& json, std::string_view text, const Rules& rules,
+// Nor does this one. A handover of the exported ledger would halt one that it also names.
+Status CheckHandovers(Element line, const Hash& identity) {
+  TF_ASSIGN(const auto fields, Fields(line, "the handovers", "handovers", "signed_for"));
+  TF_TRY(AsInteger(fields[0], "handovers").status());
+  TF_ASSIGN(const std::string_view signed_for, AsText(fields[1], "signed_for"));
+  if (signed_for != ToHex(identity)) return {};
+  return Error(Code::kInvalid,
+               "the exported ledger had this id and these first validators, so its handovers "
+               "would halt the new one: give `ledger` an id that no other has had");
+}
+
+Status AddLine(simdjson::dom::parser& json, std::string_view text, const OpenedLedger& ledger,
                EntryList& entries) {
+  const Rules& rules = ledger.rules;
   TF_TRY(CheckStateLine(text));
   if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
   if (text.find_first_not_of(" \t\r") == std::string_view::npos) return {};
@@ -113,6 +125,7 @@ Status AddLine(simdjson::dom::parser& json, std::string_view text, const Rules& 
   if (has("time")) return rules.number > 0 ? AddTime(line, entries) : LacksRules();
   if (has("owner")) return AddOwner(line, rules, entries);
   if (has("rules")) return MatchRules(line, rules);
+  if (has("handovers")) return CheckHandovers(line, ledger.identity);
   return Error(Code::kInvalid, "{} is no kind of line that `export` prints", Quote(text));
 }
 
@@ -130,13 +143,13 @@ Status CheckStateLine(std::string_view line) {
 }
 
 Result<EntryList> ParseStateLines(std::string_view text, std::uint64_t first_line,
-                                  const Rules& rules) {
+                                  const OpenedLedger& ledger) {
   simdjson::dom::parser json;
   EntryList entries;
   for (std::uint64_t number = first_line; !text.empty(); ++number) {
     const std::string_view line = text.substr(0, text.find('\n'));
     text.remove_prefix(std::min(line.size() + 1, text.size()));
-    if (const Status added = AddLine(json, line, rules, entries); !added.ok()) {
+    if (const Status added = AddLine(json, line, ledger, entries); !added.ok()) {
       return added.During(fmt::format("line {}", number));
     }
   }

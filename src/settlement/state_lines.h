@@ -18,9 +18,15 @@ inline constexpr std::size_t kMaxStateLineBytes = 8 << 20;
 // Refuses a line by its start, which is all that a reader need hold of one that is too long.
 Status CheckStateLine(std::string_view line);
 
+// What a genesis says of its ledger.
+struct OpenedLedger {
+  Rules rules;
+  Hash identity;  // Of its id and founders, which are all that a handover names of it.
+};
+
 // `text` is whole lines, of which the first has the number `first_line`. The entries keep their
-// order. `rules` are those of the genesis, which must be able to take each line.
+// order. The ledger must be able to take each line.
 Result<EntryList> ParseStateLines(std::string_view text, std::uint64_t first_line,
-                                  const Rules& rules);
+                                  const OpenedLedger& ledger);
 
 }  // namespace tallyfold

@@ -1,22 +1,25 @@
-"""A ledger that is carried into a new genesis, with its name and keys, leaves its handovers."""
+"""A ledger that is carried into a new genesis, with its keys, leaves its handovers behind."""
 
 import hashlib
 import re
 import shutil
 
 import pytest
-from harness import MISMATCH, spawn, tallyfold, wait_for
-from known_issues import known_issue, promised
+from harness import INVALID, tallyfold, wait_for
 from revival import STUBS, empty, open_one, start
+from test_members import status
+from test_operator import edit, run_node  # noqa: F401
+
+# ruff: noqa: F811
 
 
 @pytest.fixture
-def carried(make_cluster, tmp_path):
-    """v0 and the stubs run the new ledger. `old` is a copy of all that the old one left."""
+def exported(make_cluster, tmp_path):
+    """A blank network that opens with its own export. `old` is a copy of all that it had."""
     cluster, old = make_cluster(validators=1), tmp_path / "old"
     open_one(cluster, "carried")
     cluster.manage("add", "--role", "validator")
-    wait_for(lambda: "handover" in saved_cards(cluster, "stub1"), "the standby to follow")
+    wait_for(lambda: has_handover(cluster, "stub1/stub1.cards"), "the standby to follow")
     lines = cluster.run("export").stdout
     cluster.down()
     shutil.copytree(cluster.directory, old)
@@ -30,58 +33,61 @@ def carried(make_cluster, tmp_path):
     for trace in [*cluster.directory.rglob("*.cards"), *cluster.directory.rglob("*.pin")]:
         trace.unlink()
     empty(cluster, "v0")
-    start(cluster, "v0", *STUBS)
+    return cluster, old
+
+
+@pytest.fixture
+def carried(exported):
+    """v0 and stub0 run the new ledger."""
+    cluster, _ = exported
+    edit(cluster.directory / "genesis.toml", "^ledger = .*", 'ledger = "successor"')
+    start(cluster, "v0", STUBS[0])
     config = cluster.directory / "v0/node.toml"
     permit = "permit", "--config", config, "--version", 0
     wait_for(lambda: tallyfold(*permit, code=None).returncode == 0, "the permit")
     for number in range(4):
         open_one(cluster, f"new{number}")
-    return cluster, old
+    return exported
 
 
-def saved_cards(cluster, name):
-    file = cluster.directory / name / f"{name}.cards"
-    return file.read_text() if file.exists() else ""
+def has_handover(cluster, name):
+    file = cluster.directory / name
+    return file.exists() and "handover" in file.read_text()
 
 
-def test_no_member_starts_with_the_old_ledgers_handovers(carried):
-    cluster, old = carried
-    for name in ("genesis.toml", "state.jsonl"):
-        shutil.copy(cluster.directory / name, old)
-    (old / "members.cards").unlink()
-
-    def refusal(*command):
-        return tallyfold(*command, code=MISMATCH).stderr
-
-    assert "stub1.cards" in refusal("config", "check", old / "stub1/node.toml")
-    assert "stub1.cards" in refusal("node", old / "stub1/node.toml")
-    (old / "v0/v0.cards").unlink()
-    assert "signing.key.pin" in refusal("node", old / "v0/node.toml")
-    (old / "v0/signing.key.pin").unlink()
-    assert "v0/data" in refusal("node", old / "v0/node.toml")
-
-
-def test_a_member_that_still_runs_the_old_ledger_is_ignored(carried, cleanup):
-    cluster, old = carried
-    cluster.stop("stub1")
-    for name in ("v1", "stub1"):
-        process = spawn("node", old / name / "node.toml")
-        cleanup.callback(process.communicate)
-        cleanup.callback(process.kill)
-    ends = ("ignoring the handovers", "contradicted")
-    wait_for(lambda: any(end in cluster.log("v0") for end in ends), "v0 to hear the old stub")
-    assert "contradicted" not in cluster.log("v0")
+def assert_unharmed(cluster):
     open_one(cluster, "later")
     assert cluster.balance("carried") == 1
+    assert "contradicted" not in cluster.log("v0")
+    assert not has_handover(cluster, "members.cards")
+    assert not has_handover(cluster, "v0/v0.cards")
 
 
-@known_issue("Two ledgers with one name and the same keys take each other's signatures")
-def test_nor_does_one_start_whose_folder_only_an_earlier_release_has_used(carried):
+def test_no_successor_is_founded_that_the_old_handovers_name(exported):
+    config = exported[0].directory / "v0/node.toml"
+    for command in (("config", "check"), ("node",)):
+        assert "an id that no other has had" in tallyfold(*command, config, code=INVALID).stderr
+
+
+@pytest.mark.parametrize("dropped", ["members.cards", "stub1/stub1.cards"])
+def test_a_stub_serves_the_new_ledger_beside_the_old_handovers(carried, run_node, dropped):
     cluster, old = carried
     for name in ("genesis.toml", "state.jsonl"):
         shutil.copy(cluster.directory / name, old)
-    (old / "stub1/stub1.opening").unlink()
-    checked = tallyfold("config", "check", old / "stub1/node.toml", code=None)
-    assert checked.returncode in (0, MISMATCH)
-    with promised():
-        assert checked.returncode == MISMATCH
+    (old / dropped).unlink()
+    run_node(old / "stub1/node.toml")
+    cluster.stop("stub0")
+    assert_unharmed(cluster)
+
+
+def test_members_that_still_run_the_old_ledger_mislead_no_node_or_command(carried, run_node, adopt):
+    cluster, old = carried
+    for name in ("v1", "stub1"):
+        run_node(old / name / "node.toml")
+    earlier = adopt(old)
+    wait_for(lambda: status(earlier, "stub1").get("process"), "the old stub to answer")
+    # A read while its node is down asks the other members where that is.
+    cluster.stop("v0")
+    cluster.run("get", "account", "carried", "--timeout", "8s", code=None)
+    cluster.start("v0")
+    assert_unharmed(cluster)

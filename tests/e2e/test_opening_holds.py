@@ -1,9 +1,14 @@
-"""No ledger is founded with a hold that could pay out an asset which it never took."""
+"""No ledger has a hold that could pay out an asset which it never took."""
 
 import json
+import shutil
 
-from harness import INVALID, tallyfold, wait_for
+import pytest
+from harness import INVALID, UNSETTLED, block_lines, tallyfold, wait_for
+from known_issues import known_issue, promised
+from saved_data import install, unpack
 from test_opening_file import Ledger
+from test_operator import edit
 from test_sync import wipe
 
 
@@ -43,3 +48,47 @@ def test_a_follower_takes_an_opening_state_as_it_was_founded(make_cluster):
     new.open_with(file_of([hold("gone", "lost")]))
     new.cluster.start("f0")
     wait_for(lambda: new.cluster.log("f0").count("listens on") == 2, "the follower to start")
+
+
+@pytest.fixture
+def inherited(make_cluster, tmp_path):
+    """A stopped ledger that 0.4.0 founded with an orphan hold, whose accounts it then opened."""
+    saved = unpack("orphan-hold-by-0.4.0", tmp_path / "saved")
+    new = Ledger(lambda **options: make_cluster("--rules", 1, **options))
+    new.open_with((saved / "state.jsonl").read_bytes())
+    edit(new.genesis, 'public_key = ".*"', (saved / "key.toml").read_text().strip())
+    shutil.copyfile(saved / "signing.key", new.cluster.directory / "v0/signing.key")
+    new.cluster.remove_pin("v0")
+    install(saved / "data", new.cluster, "v0")
+    return new
+
+
+ORPHAN = {"id": "h", "from": "gone", "to": "lost"}
+
+
+def test_an_earlier_releases_orphan_hold_pays_nothing(inherited):
+    cluster = inherited.cluster
+    cluster.up()
+    cluster.down()
+    inherited.file.unlink()  # The stubs remember what it said.
+    cluster.up()
+    void, post = {"void": ORPHAN}, {"post": ORPHAN | {"amount": 5}}
+    for operation in (void, post, {"group": {"reference": "", "steps": [void]}}):
+        for options in ((), ("--as-blocks",)):
+            lines = block_lines([[operation]])
+            refused = cluster.run("submit", "-", *options, input=lines, code=UNSETTLED)
+            assert "can never be used" in refused.stderr
+    assert (cluster.balance("gone"), cluster.balance("lost")) == (0, 0)
+    cluster.submit([[{"void": {"id": "h", "from": "a", "to": "b"}}]])
+    assert cluster.balance("a") == 5
+
+
+@known_issue("A stub that never had the opening file lets an old orphan hold mint")
+def test_nor_does_it_if_the_opening_file_went_before_the_upgrade(inherited):
+    inherited.file.unlink()
+    inherited.cluster.up()
+    assert "cannot bar" in inherited.cluster.log("stub0")
+    inherited.cluster.run("submit", "-", input=block_lines([[{"void": ORPHAN}]]), code=None)
+    balance = inherited.cluster.balance("gone")
+    with promised():
+        assert balance == 0

@@ -70,24 +70,5 @@ TEST(DeadEnds, NoCertificateIsGivenUpWhileItsHolderIsOnlyAway) {
   });
 }
 
-TEST(DeadEnds, AHandoverOfAnotherOpeningStateIsIgnored) {
-  Handover foreign;
-  RunWithNewcomers(0, [&](Scenario& s) {
-    s.BringAll();
-    Change(s, kA, s.replicas());
-    foreign = s.chain().HandoverInto(Epoch{1});
-  });
-  const auto mark = [](ReplicaOptions& options) { options.epochs.opening_mark = 2; };
-  Scenario::Run({.stubs = 2, .adjust_replica = mark, .members_change = true}, [&](Scenario& s) {
-    s.Bring({kA, kB, kC, kStub});
-    s.Pay(kA, 3);
-    s.network().Inject(kStandby, kA, wire::Encode(wire::Handovers{{foreign}, 1}, Epoch{1}));
-    s.Sleep(1s);
-    EXPECT_THAT(s.Log(), testing::HasSubstr("ignoring the handovers"));
-    EXPECT_EQ(s.StatusOf(kA).epoch, Epoch{0});
-    s.Pay(kA);
-  });
-}
-
 }  // namespace
 }  // namespace tallyfold::sim

@@ -27,8 +27,8 @@ struct ExportArguments {
   std::string state_root;
 };
 
-// Null for the ledger id and the validators, which a new genesis names for itself.
-Result<Json> LineOf(std::string_view key, std::string_view stored) {
+// Null for the ledger id, which a new genesis names for itself.
+Result<Json> LineOf(std::string_view key, std::string_view stored, const Hash& identity) {
   const auto name_after = [&](std::string_view prefix) { return key.substr(prefix.size()); };
   if (key.starts_with(kRecordPrefix)) {
     TF_ASSIGN(const Value value, DecodeRecord(Value(stored)));
@@ -68,7 +68,11 @@ Result<Json> LineOf(std::string_view key, std::string_view stored) {
     }
     return line;
   }
-  if (key == kLedgerKey || key == kMembersKey) return Json();
+  if (key == kMembersKey) {
+    TF_ASSIGN(const MemberRecord record, DecodeMemberRecord(stored));
+    return Json{{"handovers", Number(record.epoch)}, {"signed_for", ToHex(identity)}};
+  }
+  if (key == kLedgerKey) return Json();
   return Error(Code::kNewerFormat, "this release has no line for the key {}: upgrade it",
                Quote(key));
 }
@@ -77,7 +81,10 @@ class Exporter {
  public:
   Exporter(const ExportArguments& arguments, const std::optional<Hash>& state_root,
            const ClientOptions& nodes, Genesis genesis)
-      : client_(nodes), verifier_(std::move(genesis), nodes.book), state_root_(state_root) {
+      : client_(nodes),
+        identity_(genesis.Identity()),
+        verifier_(std::move(genesis), nodes.book),
+        state_root_(state_root) {
     if (arguments.version) request_.set_version(*arguments.version);
     if (!arguments.after.empty()) printed_through_ = Sha256(arguments.after);
   }
@@ -140,7 +147,7 @@ class Exporter {
       // A page may begin before the place that was asked for.
       if (printed_through_ && entries.key_hashes[index] <= *printed_through_) continue;
       printed_through_ = entries.key_hashes[index];
-      TF_ASSIGN(Json line, LineOf(entries.keys[index], entries.values[index]));
+      TF_ASSIGN(Json line, LineOf(entries.keys[index], entries.values[index], identity_));
       if (line.is_null()) continue;
       if (!lines.empty()) lines += '\n';
       lines += FormatJson(std::move(line));
@@ -151,6 +158,7 @@ class Exporter {
   }
 
   Client client_;
+  const Hash identity_;
   Verifier verifier_;
   std::optional<Hash> state_root_;  // Empty until it is known.
   v1::GetStatePageRequest request_;

@@ -7,7 +7,6 @@
 #include "base/text.h"
 #include "cli/operator/permits.h"
 #include "cli/program.h"
-#include "node/config/ledger_note.h"
 #include "node/config/member_setup.h"
 #include "node/config/mounts.h"
 #include "node/config/new_ledger.h"
@@ -118,7 +117,6 @@ Status Init(const MemberArguments& arguments) {
 Status CheckConfig(const Path& path) {
   TF_ASSIGN(const MemberSetup setup, LoadMemberSetup(path));
   TF_TRY(BlockLimitOf(setup).status());
-  TF_TRY(CheckLedgerNote(setup.config, setup.network));
   TF_TRY(setup.network.CheckOpeningState());
   if (setup.member().role != Role::kStub) TF_TRY(CheckStorageIsWritable(setup.config));
   if (setup.member().role == Role::kValidator) TF_TRY(CheckPin(setup.config, setup.network));

@@ -183,6 +183,12 @@ Result<std::set<Path>> Generate(const Path& directory, const ClusterShape& shape
   return shares;
 }
 
+// Signatures name a ledger by nothing else.
+std::string NewLedgerId() {
+  std::random_device random;
+  return fmt::format("tallyfold-{:016x}", std::uniform_int_distribution<std::uint64_t>()(random));
+}
+
 std::uint64_t ThreadsFor(std::uint64_t nodes_on_host, std::uint64_t cores) {
   return std::clamp<std::uint64_t>(cores / nodes_on_host, 2, kShardCount);
 }
@@ -218,6 +224,7 @@ Result<std::vector<Path>> PlanCluster(const Path& directory, const ClusterShape&
   }
   if (hosts.validators.empty()) return Error(Code::kInvalid, "the list of hosts is empty");
   ClusterShape chosen = shape;
+  if (shape.ledger_id.empty()) chosen.ledger_id = NewLedgerId();
   // The hosts' cores are unknown here. One that runs a single node gives it all of them.
   const std::uint64_t nodes = shape.validators.value_or(kDefaultValidators) +
                               (hosts.followers.empty() ? shape.followers.value_or(0) : 0);

@@ -7,7 +7,6 @@
 #include <set>
 
 #include "base/check.h"
-#include "base/coding.h"
 #include "base/text.h"
 #include "disk/files.h"
 #include "node/config/card_files.h"
@@ -150,23 +149,6 @@ BlockLimit Network::block_limit() const {
   return BlockLimit(least_memory_bytes.value_or(BlockLimit::kUsualMemoryBytes));
 }
 
-std::uint64_t Network::OpeningMark() const {
-  std::string facts;
-  if (opening_file) PutHash(facts, opening_file->hash());
-  if (opening.generated_accounts > 0)
-    facts += fmt::format("accounts {} {},", opening.generated_accounts, opening.generated_balance);
-  if (opening.generated_records > 0)
-    facts +=
-        fmt::format("records {} {},", opening.generated_records, opening.generated_record_bytes);
-  for (const auto& [name, balance] : opening.accounts)
-    PutBytes(facts, fmt::format("a{} {}", balance, name));
-  for (const auto& [name, sequence] : opening.clients)
-    PutBytes(facts, fmt::format("c{} {}", sequence, name));
-  for (const auto& [name, value] : opening.records)
-    PutBytes(facts, fmt::format("r{} {}", Checksum(value), name));
-  return Checksum(facts) | 1;
-}
-
 Result<Genesis> Network::ToGenesis() const {
   Genesis genesis{.ledger_id = ledger_id, .block_limit = block_limit()};
   for (const Member& member : entries) {
@@ -204,14 +186,14 @@ Result<Network> LoadNetwork(const Path& genesis, const Path& followers, ListRead
   TF_TRY(genesis_file.Finish());
   const Result<Genesis> checked = network.ToGenesis();
   TF_TRY(checked.status().During(genesis.string()));
+  if (network.opening_file) network.opening_file->SetIdentity(checked->Identity());
 
   if (!followers.empty()) {
     TF_ASSIGN(TomlTable followers_file, TomlTable::Load(followers));
     reader.ReadAll(followers_file, Role::kFollower);
     TF_TRY(followers_file.Finish());
   }
-  network.cards =
-      std::make_shared<CardBook>(checked->Founders(), network.entries, network.OpeningMark());
+  network.cards = std::make_shared<CardBook>(checked->Founders(), network.entries);
   TF_ASSIGN(const News given, LoadNews(genesis.parent_path() / kCardsFile));
   network.Learn(given);
   return network;

@@ -45,8 +45,6 @@ struct Network {
   std::string NameOf(const PublicKey& key) const;
   std::size_t Count(Role role) const;
   BlockLimit block_limit() const;
-  // Stands for the opening state as the genesis gives it, which takes no reading of that. Never 0.
-  std::uint64_t OpeningMark() const;
   // Its validators are the founders.
   Result<Genesis> ToGenesis() const;
   // Finds the mistakes that reading the opening state would.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <fstream>
+#include <mutex>
 #include <string>
 #include <system_error>
 #include <thread>
@@ -12,7 +13,6 @@
 #include "base/check.h"
 #include "base/text.h"
 #include "merkle/sha256.h"
-#include "node/config/opening_holds.h"
 #include "settlement/prefix_pass.h"
 #include "settlement/state_lines.h"
 
@@ -91,7 +91,7 @@ std::string Describe(const Path& path) { return "the opening state in " + path.s
 std::optional<OpeningFile> OpeningFile::NamedIn(TomlTable& table, const Rules& rules) {
   if (!table.Has("file") && !table.Has("file_sha256")) return std::nullopt;
   OpeningFile file;
-  file.rules_ = rules;
+  file.ledger_.rules = rules;
   std::string hex;
   table.Require("file", file.path_);
   table.Require("file_sha256", hex);
@@ -129,15 +129,31 @@ GenesisState OpeningFile::AddTo(GenesisState rest) const {
 }
 
 Status OpeningFile::Check(Holds holds) const {
+  if (holds == Holds::kTakenAsListed) return CheckWith(nullptr);
+  return CheckWith([](std::string_view /*key*/, const Status& fault) { return fault; });
+}
+
+Result<std::set<std::string>> OpeningFile::FindUnsoundHolds() const {
+  std::mutex mutex;
+  std::set<std::string> keys;
+  TF_TRY(CheckWith([&](std::string_view key, const Status& /*fault*/) {
+    const std::lock_guard lock(mutex);
+    keys.emplace(key);
+    return Status();
+  }));
+  return keys;
+}
+
+Status OpeningFile::CheckWith(const OpeningHolds::OnUnsound& on_unsound) const {
   const auto check = [&]() -> Status {
     TF_ASSIGN(const std::shared_ptr<HashSorter> sorter, Sort());
     const std::unique_ptr<Runtime> runtime = NewRealRuntime();
     WorkerPool workers(*runtime, "opening", threads_);
     const std::size_t length = prefix_length();
-    OpeningHolds listed_holds(length, ScratchDirectory());
+    OpeningHolds listed_holds(length, ScratchDirectory(), on_unsound);
     TF_TRY(workers.TryEach(std::size_t{1} << length, [&](std::size_t index) -> Status {
       TF_ASSIGN(const EntryList entries, sorter->Read(Prefix::Nth(index, length)));
-      return holds == Holds::kChecked ? listed_holds.AddFrom(entries) : Status();
+      return on_unsound ? listed_holds.AddFrom(entries) : Status();
     }));
     return listed_holds.CheckAgainst(*sorter, workers);
   };
@@ -183,7 +199,7 @@ Status OpeningFile::ReadInto(HashSorter& sorter, WorkerPool& workers) const {
         return {};
       }
       const Slicer::Slice& slice = slices[task - 1];
-      TF_ASSIGN(const EntryList entries, ParseStateLines(slice.text, slice.first_line, rules_));
+      TF_ASSIGN(const EntryList entries, ParseStateLines(slice.text, slice.first_line, ledger_));
       return sorter.Add(entries);
     }));
   }

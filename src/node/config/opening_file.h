@@ -4,10 +4,13 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <set>
+#include <string>
 
 #include "node/config/hash_sorter.h"
+#include "node/config/opening_holds.h"
 #include "node/config/toml_file.h"
-#include "settlement/rules.h"
+#include "settlement/state_lines.h"
 #include "tallyfold/engine.h"
 
 namespace tallyfold {
@@ -22,6 +25,7 @@ class OpeningFile {
 
   const Hash& hash() const { return hash_; }
 
+  void SetIdentity(const Hash& identity) { ledger_.identity = identity; }
   // By default it is sorted in the temporary directory, and in little memory.
   void SortIn(Path directory, std::uint64_t memory_bytes);
 
@@ -32,8 +36,12 @@ class OpeningFile {
   // is under the roots, so reads never check those.
   enum class Holds : std::uint8_t { kChecked, kTakenAsListed };
   Status Check(Holds holds) const;
+  // The same, and gives the keys of the unsound holds.
+  Result<std::set<std::string>> FindUnsoundHolds() const;
 
  private:
+  // Without `on_unsound` it does not look at holds.
+  Status CheckWith(const OpeningHolds::OnUnsound& on_unsound) const;
   Path ScratchDirectory() const;
   Result<std::shared_ptr<HashSorter>> Sort() const;
   Status ReadInto(HashSorter& sorter, WorkerPool& workers) const;
@@ -41,7 +49,7 @@ class OpeningFile {
 
   Path path_;
   Hash hash_;
-  Rules rules_;
+  OpenedLedger ledger_;
   std::uint64_t bytes_ = 0;  // When the genesis was read.
   Path scratch_directory_;
   std::size_t threads_ = 2;

@@ -58,8 +58,9 @@ Status OpeningHolds::CheckAgainst(const HashSorter& state, WorkerPool& workers) 
     EntryList holds;
     TF_TRY(by_payer_.Visit(prefix, [&](std::string_view key, std::string_view) -> Status {
       TF_ASSIGN(const HoldName hold, DecodeHoldKey(key));
-      TF_ASSIGN(const std::string_view asset, AssetOf(hold.from, hold, listed));
-      holds.Add(Sha256(AccountKey(hold.to)), key, asset);
+      const Result<std::string_view> asset = AssetOf(hold.from, hold, listed);
+      if (!asset.ok()) return on_unsound_(key, asset.status());
+      holds.Add(Sha256(AccountKey(hold.to)), key, *asset);
       return holds.size() < kHoldsDealtAtOnce ? Status() : by_payee_.Add(std::exchange(holds, {}));
     }));
     return by_payee_.Add(holds);
@@ -67,8 +68,10 @@ Status OpeningHolds::CheckAgainst(const HashSorter& state, WorkerPool& workers) 
   return for_each_prefix(by_payee_, [&](const Prefix& prefix, const EntryList& listed) {
     return by_payee_.Visit(prefix, [&](std::string_view key, std::string_view paid_in) -> Status {
       TF_ASSIGN(const HoldName hold, DecodeHoldKey(key));
-      TF_ASSIGN(const std::string_view asset, AssetOf(hold.to, hold, listed));
-      return asset == paid_in ? Status() : Unsound(hold, "is between two assets");
+      const Result<std::string_view> asset = AssetOf(hold.to, hold, listed);
+      if (!asset.ok()) return on_unsound_(key, asset.status());
+      return *asset == paid_in ? Status()
+                               : on_unsound_(key, Unsound(hold, "is between two assets"));
     });
   });
 }

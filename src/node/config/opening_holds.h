@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <cstddef>
+#include <functional>
 
 #include "node/config/hash_sorter.h"
 
@@ -14,8 +15,12 @@ namespace tallyfold {
 // take its asset, and are dealt out again by the other's.
 class OpeningHolds {
  public:
-  OpeningHolds(std::size_t prefix_length, const Path& scratch_directory)
+  // Gets each unsound hold's key and fault, on any thread. An error from it ends the check.
+  using OnUnsound = std::function<Status(std::string_view key, const Status& fault)>;
+
+  OpeningHolds(std::size_t prefix_length, const Path& scratch_directory, OnUnsound on_unsound)
       : prefix_length_(prefix_length),
+        on_unsound_(std::move(on_unsound)),
         by_payer_(prefix_length, scratch_directory),
         by_payee_(prefix_length, scratch_directory) {}
 
@@ -26,6 +31,7 @@ class OpeningHolds {
 
  private:
   const std::size_t prefix_length_;
+  const OnUnsound on_unsound_;
   std::atomic<bool> has_any_ = false;
   HashSorter by_payer_;
   HashSorter by_payee_;  // Each value is the payer's asset.

@@ -2,7 +2,6 @@
 
 #include <unistd.h>
 
-#include <atomic>
 #include <csignal>
 #include <cstdlib>
 #include <functional>
@@ -14,7 +13,7 @@
 #include "base/text.h"
 #include "disk/batch_reader.h"
 #include "engine/cold/cold_volume.h"
-#include "node/config/ledger_note.h"
+#include "node/config/hold_list.h"
 #include "node/config/member_setup.h"
 #include "node/config/storage_checks.h"
 #include "node/host/card_gossip.h"
@@ -97,9 +96,6 @@ class MemberProcess {
       runtime_.Log(Severity::kError,
                    dates.During("members and clients will refuse this one").message());
     }
-    TF_TRY(CheckLedgerNote(setup_.config, setup_.network));
-    owes_note_ = setup_.member().role != Role::kStub && setup_.network.cards->epoch() > Epoch{0};
-    if (!owes_note_) NoteLedger();
     TF_ASSIGN(Genesis genesis, setup_.network.ToGenesis());
     TF_ASSIGN(const BlockLimit limit, BlockLimitOf(setup_));
     if (limit.least_memory_bytes() < genesis.block_limit.least_memory_bytes()) {
@@ -157,21 +153,9 @@ class MemberProcess {
 
   Status WaitUntilOpen() { return replica_ ? replica_->WaitUntilOpen() : Status(); }
 
-  // The handovers that a node starts with may be right and its genesis mistaken. Only a version
-  // past the opening state shows that the two belong together. It also returns once stopped.
-  void NoteLedgerOnceJoined() {
-    for (; owes_note_; runtime_.Sleep(std::chrono::milliseconds(50))) {
-      const bool is_last_look = stopped_;
-      const ReplicaStatus status = replica_->status();
-      if (status.committed && status.committed->version > Version{0}) return NoteLedger();
-      if (is_last_look) return;
-    }
-  }
-
   // Each step frees what the next one waits for: the replica's threads may be in calls to peers,
   // and the server's handlers may be waiting on the replica.
   void Stop() {
-    stopped_ = true;
     if (faults_) faults_->Release();
     gossip_.Stop();
     members_.Stop();
@@ -199,11 +183,6 @@ class MemberProcess {
   Disk& disk() { return faults_ ? faults_->disk() : *real_disk_; }
   Transport& transport() {
     return faults_ ? static_cast<Transport&>(faults_->partition()) : server_.transport();
-  }
-
-  void NoteLedger() {
-    if (const Status noted = WriteLedgerNote(setup_.config, setup_.network); !noted.ok())
-      runtime_.Log(Severity::kWarning, noted.message());
   }
 
   // Only a founder can, and only until its pin shows a later version.
@@ -284,6 +263,7 @@ class MemberProcess {
     options.block_interval = config.block_interval;
     options.block_transactions = config.block_transactions;
     options.fan_out = config.fan_out;
+    options.barred_holds = LoadUnsoundHolds(setup_, runtime_);
     options.queue_bytes = std::min<std::size_t>(options.queue_bytes, config.memory_bytes / 32);
     options.threads = config.threads.value_or(DefaultThreads(config.memory_bytes));
     TF_ASSIGN(orderer_, Orderer::Start(std::move(options), runtime_, transport()));
@@ -294,14 +274,11 @@ class MemberProcess {
   }
 
   EpochHost Epochs() {
-    return {.known = setup_.network.cards->chain(),
-            .link =
-                [this](const MemberChain& chain) {
-                  std::vector<NodeId> numbers = members_.Enter(chain);
-                  gossip_.Wake();
-                  return numbers;
-                },
-            .opening_mark = setup_.network.OpeningMark()};
+    return {.known = setup_.network.cards->chain(), .link = [this](const MemberChain& chain) {
+              std::vector<NodeId> numbers = members_.Enter(chain);
+              gossip_.Wake();
+              return numbers;
+            }};
   }
 
   // A stub that stands by is doing its job.
@@ -351,8 +328,6 @@ class MemberProcess {
   std::unique_ptr<Replica> replica_;
   std::unique_ptr<Orderer> orderer_;
   std::unique_ptr<Monitor> monitor_;
-  bool owes_note_ = false;
-  std::atomic<bool> stopped_ = false;
 };
 
 Status RunUntilSignalled(MemberProcess& process, const sigset_t& signals, Runtime& runtime) {
@@ -360,8 +335,7 @@ Status RunUntilSignalled(MemberProcess& process, const sigset_t& signals, Runtim
   Status opened;
   std::unique_ptr<Thread> opener = runtime.Spawn("opener", [&] {
     opened = process.WaitUntilOpen();
-    if (opened.ok()) return process.NoteLedgerOnceJoined();
-    kill(getpid(), SIGTERM);
+    if (!opened.ok()) kill(getpid(), SIGTERM);
   });
   for (int signal = 0; sigwait(&signals, &signal) == 0 && signal == SIGHUP;) {
     // A refusal is in the log and the status.

@@ -33,8 +33,8 @@ bool MaySign(const Member& member, Card::Kind kind) {
 
 }  // namespace
 
-CardBook::CardBook(ValidatorSet founders, std::vector<Member> entries, std::uint64_t opening_mark)
-    : ledger_(founders.ledger), opening_mark_(opening_mark), chain_(std::move(founders)) {
+CardBook::CardBook(ValidatorSet founders, std::vector<Member> entries)
+    : ledger_(founders.ledger), chain_(std::move(founders)) {
   List(std::move(entries));
 }
 
@@ -186,8 +186,7 @@ std::string CardBook::Question(std::span<const Card> offered, std::string_view f
   for (const Card& card : offered) PutBytes(out, card.Encode());
   const std::lock_guard lock(mutex_);
   out += kHandoverKind;
-  // A client's genesis need not have the opening state.
-  PutFixed64(out, own_ ? opening_mark_ : 0);
+  PutFixed64(out, 0);
   PutVarint(out, Number(chain_.epoch()));
   const auto is_first = [&](const Member& member) { return member.endpoint.name == first; };
   const std::size_t start = std::ranges::find_if(roll_.present, is_first) - roll_.present.begin();
@@ -226,11 +225,9 @@ Result<std::string> CardBook::Answer(std::string_view question) {
   const std::lock_guard lock(mutex_);
   while (!reader.done()) {
     const auto kind = static_cast<Card::Kind>(reader.ReadByte());
-    const std::uint64_t label = reader.ReadFixed64();
-    auto [next, end] = cards_.equal_range({kind, label});
+    auto [next, end] = cards_.equal_range({kind, reader.ReadFixed64()});
     const std::uint64_t serial = reader.ReadVarint();
-    if (static_cast<char>(kind) == kHandoverKind && !AreOfOtherLedgers(opening_mark_, label))
-      known = Epoch{serial};
+    if (static_cast<char>(kind) == kHandoverKind) known = Epoch{serial};
     for (; next != end && answer.size() + kMaxCardBytes <= kMostBytes; ++next) {
       if (next->second.serial > serial) PutBytes(answer, next->second.Encode());
     }

@@ -26,8 +26,7 @@ struct News {
 // the network's files. Any thread may call it.
 class CardBook {
  public:
-  // The mark is as EpochHost has it.
-  CardBook(ValidatorSet founders, std::vector<Member> entries, std::uint64_t opening_mark = 0);
+  CardBook(ValidatorSet founders, std::vector<Member> entries);
 
   const Hash& ledger() const { return ledger_; }
   // Cards of keys that leave the list are kept, so that listing one again revives no certificate.
@@ -81,7 +80,6 @@ class CardBook {
   void ApplyLocked(const Member& member, Endpoint& endpoint) const;
 
   const Hash ledger_;
-  const std::uint64_t opening_mark_;
   std::function<void(const News&)> keep_;
   mutable std::mutex mutex_;  // Guards everything below.
   std::vector<Member> entries_;
