@@ -229,7 +229,7 @@ def test_a_newcomer_that_one_validator_lists_comes_to_count_in_quorums(
         ("epoch = 1", "epoch = 2", "the next epoch is 1"),
         ("epoch = 1", "epoch = 1\nrules = 1", "altered"),
         ("epoch = 1", "epoch = 1\nrule = 1", "rule"),
-        ("tallyfold-dev", "another", "another ledger"),
+        ("tallyfold-", "another-", "another ledger"),
     ],
 )
 def test_nobody_signs_a_proposal_that_misleads(adopt, base_port, tmp_path, old, new, complaint):
