@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
+	"sync"
 
 	"google.golang.org/protobuf/proto"
 
@@ -24,7 +26,7 @@ type Sender struct {
 	name    string
 	signers []crypto.Signer
 
-	turn    chan struct{} // Guards the rest, and every submission.
+	turn    chan struct{} // Guards the next six, and every submission.
 	next    uint64        // The number that should come next, or 0 if any may.
 	used    uint64        // The highest number that a receipt has shown to be used.
 	open    *submission   // In doubt.
@@ -32,6 +34,9 @@ type Sender struct {
 
 	hasReplayed bool  // The caller chooses numbers.
 	untold      error // The ledger went back, but the submission that showed it ran.
+
+	mutex  sync.Mutex
+	putOff []*submission // Guarded by mutex. Unsettled replays, other than the open one, that keep their numbers.
 }
 
 // NewSender takes the Ed25519 keys, if any, that sign each of its batches.
@@ -86,6 +91,9 @@ func (s *Sender) Submit(ctx context.Context, operations ...Operation) ([]*Receip
 	if err != nil {
 		return nil, err
 	}
+	if s.isReservedAfter(last) {
+		return nil, ErrBlocked
+	}
 	// The caller hears once of each surprise.
 	if last < s.used || (s.next != 0 && s.next != last+1) {
 		kind := ErrConflict
@@ -115,7 +123,30 @@ func (s *Sender) Replay(ctx context.Context, first uint64, operations ...Operati
 		return nil, err
 	}
 	// An earlier process may have sent it, so it is in doubt from the start.
-	return (&UnsettledError{sender: s, submission: &submission{batch: batch, isReplay: true}}).Settle(ctx)
+	sub := &submission{batch: batch, isReplay: true}
+	s.reserve(sub)
+	return (&UnsettledError{sender: s, submission: sub}).Settle(ctx)
+}
+
+func (s *Sender) reserve(sub *submission) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.putOff = append(s.putOff, sub)
+}
+
+// takeOver makes a replay stand for each earlier try at its numbers, whose error may have been dropped.
+func (s *Sender) takeOver(sub *submission) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.putOff = slices.DeleteFunc(s.putOff, func(o *submission) bool {
+		return o.first() < sub.end() && sub.first() < o.end()
+	})
+}
+
+func (s *Sender) isReservedAfter(last uint64) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.ContainsFunc(s.putOff, func(o *submission) bool { return last+1 < o.end() })
 }
 
 func (s *Sender) takeTurn(ctx context.Context) error {
@@ -159,9 +190,10 @@ func (s *Sender) finish(ctx context.Context, sub *submission) ([]*Receipt, error
 		err := ErrBlocked
 		if sub.isReplay {
 			s.hasReplayed = true
-			// Giving up a refused try would use the very numbers that this one will settle.
+			// Giving up a refused try would use the numbers that its correction needs.
 			if o := s.open; o != nil && o.isReplay && errors.Is(o.refusal, ErrInvalid) &&
-				o.first() == sub.first() && o.end() <= sub.end() {
+				o != sub && sub.first() < o.end() {
+				s.reserve(o)
 				s.open = nil
 			}
 		}
@@ -171,6 +203,9 @@ func (s *Sender) finish(ctx context.Context, sub *submission) ([]*Receipt, error
 		}
 		if s.open == nil || s.open == sub {
 			s.open = sub
+			if sub.isReplay {
+				s.takeOver(sub)
+			}
 			// An early one holds up nothing, since its gap must be filled first.
 			if sub.ending, err = s.deliver(ctx, sub); err == nil || errors.Is(err, ErrEarly) {
 				s.open = nil

@@ -59,7 +59,7 @@ class Go:
     def hurry(self, seconds):
         self._tell("hurry", count=int(1000 * seconds))
 
-    def submit(self, operations, name, first, signers):
+    def submit(self, operations, name, first, signers, **more):
         def as_protobuf(fields):
             if "keys" in fields:
                 fields["keys"] = [text_of(bytes.fromhex(key)) for key in fields["keys"]]
@@ -67,7 +67,9 @@ class Go:
 
         operations = json.loads(json.dumps(operations), object_hook=as_protobuf)
         seeds = [text_of(sha256(label.encode())) for label in signers]
-        return self._call("submit", operations=operations, name=name, first=first, seeds=seeds)
+        return self._call(
+            "submit", operations=operations, name=name, first=first, seeds=seeds, **more
+        )
 
     def settle(self):
         return self._call("settle")

@@ -6,7 +6,7 @@ from contextlib import closing
 import pytest
 import tallyfold
 from client_drivers import Go, Python
-from harness import open_account
+from harness import open_account, transfer
 from test_members import members, submit
 from test_payments import prune_past
 
@@ -28,6 +28,31 @@ def test_a_refused_replay_runs_once_the_cause_is_gone(make_cluster, tmp_path, ki
         members(cluster, "v0", "sign", "--yes", proposal)
         submit(cluster, "v0", proposal)
         assert client.submit(batch, "payer", 1, "") == ["ok"]
+
+
+@pytest.mark.parametrize("kind", [Go, Python])
+def test_a_refused_replay_may_be_corrected_to_a_shorter_one(bank, kind):
+    pay = transfer("alice", "bob", 5)
+    needs_rules = {"group": {"reference": "", "steps": [pay]}}
+    with closing(kind(bank, [])) as client:
+        assert client.submit([pay], "payer", 1, "") == ["ok"]
+        assert client.submit([pay, needs_rules, pay], "payer", 2, "") == "refused"
+        assert client.submit([pay], "payer", 1, "") == ["ok"]
+        assert client.submit([pay, pay], "payer", 2, "") == ["ok", "ok"]
+        assert client.submit([pay], "payer", None, "") == ["ok"]
+    assert bank.balance("bob") == 20
+
+
+def test_a_go_replay_that_gets_no_turn_keeps_its_numbers(bank):
+    pay = transfer("alice", "bob", 5)
+    with closing(Go(bank, [])) as go:
+        # With an ended context, it gets a turn or not at random.
+        for number in range(1, 21):
+            assert go.submit([pay], "payer", number, "", expired=True) == "in doubt"
+            assert go.submit([pay], "payer", None, "") == "blocked"
+            assert (go.settle() if number % 2 else go.submit([pay], "payer", number, "")) == ["ok"]
+        assert go.submit([pay], "payer", None, "") == ["ok"]
+    assert bank.balance("bob") == 105
 
 
 FIRST, SECOND = [open_account("alice", 1)], [open_account("bob", 1)]

@@ -147,3 +147,21 @@ def test_sign_prints_no_line_of_a_file_that_it_refuses(ledger):
     assert "line 2" in refused.stderr
     ledger.run("submit", "-", input=refused.stdout)
     assert ledger.balance("bob") == 0
+
+
+def test_a_line_whose_later_copy_ran_is_not_left_unsigned(ledger):
+    assert signed(ledger, "A", own("A/pay", 2, 1, 2)) == ["unsigned", "ok", "ok"]
+    lines = own("A/pay", 4, operation=open_account("never", 0)) + own("A/pay", 3, 4)
+    assert signed(ledger, "A", lines, DENIED) == ["unsigned", "ok", "ok"]
+
+
+def test_sign_takes_no_date_or_other_unit_for_milliseconds(ledger):
+    def sign(expires, code):
+        signing = ("--genesis", ledger.directory / "genesis.toml", "--key", key_file(ledger, "A"))
+        lines = block_lines([own("A/pay", 1)])
+        return tallyfold("sign", *signing, "--expires", expires, "-", input=lines, code=code)
+
+    for mistake in (20260101120000, 20300131, 18 * 10**8, 18 * 10**14, 18 * 10**17):
+        sign(mistake, INVALID)
+    assert "has passed" in sign(3600, 0).stderr
+    assert not sign(2**62, 0).stderr

@@ -141,7 +141,7 @@ def test_adjoining_periods_share_no_line_and_skip_none(make_cluster, cleanup):
         )[0]
     assert sorted(listed[0]) == sorted(listed[1]) == list(ledger.times)
 
-    for mistake in (20270110, 20270110120000, times[0] // 1000):
+    for mistake in (20270110, 20270110120000, times[0] // 1000, times[0] * 1000, time.time_ns()):
         cluster.run("statement", "--to-time", mistake, "account", "bob", code=INVALID)
         cluster.run("version-at", mistake, code=INVALID)
         pytest.raises(InvalidError, list, ledger.clients[0].entries("bob", from_time=mistake))

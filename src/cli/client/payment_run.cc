@@ -10,6 +10,7 @@
 #include "base/text.h"
 #include "base/wall_clock.h"
 #include "cli/client/signers.h"
+#include "merkle/sha256.h"
 #include "node/host/console.h"
 #include "protocol/era.h"
 #include "rpc/messages.h"
@@ -295,6 +296,7 @@ Status PaymentRun::SendNumbered(const ByteList& lines) {
     const bool is_earlier =
         is_repeat || had_run[index] || receipt.origin() == v1::Receipt::ORIGIN_OTHER_REQUEST;
     Report(checked, OutcomeName(checked.outcome), is_earlier && !LeftItsNumber(receipt));
+    NoteUnsigned(transactions[index], checked.outcome);
   }
   TF_TRY(conflict);
   return CheckOwnCovers(request, reply);
@@ -415,8 +417,13 @@ void PaymentRun::Report(const Receipt& receipt, std::string_view outcome, bool r
                  receipt.step ? fmt::format(R"(,"step":{})", *receipt.step) : "",
                  replayed ? R"(,"replayed":true)" : "", '\n');
   ++tally_.printed;
-  if (receipt.outcome == Outcome::kUnsigned) ++tally_.left_unsigned;
   if (replayed) ++tally_.replayed;
+}
+
+void PaymentRun::NoteUnsigned(std::string_view transaction, Outcome outcome) {
+  std::set<Hash>& left = tally_.left_unsigned;
+  if (outcome == Outcome::kUnsigned) left.insert(Sha256(transaction));
+  if (!left.empty() && UsesSequence(outcome)) left.erase(Sha256(transaction));
 }
 
 Status PaymentRun::Print() {

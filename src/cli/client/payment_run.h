@@ -53,9 +53,9 @@ class PaymentRun {
   struct Tally {
     std::uint64_t printed = 0;
     std::uint64_t replayed = 0;
-    std::uint64_t pruned = 0;   // Replayed, with an outcome that no node holds.
-    std::uint64_t unknown = 0;  // Their own numbers are used, and the caller vouches for them.
-    std::uint64_t left_unsigned = 0;
+    std::uint64_t pruned = 0;      // Replayed, with an outcome that no node holds.
+    std::uint64_t unknown = 0;     // Their own numbers are used, and the caller vouches for them.
+    std::set<Hash> left_unsigned;  // Transactions of which no later copy has run.
     // Which numbers were found to be used for other transactions.
     bool conflict_under_name = false;     // One that the run gave.
     bool conflict_of_own_number = false;  // One that a line came with.
@@ -87,6 +87,7 @@ class PaymentRun {
   Status LearnEra();
   void ReportWithoutOutcome(bool is_own);
   void Report(const Receipt& receipt, std::string_view outcome, bool replayed);
+  void NoteUnsigned(std::string_view transaction, Outcome outcome);
   Status Print();
   Status JudgeHistory(const Status& proof, bool needs_proof = false);
 

@@ -282,7 +282,7 @@ Status ShowTransaction(const ReadArguments& arguments) {
 }
 
 Status FindVersion(const ReadArguments& arguments) {
-  TF_ASSIGN(const std::uint64_t time, ParsePastTime(arguments.name));
+  TF_ASSIGN(const std::uint64_t time, ParseLedgerTime(arguments.name));
   TF_ASSIGN(const Target target, ResolveTarget(arguments.target));
   TF_ASSIGN(Genesis genesis, target.network.ToGenesis());
   ProvedLedger ledger(std::move(genesis), target.client, target.TrustedNodes());

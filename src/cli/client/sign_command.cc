@@ -82,6 +82,8 @@ Status Sign(const SignArguments& arguments) {
   }
   if (!arguments.expires.empty()) {
     TF_ASSIGN(signer.expires, ParseLedgerTime(arguments.expires));
+    if (*signer.expires <= WallClockMs())
+      PrintNote(fmt::format("--expires is {}, which has passed.", DescribeTime(*signer.expires)));
   }
   TF_ASSIGN(BlockSpool spool, BlockSpool::Read(arguments.file, genesis.block_limit.most_keys()));
   // A `submit` that reads the output would pay the lines before a bad one, so none is printed until

@@ -258,16 +258,16 @@ Exit SubmitNumbered(const SubmitArguments& arguments, BlockSpool& spool, const C
         "Their lines say null.",
         tally.pruned));
   }
-  if (tally.left_unsigned > 0) {
+  if (!tally.left_unsigned.empty()) {
     PrintNote(
         fmt::format("{} transactions did not run, since their client is owned and they had no good "
-                    "cover. Their "
-                    "numbers are still free, so a signed copy can yet run.",
-                    tally.left_unsigned));
+                    "cover. While their numbers are free, a signed copy can yet run.",
+                    tally.left_unsigned.size()));
   }
-  if (status.ok() && tally.left_unsigned > 0 && !start.signers.empty()) {
-    return Error(Code::kDenied,
-                 "some lines are unsigned, and --sign replaces no cover that the file has");
+  if (status.ok() && !tally.left_unsigned.empty() && !start.signers.empty()) {
+    return Error(
+        Code::kDenied,
+        "some lines are unsigned: --sign covers none that is out of order, and replaces no cover");
   }
   if (status.ok() && tally.printed == 0) PrintNote("The file holds no transactions.");
   if (tally.refused && status.code() != Code::kUnavailable) return AfterRefusal(status);

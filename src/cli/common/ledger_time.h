@@ -10,11 +10,9 @@
 
 namespace tallyfold {
 
-// Takes the number, or an RFC 3339 time with its zone.
+// Takes the number, or an RFC 3339 time with its zone. It refuses a number that must have been
+// meant as a date, or in another unit.
 Result<std::uint64_t> ParseLedgerTime(const std::string& text);
-// The same for a moment in a network's history. It refuses a number that must have been meant as a
-// date or as seconds.
-Result<std::uint64_t> ParsePastTime(const std::string& text);
 
 // The whole milliseconds between two such moments, either of which may be empty.
 struct TimeRange {

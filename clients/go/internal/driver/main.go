@@ -21,6 +21,7 @@ import (
 )
 
 type call struct {
+	Expired                   bool // Its context has ended before it begins.
 	ID                        int
 	Do, Name, Account, Prefix string
 	Seeds                     [][]byte
@@ -70,6 +71,9 @@ func main() {
 		}
 		ctx, cancel := context.WithTimeout(context.Background(), 3*time.Minute)
 		cancels[c.ID] = cancel
+		if c.Expired {
+			cancel()
+		}
 		go func() { must(json.NewEncoder(os.Stdout).Encode(actions[c.Do](ctx, c))) }()
 	}
 }

@@ -14,9 +14,14 @@ from tallyfold._messages import to_milliseconds
 from tallyfold.errors import InvalidError, NotFoundError, PrunedError
 from tallyfold.ledger import Header, VersionAt
 
-# Seconds since 1970, and dates from YYYYMM to YYYYMMDDhhmmss. As milliseconds they are all before
-# 1977, or in the 2600s.
-_OTHER_UNITS = range(200_000, 210 * 10**9), range(20 * 10**12, 21 * 10**12)
+# Seconds, microseconds or nanoseconds since 1970, and dates from YYYYMM to YYYYMMDDhhmmss. As
+# milliseconds they are all before 1977, or after 2600. Other large numbers may stand for "never".
+_OTHER_UNITS = (
+    range(200_000, 210 * 10**9),
+    range(20 * 10**12, 21 * 10**12),
+    range(12 * 10**14, 42 * 10**14),
+    range(12 * 10**17, 42 * 10**17),
+)
 
 
 def past_time(time: int | datetime, *, round_up: bool = False) -> int:

@@ -1,5 +1,6 @@
 """Whom the client trusts, where it connects, and who it is."""
 
+import codecs
 import os
 import re
 import tomllib
@@ -33,6 +34,7 @@ class Endpoint:
         _require("a public key", self.public_key, bytes)
         with _naming(f"the certificate of {self.name or self.address}"):
             x509.load_pem_x509_certificate(self.certificate)
+        _drop_byte_order_marks(self, "certificate")
 
 
 @dataclass(frozen=True)
@@ -47,6 +49,7 @@ class Identity:
             certified = x509.load_pem_x509_certificate(self.certificate).public_key()
             if load_pem_private_key(self.private_key, None).public_key() != certified:
                 raise ValueError("the key is not the certificate's")
+        _drop_byte_order_marks(self, "certificate", "private_key")
 
     @classmethod
     def load(cls, certificate: StrPath, private_key: StrPath) -> Self:
@@ -162,3 +165,9 @@ def _read_cards(path: Path, mark: str) -> list[bytes]:
 def _endpoint_of(entry: dict[str, Any]) -> Endpoint:
     key = bytes.fromhex(entry.get("public_key", "")) if entry.get("cards") is True else b""
     return Endpoint(entry["address"], entry["certificate"].encode(), entry["name"], key)
+
+
+def _drop_byte_order_marks(frozen: Endpoint | Identity, *names: str) -> None:
+    """Some editors add one, and gRPC takes no PEM that has it."""
+    for name in names:
+        object.__setattr__(frozen, name, bytes(getattr(frozen, name)).removeprefix(codecs.BOM_UTF8))
