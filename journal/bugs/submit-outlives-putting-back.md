@@ -9,7 +9,7 @@
 **Fix.** After it prints a request's lines, the run proves that they and the earlier ones are of one history. After a pause it also compares them with a fresh read, before it sends more. Terms cannot stand in for that proof, since machines that are put back use them again.
 A node that denies the link must prove the other history, so that no false one stops a sound run.
 
-If every node has pruned the earlier version, no proof exists, for a sound run either. The run then goes on, and a note says what is unproved. After a new era it still stops.
+If the nodes that answer have pruned the earlier version, there is no proof, for a sound run either. The run then goes on, and a note says what is unproved. After a new era it still stops.
 
 **Cost.** One more read for each request, unless its version directly follows the last.
 

@@ -27,8 +27,9 @@ from test_sync import floor_of
 def begin(make_cluster, tmp_path, cleanup):
     """Gives a run whose first lines fill the pipe, which holds it before its second request."""
 
-    def begin(*options):
-        cluster, file = make_cluster(*options, validators=1), tmp_path / "file"
+    def begin(*options, followers=0):
+        cluster = make_cluster(*options, validators=1, followers=followers)
+        file = tmp_path / "file"
         take_image(cluster, tmp_path / "image")
         file.write_text(
             block_lines([[transfer("alice", "bob", 1)] * 5000, [open_account("last", 0)]])
@@ -88,8 +89,11 @@ def test_so_does_one_whose_last_request_was_under_way(make_cluster, tmp_path, ve
     assert len(json_lines(done.stdout)) == 2 and "given up some of the" in done.stderr
 
 
-def test_a_run_that_retention_overtakes_goes_on_and_says_what_is_unproved(begin):
-    cluster, run = begin("--retain", 4)
+@pytest.mark.parametrize("absent", [0, 1])
+def test_a_run_that_retention_overtakes_goes_on_and_says_what_is_unproved(begin, absent):
+    cluster, run = begin("--retain", 4, followers=absent)
+    if absent:
+        cluster.stop("f0")
     cluster.submit([[]] * 30, "--as-blocks")
     wait_for(lambda: floor_of(cluster, "v0") > 4, "the first block to be pruned")
     lines, errors = run.communicate(timeout=PATIENCE_SECONDS)

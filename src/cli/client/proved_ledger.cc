@@ -47,6 +47,11 @@ v1::GetBatchRequest ProofRequest(Version version, const v1::Key& key) {
   return request;
 }
 
+ClientOptions WithoutPatience(ClientOptions options) {
+  options.patience = {};
+  return options;
+}
+
 // A later era may have given up the higher versions of an earlier one.
 auto Recency(const v1::GetBatchReply& reply) {
   return std::pair(EraOf(Term{reply.confirmation().certificate().term()}), reply.version());
@@ -87,6 +92,8 @@ ProvedLedger::ProvedLedger(Genesis genesis, const ClientOptions& all, ClientOpti
       receipts_(all),
       leaves_(all),
       entries_(all),
+      asking_once_(WithoutPatience(all)),
+      links_(asking_once_),
       side_by_side_(kProofsAtOnce, Client(all)) {}
 
 Result<ProvedLedger::Sequences> ProvedLedger::LastSequences(
@@ -262,6 +269,19 @@ Result<bool> ProvedLedger::Writes(const Header& header, const v1::Key& key, std:
 }
 
 Status ProvedLedger::CheckLeadsTo(const Header& older, const Header& newer) {
+  return CheckLeadsTo(older, newer, entries_);
+}
+
+Status ProvedLedger::CheckLeadsToIfHeld(const Header& older, const Header& newer,
+                                        const Endpoint& prover) {
+  Status status = CheckLeadsTo(older, newer, links_);
+  if (status.ok() || status.code() == Code::kMismatch) return status;
+  Client alone(asking_once_.Only(prover));
+  status = CheckLeadsTo(older, newer, alone);
+  return status.code() == Code::kPruned ? status : CheckLeadsTo(older, newer);
+}
+
+Status ProvedLedger::CheckLeadsTo(const Header& older, const Header& newer, Client& nodes) {
   if (older.version >= newer.version)
     return older == newer ? Status() : OtherHistory(older.version);
   if (Next(older.version) == newer.version) {
@@ -284,7 +304,7 @@ Status ProvedLedger::CheckLeadsTo(const Header& older, const Header& newer) {
       return Error(Code::kCorrupt, "its proof of consistency is of other versions");
     return VerifyConsistency(HeadOf(child), HeadOf(top), path);
   };
-  TF_TRY(entries_.Call(&Ledger::GetConsistency, request, check).status());
+  TF_TRY(nodes.Call(&Ledger::GetConsistency, request, check).status());
   return leads ? Status() : OtherHistory(older.version);
 }
 
@@ -294,8 +314,8 @@ Status ProvedLedger::CheckShownAreOfOneHistory() {
   if (!earlier) return {};
   Header older = earlier->header;
   if (older.version > shown_->header.version) std::swap(older, shown_->header);
-  entries_.MoveTo(leaves_.current());
-  return CheckLeadsTo(older, shown_->header);
+  links_.MoveTo(leaves_.current());
+  return CheckLeadsToIfHeld(older, shown_->header, leaves_.current_node());
 }
 
 Status ProvedLedger::CheckShownAreKept(bool era_has_ended) {
@@ -304,7 +324,10 @@ Status ProvedLedger::CheckShownAreKept(bool era_has_ended) {
   TF_ASSIGN(const Sequences fresh, ReadInParts({}, /*seconded=*/era_has_ended));
   // Within an era, that may be one node's stale word. The next reply will tell.
   if (!era_has_ended && fresh.version < shown_->header.version) return {};
-  return fresh.header ? CheckLeadsTo(shown_->header, *fresh.header) : OtherHistory(fresh.version);
+  if (!fresh.header) return OtherHistory(fresh.version);
+  if (era_has_ended) return CheckLeadsTo(shown_->header, *fresh.header);
+  const Client& asked = denied_by_trusted_ ? entries_ : sequences_;
+  return CheckLeadsToIfHeld(shown_->header, *fresh.header, asked.current_node());
 }
 
 Status ProvedLedger::CheckBlockReply(const ByteList& transactions, Version after,

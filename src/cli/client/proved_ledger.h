@@ -87,6 +87,10 @@ class ProvedLedger {
  private:
   // Fetches `count` from there on, unless the page holds that place.
   Result<Recorded> At(Version version, std::uint32_t index, std::uint32_t count);
+  Status CheckLeadsTo(const Header& older, const Header& newer, Client& nodes);
+  // It does not wait for a node that is away, if `prover`, which gave `newer`, has pruned the
+  // proof.
+  Status CheckLeadsToIfHeld(const Header& older, const Header& newer, const Endpoint& prover);
   Result<Recorded> InPage(std::size_t offset) const;
   Status Fetch(Version version, std::uint32_t first_index, std::uint32_t count);
   Result<Sequences> ReadInParts(std::span<const std::string_view> clients, bool seconded);
@@ -106,6 +110,8 @@ class ProvedLedger {
   Client receipts_;
   Client leaves_;
   Client entries_;
+  const ClientOptions asking_once_;
+  Client links_;
   std::vector<Client> side_by_side_;
   bool denied_by_trusted_ = false;
   bool spares_opening_ = false;
