@@ -13,8 +13,8 @@ Backlog::Message Backlog::Admit(Message message, Taker taker) {
     if (held != nullptr && held != message) bytes += held->size();
     return held == nullptr;
   });
-  if ((taker.is_behind && bytes > limit_bytes_ / 2) || (taker.can_wait && bytes > limit_bytes_))
-    return nullptr;
+  const std::size_t quarters = taker.is_behind ? 2 : taker.can_wait ? 3 : 4;
+  if (bytes > limit_bytes_ / 4 * quarters) return nullptr;
 
   const std::string* const body = message.get();
   Message counted = waiting_[body].lock();

@@ -5,7 +5,8 @@
 //
 //   they take              refused to
 //   over half the limit    a link that is behind
-//   over the limit         also any follower, whom no commit waits for
+//   over three quarters    also any follower, whom no commit waits for
+//   over the limit         everyone
 
 #include <cstddef>
 #include <map>

@@ -1,6 +1,5 @@
 #include "rpc/links/backlog.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <vector>
@@ -21,16 +20,16 @@ TEST(Backlog, RefusesLinksThatAreBehindAndThenFollowers) {
     return count;
   };
   EXPECT_EQ(count_admitted({.is_behind = true}), 2);
-  EXPECT_EQ(count_admitted({.can_wait = true}), 2);
+  EXPECT_EQ(count_admitted({.can_wait = true}), 1);
+  EXPECT_EQ(count_admitted({}), 1);
   held.clear();
   EXPECT_EQ(count_admitted({.is_behind = true}), 3);
 }
 
-// Known issue: Slow validators can take a stub past its memory bound
 TEST(Backlog, BoundsWhatWaitsForValidatorsToo) {
   Backlog backlog(1 << 20);
   const std::vector held = {backlog.Admit(Block(), {}), backlog.Admit(Block(), {})};
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(backlog.Admit(Block(), {})) << "no bound", "no bound");
+  EXPECT_FALSE(backlog.Admit(Block(), {}));
 }
 
 }  // namespace

@@ -100,6 +100,7 @@ std::string LaneWriter::NextPiece(Time now, PieceCodec* codec) {
     if (record.is_packed) codec = nullptr;
     *cut_bytes_ += part.size();
     queued_bytes_ -= part.size();
+    if (record.body->size() > kLargeMessageBytes) last_large_wait_ = now - record.queued;
     if (*cut_bytes_ == record.body->size()) PopFront();
   }
   if (piece.size() == start) return {};

@@ -79,10 +79,13 @@ class LaneWriter {
   std::string EmptyPiece();
 
   bool empty() const { return queue_.empty(); }
+  std::uint64_t pieces() const { return next_number_; }
   std::size_t queued_bytes() const { return queued_bytes_; }
   bool HoldsLargeRecord() const;
   // When the record that is next to leave was queued.
   Time oldest() const { return queue_.front().queued; }
+  // How long the last large record took, from being queued to its last piece.
+  Duration last_large_wait() const { return last_large_wait_; }
 
  private:
   void PopFront();
@@ -91,6 +94,7 @@ class LaneWriter {
   std::size_t queued_bytes_ = 0;
   std::optional<std::size_t> cut_bytes_;  // Of the first record's body, once its header has left.
   std::uint64_t next_number_ = 0;
+  Duration last_large_wait_{};
 };
 
 // One thread at a time may use it. After an error it must not be used again.

@@ -169,6 +169,7 @@ Status Link::OnFrame(Strand& strand, FrameKind kind, std::string_view body) {
     return {};
   }
   if (kind == FrameKind::kPiece) return OnPiece(strand, state, body);
+  if (kind == FrameKind::kTally) return OnTally(body);
   if (kind == FrameKind::kWiden && address_) return OnWiden(body);
   return Error(Code::kCorrupt, "a frame is of an unexpected kind");
 }
@@ -188,6 +189,7 @@ Status Link::OnPiece(Strand& strand, LaneState& state, std::string_view piece) {
   CountArrival(state);
   WatchArrival(state);
   const LaneReader& reader = state.reader;
+  state.last_numbers[&strand] = reader.last_number();
   if (in_order) {
     const bool has_room = reader.held_bytes() <= kMostHeldBytes;
     while (!state.unread_since && !state.paused.empty() &&
@@ -277,7 +279,13 @@ void Link::WatchDeparture(LaneState& state) {
 
 void Link::OnHeard(Strand& strand) {
   silent_ticks_.reset();
-  if (LaneOf(strand) == Lane::kVotes) return;
+  const Lane lane = LaneOf(strand);
+  if (lane == Lane::kVotes) return;
+  LaneState& state = lanes_[Index(lane)];
+  const auto last = state.last_numbers.find(&strand);
+  if (last == state.last_numbers.end() || last->second < state.reader.next_number()) {
+    state.overdue_ticks = 0;
+  }
   owes_answer_ = true;
   WatchSilence();
 }
@@ -296,10 +304,42 @@ void Link::OnSilenceTick() {
     return Close(Error(Code::kUnavailable, "the other end has fallen silent"));
   }
   if (silent_ticks_) WatchSilence();
+  for (LaneState& state : lanes_) {
+    if (state.due_pieces <= state.reader.next_number()) continue;
+    state.overdue_ticks = state.unread_since ? 0 : state.overdue_ticks + 1;
+    if (state.overdue_ticks >= kMostSilentTicks) {
+      return Close(Error(Code::kUnavailable, "one of its connections has fallen silent"));
+    }
+    WatchSilence();
+  }
+  TellPieces();
   LaneState& votes = lanes_[Index(Lane::kVotes)];
   if (!std::exchange(owes_answer_, false) || votes.strands.empty()) return;
   const std::shared_ptr<Strand> strand = votes.strands.front();
   strand->Send(FrameKind::kPiece, votes.writer.EmptyPiece());
+}
+
+void Link::TellPieces() {
+  std::string tally;
+  bool is_news = false;
+  for (const Lane lane : {Lane::kBlocks, Lane::kCalls}) {
+    LaneState& state = lanes_[Index(lane)];
+    is_news |= std::exchange(state.told_pieces, state.writer.pieces()) != state.writer.pieces();
+    PutVarint(tally, state.told_pieces);
+  }
+  const LaneState& votes = lanes_[Index(Lane::kVotes)];
+  if (!is_news || votes.strands.empty()) return;
+  const std::shared_ptr<Strand> strand = votes.strands.front();
+  strand->Send(FrameKind::kTally, tally);
+}
+
+Status Link::OnTally(std::string_view body) {
+  Reader reader(body);
+  for (const Lane lane : {Lane::kBlocks, Lane::kCalls}) {
+    lanes_[Index(lane)].due_pieces = reader.ReadVarint();
+  }
+  WatchSilence();
+  return reader.Finish("a tally of pieces");
 }
 
 Status Link::OnWiden(std::string_view body) {
@@ -332,9 +372,7 @@ bool Link::Produce(Strand& strand, std::string& output) {
   if (!piece.empty()) {
     PutFrame(output, FrameKind::kPiece, piece);
     if (lane == Lane::kVotes) owes_answer_ = false;
-  }
-  if (!piece.empty() && !silent_ticks_) {
-    silent_ticks_ = 0;
+    silent_ticks_ = silent_ticks_.value_or(0);
     WatchSilence();
   }
   peer_.OnSent(piece.size());
@@ -420,7 +458,9 @@ bool Link::IsArriving() const {
 bool Link::IsBehind() const {
   constexpr Duration kLongestBurst = 250ms;
   return std::ranges::any_of(lanes_, [&](const LaneState& state) {
-    return !state.writer.empty() && shared_.loop.Now() > state.writer.oldest() + kLongestBurst;
+    const LaneWriter& writer = state.writer;
+    return writer.last_large_wait() > kLongestPause ||
+           (!writer.empty() && shared_.loop.Now() > writer.oldest() + kLongestBurst);
   });
 }
 

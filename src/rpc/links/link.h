@@ -15,6 +15,8 @@
 //   - A strand that breaks takes pieces with it, so it ends the whole link.
 //   - A proxy may acknowledge bytes and pass none on. So an end that is sent something says
 //     something back, if only an empty piece, and one that gets no such answer ends the link.
+//   - It may do that to only some strands. So the votes' strand tells how many pieces the other
+//     lanes have sent, and an end that waits too long for one of those ends the link too.
 
 #include <array>
 #include <cstddef>
@@ -107,7 +109,8 @@ class Link final : public Strand::Owner, public std::enable_shared_from_this<Lin
   std::optional<PartialReply> ArrivingReply() const;
   // Whether the blocks' lane is in the middle of a message, and has not paused for long.
   bool IsArriving() const;
-  // Whether anything has waited to leave for longer than a burst takes.
+  // Whether anything has waited to leave for longer than a burst takes, or the last large
+  // message did. The next one would then stay here after the other links have let go of it.
   bool IsBehind() const;
   bool HoldsLargeMessage(bool count_arrivals) const;
 
@@ -130,6 +133,10 @@ class Link final : public Strand::Owner, public std::enable_shared_from_this<Lin
     std::optional<Time> taken_at;      // When that last rose. Empty while nothing waits for it.
     std::shared_ptr<void> arrival;     // Counts the large message that is arriving.
     std::optional<Time> unread_since;  // Set while that message waits for room.
+    std::uint64_t told_pieces = 0;     // How many this end has said that it sent.
+    std::uint64_t due_pieces = 0;      // How many the other end has said so of.
+    int overdue_ticks = 0;             // Since a byte came that may be of the next one.
+    std::map<const Strand*, std::uint64_t> last_numbers;  // Of the piece that each brought last.
   };
 
   static std::size_t Index(Lane lane) { return static_cast<std::size_t>(lane); }
@@ -152,6 +159,8 @@ class Link final : public Strand::Owner, public std::enable_shared_from_this<Lin
   void WatchDeparture(LaneState& state);
   void WatchSilence();
   void OnSilenceTick();
+  void TellPieces();
+  Status OnTally(std::string_view body);
   Status OnWiden(std::string_view body);
   bool IsFar(LaneState& state);
   void Widen(Lane lane, std::size_t strands);

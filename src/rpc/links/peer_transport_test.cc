@@ -1,7 +1,6 @@
 #include "rpc/links/peer_transport.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <netinet/in.h>
 #include <poll.h>
 #include <sys/socket.h>
@@ -396,7 +395,6 @@ TEST_F(PeerTransportTest, ALinkThroughASilentProxyEndsAndOneThatOnlyListensDoesN
   EXPECT_OK(unanswered.get());
 }
 
-// Known issue: A proxy that silences only some connections of a link is noticed late
 TEST_F(PeerTransportTest, ALinkEndsIfOnlyItsCallsFallSilent) {
   TestMember second(OptionsOf(kSecond), *runtime_);
   NarrowPath path(members_[1].address);
@@ -405,9 +403,11 @@ TEST_F(PeerTransportTest, ALinkEndsIfOnlyItsCallsFallSilent) {
   ASSERT_OK(first.transport().Call(kSecond, "open the lane", kPatience));
   path.spare_votes();
   path.set_frozen(true);
-  ASSERT_FALSE(first.transport().Call(kSecond, "", 12s).ok());
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(first.transport().Traffic()[1].link) << "it lasts",
-                          "it lasts");
+  const Time deadline = runtime_->Now() + kPatience;
+  EXPECT_FALSE(first.transport().Call(kSecond, "", kPatience).ok());
+  EXPECT_LT(runtime_->Now(), deadline) << "the call timed out on a link that lasts";
+  path.set_frozen(false);
+  EXPECT_OK(first.transport().Call(kSecond, "", kPatience));
 }
 
 TEST_F(PeerTransportTest, RepliesToASlowFollowerAreRefusedOnceTheyFillTheBacklog) {

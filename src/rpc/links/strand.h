@@ -24,6 +24,7 @@ enum class FrameKind : std::uint8_t {
   kRefusal,  // The reason, as text.
   kWiden,    // To the dialler: a lane (1 byte), and how many strands it should have (1).
   kPiece,
+  kTally,  // How many pieces the blocks' lane and the calls' lane have sent, as varints.
 };
 
 void PutFrame(std::string& out, FrameKind kind, std::string_view body);
