@@ -124,6 +124,7 @@ Intake::NewBlock Intake::Cut(const wire::BlockId& parent) {
     Original& original = *taken.emplace_back(Pop());
     original.first_index = static_cast<std::uint32_t>(transactions.size());
     transactions.Append(original.offer.transactions);
+    Originals::Shrink(original);
     cost_bytes += original.cost_bytes;
     origin.parts.push_back({original.first_index, original.offer.request});
   } while (next_fits());

@@ -12,7 +12,7 @@
 #include <map>
 #include <memory>
 #include <optional>
-#include <string_view>
+#include <string>
 #include <utility>
 #include <vector>
 
@@ -35,20 +35,26 @@ struct Original {
   std::uint64_t cost_bytes = 0;
   std::optional<wire::BlockId> block;  // Once it has been placed.
   std::uint32_t first_index = 0;
+
+  // The client, and the number of its last transaction.
+  using Key = std::pair<std::string, std::uint64_t>;
+  std::optional<Key> key;
+  std::optional<Hash> digest;  // Set once it stands for the offer's transactions.
 };
 
-// One thread at a time may use it. An original's offer must not change while it is here.
+// One thread at a time may use it.
 class Originals {
  public:
   // Null unless the offer is a retry that may share a place.
   std::shared_ptr<Original> Find(const wire::Offer& offer) const;
   // Takes every offer that will be ordered, in that order.
   void Add(const std::shared_ptr<Original>& original);
+  // For one that a block now holds. If it is large, it keeps only a digest.
+  static void Shrink(Original& original);
   void Remove(const Original& original);
 
  private:
-  // The client, as a view of the original's own bytes, and the number of its last transaction.
-  using Key = std::pair<std::string_view, std::uint64_t>;
+  using Key = Original::Key;
   static std::optional<Key> KeyOf(const wire::Offer& offer);
 
   std::map<Key, std::shared_ptr<Original>> by_key_;

@@ -36,6 +36,20 @@ TEST(Originals, ARetryIsTheSameBytesUntilTheOriginalIsRemoved) {
   EXPECT_EQ(originals.Find(OfferOf(senders)), nullptr);
 }
 
+TEST(Originals, ALargeOneThatABlockHoldsIsRecognisedWithoutItsBytes) {
+  Senders senders;
+  for (std::uint64_t number = 1; number < 200'000; ++number)
+    senders.emplace_back(Sender{"ann", number});
+  Originals originals;
+  const auto original = Add(originals, OfferOf(senders));
+  Originals::Shrink(*original);
+  EXPECT_TRUE(original->offer.transactions.empty());
+  EXPECT_EQ(originals.Find(OfferOf(senders)), original);
+  EXPECT_EQ(originals.Find(OfferOf(senders, 2)), nullptr);
+  originals.Remove(*original);
+  EXPECT_EQ(originals.Find(OfferOf(senders)), nullptr);
+}
+
 TEST(Originals, OnlyOneClientsRisingNumbersAreShared) {
   for (const Senders& senders :
        {Senders{std::nullopt}, Senders{std::nullopt, Sender{"ann", 1}},
