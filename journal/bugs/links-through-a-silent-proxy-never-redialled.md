@@ -8,6 +8,6 @@
 something and then hears no byte for 10 s ends the link. A ping was reasoned and dropped: on a thin link it waits behind the sender's own blocks, whereas an
 answer travels the other way. Idle links stay silent.
 
-**What is left.** If a proxy silences only some of a link's connections, that is noticed once their buffers fill. It is a known issue, which `PeerTransportTest.ALinkEndsIfOnlyItsCallsFallSilent` shows.
+A proxy may also silence only some of a link's connections. So each end tells, on the votes' lane, how many pieces its other lanes have sent. An end that waits 10 s for one of them, and hears no byte that could be of it, ends the link. That costs a few bytes a second on a busy link.
 
-**Test.** `PeerTransportTest.ALinkThroughASilentProxyEndsAndOneThatOnlyListensDoesNot`.
+**Test.** `PeerTransportTest.ALinkThroughASilentProxyEndsAndOneThatOnlyListensDoesNot` and `ALinkEndsIfOnlyItsCallsFallSilent`.
