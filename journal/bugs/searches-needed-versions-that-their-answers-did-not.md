@@ -8,6 +8,6 @@
 
 **Fix.** Both use `FindRise`. It goes down from the newest version through every span, with strides that grow at most 17-fold, and searches on both sides of what it cannot read. A refusal names the versions that are lacking.
 
-No consistency proof crosses a gap, so clients could not tie a time below one to the newest version. They now accept it if both certificates are of one era and epoch, which has only one history. That holds for a time of an earlier era too, since a node confirms every version that it serves under its newest certificate.
+No consistency proof crosses a gap, so clients could not tie a time below one to the newest version. At first they accepted it if both certificates were of one era and epoch. But machines that are put back make two histories in one era. A node confirms every version under its newest certificate, so clients now prove that those two certificates are of one history.
 
-**Tests.** The `RiseSearch` tests, `test_times_and_receipts_are_found_below_a_gap` and `test_so_is_a_time_of_an_earlier_era`.
+**Tests.** The `RiseSearch` tests, and those of gaps in `tests/e2e/test_statement_periods.py`.

@@ -2,6 +2,7 @@
 
 import itertools
 import re
+import shutil
 import time
 from contextlib import ExitStack
 from datetime import UTC, datetime, timedelta
@@ -11,6 +12,7 @@ import pytest
 import tomllib
 from harness import (
     INVALID,
+    MISMATCH,
     NOT_FOUND,
     PRUNED,
     json_lines,
@@ -21,7 +23,7 @@ from harness import (
 )
 from relay import Refusal, in_place_of_follower
 from revival import STUBS, empty, restore
-from tallyfold import InvalidError, NotFoundError, PrunedError
+from tallyfold import InvalidError, NotFoundError, PrunedError, VerificationError
 from test_members import members, submit
 from test_readers import Connection
 from test_statements import only
@@ -308,7 +310,7 @@ def test_a_node_that_hides_a_periods_start_adds_no_line_to_it(make_cluster, clea
             assert ledger.by_python(client.entries("bob", from_time=start)) == expected
 
 
-def test_a_time_of_this_era_needs_no_proof_across_a_gap(make_cluster, cleanup):
+def test_a_time_needs_no_consistency_proof_across_a_gap(make_cluster, cleanup):
     def lack_the_proof(method, request):
         if method == "GetConsistency" and request.older_version < 5 < request.version:
             raise Refusal("pruned")
@@ -322,6 +324,32 @@ def test_a_time_of_this_era_needs_no_proof_across_a_gap(make_cluster, cleanup):
         relay.rewrite = lack_the_proof
         assert ledger.by_command(to_time=end) == expected
         assert ledger.by_python(ledger.clients[0].entries("bob", to_time=end)) == expected
+
+
+def test_a_gap_hides_no_time_of_a_history_that_was_put_back(make_cluster, cleanup, tmp_path):
+    def lack_the_proof(method, request):
+        if method == "GetConsistency" and request.older_version < 5 < request.version:
+            raise Refusal("pruned")
+
+    cluster = make_cluster("--rules", 1, validators=1, followers=1)
+    cluster.down()
+    shutil.copytree(cluster.directory, tmp_path / "image")
+    cluster.up()
+    with Ledger(cluster) as lost:
+        lost.pay(6)
+        end = lost.times[2]
+        found = lost.node.call("FindVersion", time=end, prove=True)
+    cluster.down()
+    shutil.rmtree(cluster.directory)
+    (tmp_path / "image").rename(cluster.directory)
+    cluster.up()
+    ledger = cleanup.enter_context(Ledger(cluster, "f0"))
+    ledger.pay(6)
+    with in_place_of_follower(cluster) as relay:
+        relay.rewrite = lack_the_proof
+        relay.tamper = lambda method, reply: method == "FindVersion" and reply.CopyFrom(found)
+        cluster.run("version-at", "--node", "f0", end, code=MISMATCH)
+        pytest.raises(VerificationError, ledger.clients[0].version_at, end)
 
 
 def test_a_slow_node_gives_entries_before_it_has_dated_them_all(make_cluster, cleanup):

@@ -12,7 +12,6 @@
 #include "cli/common/ledger_time.h"
 #include "cli/common/target_options.h"
 #include "cli/program.h"
-#include "protocol/era.h"
 #include "rpc/client/verifier.h"
 #include "rpc/messages.h"
 #include "tallyfold/v1/ledger.grpc.pb.h"
@@ -143,12 +142,13 @@ Status ListEntries(const ReadArguments& arguments, const Period& period, Entries
   return {};
 }
 
-// No proof crosses a gap in a node's history, but one era of one epoch has only one history.
-bool ShareAnEra(const v1::Confirmation& one, const v1::Confirmation& other) {
-  const auto era_of = [](const v1::Certificate& certificate) {
-    return std::pair(certificate.header().validators(), EraOf(Term{certificate.term()}));
-  };
-  return era_of(one.certificate()) == era_of(other.certificate());
+// No consistency proof crosses a gap in a node's history, but both certificates are from above it.
+Status CheckOneHistory(ProvedLedger& node, const v1::Confirmation& one,
+                       const v1::Confirmation& other) {
+  TF_ASSIGN(Header older, FromMessage(one.certificate().header()));
+  TF_ASSIGN(Header newer, FromMessage(other.certificate().header()));
+  if (older.version > newer.version) std::swap(older, newer);
+  return node.CheckLeadsTo(older, newer);
 }
 
 // The answer is of the history whose version `newest` has that hash. If none is given, it is set.
@@ -174,8 +174,8 @@ Result<v1::FindVersionReply> ProveVersionAt(const Target& target, std::uint64_t 
         TF_ASSIGN(const auto again,
                   Ask(target, &Ledger::GetBatch, TimeRequest(newest, /*prove=*/true)));
         TF_ASSIGN(const Header certified, FromMessage(again.confirmation().header()));
-        if (certified != head.header || !ShareAnEra(read.confirmation(), again.confirmation()))
-          return leads;
+        if (certified != head.header) return leads;
+        TF_TRY(CheckOneHistory(node, read.confirmation(), again.confirmation()));
       }
       header = head.header;
     }

@@ -98,10 +98,6 @@ def check_receipt(
         raise VerificationError("a receipt does not match the transaction that it points at")
 
 
-def _era_of(confirmation: Confirmation) -> tuple[bytes, int]:
-    return confirmation.certificate.header.validators, confirmation.certificate.term >> ERA_SHIFT
-
-
 class Reads:
     """Any thread may call it."""
 
@@ -180,11 +176,13 @@ class Reads:
         try:
             return self.extension(node, seconds, from_header(older.header), version)
         except PrunedError:
-            # No proof crosses a gap, but one era of one epoch has only one history.
+            # No consistency proof crosses a gap, but both certificates are from above it.
             request = pb.GetHeaderRequest(version=version)
             newer = node.call("GetHeader", request, pb.GetHeaderReply, seconds).confirmation
-            if _era_of(older) != _era_of(newer):
-                raise
+            certified = (from_header(each.certificate.header) for each in (older, newer))
+            first, last = sorted(certified, key=lambda header: header.version)
+            if self.extension(node, seconds, first, last.version) != last:
+                raise VerificationError("its answers are of two histories") from None
             return self.confirm(newer, version)
 
     def receipt(self, node: Node, seconds: float, client: str, sequence: int) -> Receipt:
