@@ -109,6 +109,15 @@ Result<Committed> ReadFresh(const ClientOptions& nodes, const BackupMembers& mem
   return CommittedOf(certificate);
 }
 
+// No proof shows that a version is the newest, so a follower is asked only as a last resort.
+Result<Committed> ReadNewest(const Target& target, const BackupMembers& members) {
+  const ClientOptions trusted = target.TrustedNodes();
+  Result<Committed> newest = ReadFresh(trusted, members);
+  if (newest.status().code() != Code::kDenied || trusted.nodes.size() == target.client.nodes.size())
+    return newest;
+  return ReadFresh(target.client, members);
+}
+
 Json NumberOrNull(std::optional<Version> version) {
   return version ? Json(Number(*version)) : Json();
 }
@@ -165,7 +174,7 @@ class BackupCommand {
     CreateOptions options{
         .full = arguments_.full, .since = ChosenVersion(), .quick = arguments_.quick};
     if (target_) {
-      context_.read_current = [this] { return ReadFresh(target_->client, members_); };
+      context_.read_current = [this] { return ReadNewest(*target_, members_); };
       context_.check_certificate = [this](const Committed& committed) {
         members_.SeekEpochOf(committed.header);
         return CheckCertified(committed);
