@@ -6,6 +6,6 @@
 
 **Cause.** The path to the newest version needs that file, unless the node had already kept the proof. The test first left that to a race, and now removes the kept proof.
 
-**Fix.** None has been tried. It is a known issue.
+**Fix.** The path takes that file's nodes from [its seam](versions-below-a-lost-file-could-not-be-proved.md).
 
-**Test.** `test_backups_past_a_hole.py`, which is expected to fail.
+**Test.** `test_a_backup_past_the_file_restores_with_no_override`.

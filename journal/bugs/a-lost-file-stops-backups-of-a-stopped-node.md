@@ -4,8 +4,8 @@
 
 **How it showed.** `backup create --data` exits as `corrupt` if it must pass that file.
 
-**Cause.** By reading, an engine that is opened to read does not recall its lost files, and so offers one span.
+**Cause.** Only the sealer finds files to be lost, and an engine that is opened to read has none. So it offered one span.
 
-**Fix.** None has been tried. It is a known issue.
+**Fix.** Such an engine checks a file of records as soon as a read of it fails, and looks which others are missing. The backup's next plan goes around them. Recalling the node's own list would have missed what it had not noticed, and condemned a file that was put back.
 
-**Test.** `test_backups_past_a_hole.py`, which is expected to fail.
+**Test.** `test_a_stopped_nodes_newest_version_is_saved`.

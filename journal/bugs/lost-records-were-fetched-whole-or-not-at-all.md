@@ -9,8 +9,8 @@
 **Fix.** The node finds the peers' floor by halving, and writes a file of the versions above it. The lost file stays listed, under its own name, for the rest. So nothing is deleted, and the damage is not forgotten.
 If the old file is put back, the rest is copied out of it. Retiring it would have deleted whatever was still readable.
 
-**Cost.** The version at the peers' floor stays lost. A file starts with the shards' roots of the version before it, which they have pruned.
+At first the version at the peers' floor stayed lost. A file starts with the shards' roots of the version before it, which they have pruned. The node now works those out from its own marks and tables, and checks them against the header (`LostHistory.TheVersionAtThePeersFloorComesBack`).
 
 **Test.** `TheRestOfAFileThatWasFetchedInPartComesBackLater` in `tests/faults/mending_without_logs_test.cc`.
 
-**Still open.** That one version is a known issue. `LostHistory.TheVersionAtThePeersFloorComesBack` is expected to fail.
+**Still open.** If those tables are lost too, nobody has the roots, and that one version's records are not fetched. A file with no roots at its start would hold them, but merges, marks and the excerpts that peers copy all take it for granted that only a range's first file lacks them. `LostHistory.TheVersionAtThePeersFloorComesBackThoughItsTablesAreLostToo` is expected to fail.

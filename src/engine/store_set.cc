@@ -56,6 +56,7 @@ Result<std::unique_ptr<StoreSet>> StoreSet::Open(const Site& site, const Overall
   const EngineOptions& options = site.options;
   std::unique_ptr<StoreSet> set(new StoreSet(site, marker));
   set->access_ = access;
+  if (access == Access::kReadOnly) set->sealed_.ExpectNoSealer();
   const StateOpener open_state = options.open_state ? options.open_state : OpenBuiltInState;
   TF_ASSIGN(set->state_,
             open_state({.disk = &site.store_disk,

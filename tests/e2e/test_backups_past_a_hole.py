@@ -4,7 +4,6 @@ import shutil
 
 import pytest
 from harness import open_account, tallyfold, wait_for
-from known_issues import known_issue, promised
 from test_sync import data_of, status_of
 from test_volumes import add_below
 
@@ -46,7 +45,6 @@ def holed(make_cluster, tmp_path):
 
 
 @pytest.mark.quiet
-@known_issue("A lost file in the middle of history stops backups of a stopped node")
 def test_a_stopped_nodes_newest_version_is_saved(holed, tmp_path):
     backups = tmp_path / "backups"
     holed.down()
@@ -55,16 +53,13 @@ def test_a_stopped_nodes_newest_version_is_saved(holed, tmp_path):
             "backup", "create", "--to", backups, "--data", data_of(holed, "v0"), *options, code=None
         )
     drill = ("--data", tmp_path / "drill", "--version", 120, "--accept-unproved-opening")
-    with promised():
-        tallyfold("restore", "--from", backups, *drill)
+    tallyfold("restore", "--from", backups, *drill)
 
 
 @pytest.mark.quiet
-@known_issue("A lost file in the middle of history costs later backups their proof of version 0")
 def test_a_backup_past_the_file_restores_with_no_override(holed, tmp_path):
     backups = tmp_path / "fresh"
     holed.run("backup", "create", "--to", backups, "--node", "v0", "--timeout", "3s", code=None)
     restore = ("restore", "--from", backups, "--data")
     tallyfold(*restore, tmp_path / "overridden", "--accept-unproved-opening")
-    with promised():
-        tallyfold(*restore, tmp_path / "drill", "--genesis", holed.directory / "genesis.toml")
+    tallyfold(*restore, tmp_path / "drill", "--genesis", holed.directory / "genesis.toml")

@@ -551,10 +551,10 @@ TEST(LostHistory, WhatNobodyHasIsReportedAndTheRestStaysReadable) {
     ASSERT_OK(rig.Recover());
     ASSERT_OK(Commits(4)(rig));
     ASSERT_OK(rig.engine().Compact());
-    EXPECT_THAT(lost(), testing::ElementsAre(testing::Pair(1, 3)));
+    EXPECT_THAT(lost(), testing::ElementsAre(testing::Pair(1, 2)));
     EXPECT_THAT(PathsIn(rig, "transactions", ".sealed.new"), IsEmpty());
     EXPECT_TRUE(HasCode(rig.engine().ReadAt(Version{2}), Code::kCorrupt));
-    for (Version at{4}; at <= rig.model().tip(); at = Next(at)) {
+    for (Version at{3}; at <= rig.model().tip(); at = Next(at)) {
       EXPECT_OK((*rig.engine().ReadAt(at))->Records());
       ExpectSnapshotMatches(**rig.engine().ReadAt(at), rig.model(), Refusals::kAllowed);
     }
@@ -600,6 +600,7 @@ TEST(LostHistory, APeerThatCallsLeavesInnerHarmsNeitherReadsNorPruning) {
     rig.Stop();
     rig.engine_options().retained_versions = Number(rig.model().tip()) - 8;
     ASSERT_OK(rig.Open());
+    rig.runtime().Sleep(10s);  // The floor rises before the next commit.
     ASSERT_OK(rig.CommitBlocks(1));
     ASSERT_OK(rig.engine().Compact());
     EXPECT_EQ(rig.engine().floor(), Version{9});
@@ -684,9 +685,7 @@ TEST(LostHistory, TheRestOfAFileThatWasFetchedInPartComesBackLater) {
   }
 }
 
-// Known issue: A lost version at the peers' floor is not fetched
 TEST(LostHistory, TheVersionAtThePeersFloorComesBack) {
-  bool is_served = false;
   CrashRig::Run(Options(), [&](CrashRig& rig) {
     ASSERT_OK(Age(rig));
     Remove(rig, {SealedPaths(rig, Kind::kRecords).front()});
@@ -701,7 +700,27 @@ TEST(LostHistory, TheVersionAtThePeersFloorComesBack) {
       return snapshot.ok() && (*snapshot)->Records().ok();
     };
     ASSERT_TRUE(has_records(Version{3}));
-    is_served = has_records(Version{2});
+    EXPECT_TRUE(has_records(Version{2}));
+    peer.floor = Version{0};
+    ASSERT_OK(Mend(rig, peer));
+    ExpectMended(rig);
+  });
+}
+
+// Known issue: A lost version at the peers' floor is not fetched if the state below it is lost too
+TEST(LostHistory, TheVersionAtThePeersFloorComesBackThoughItsTablesAreLostToo) {
+  bool is_served = false;
+  CrashRig::Run(Options(), [&](CrashRig& rig) {
+    ASSERT_OK(Age(rig));
+    Remove(rig, {SealedPaths(rig, Kind::kRecords).front(), SealedPaths(rig, Kind::kTable).front()});
+    ASSERT_OK(rig.Open());
+    rig.Settle();
+    Peer peer(rig);
+    peer.floor = Version{2};
+    EXPECT_TRUE(HasCode(rig.engine().FetchLostHistory(peer), Code::kPruned));
+    rig.runtime().Sleep(2min);
+    ASSERT_OK(rig.engine().ReadAt(Version{3}));
+    is_served = rig.engine().ReadAt(Version{2}).ok();
   });
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_served), "is_served");
 }

@@ -3,7 +3,6 @@
 #include "sync/spans.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "base/check.h"
 #include "disk/files.h"
@@ -188,18 +187,40 @@ TEST(Spans, ALostFileCostsAPeerAndABackupOnlyItsOwnVersions) {
   });
 }
 
-// Known issue: The versions just below a lost file cannot be proved
+TEST(Spans, TheVersionsJustBelowALostFileAreSavedAndCopied) {
+  for (const std::uint64_t kept : {83, 90, 99}) {
+    SCOPED_TRACE(kept);
+    Simulate(1, [&](Runtime& runtime) {
+      ServingLedger ledger(runtime, {.accounts = 20, .versions = 0});
+      TestNode keeper(runtime, 2);
+      ASSERT_OK(Create(keeper, ledger));
+      ASSERT_NO_FATAL_FAILURE(LoseRecords(ledger, kept));
+      EXPECT_THAT(CreateBackup(ContextOf(keeper), Serve({&ledger.node()}), {}).status().message(),
+                  HasSubstr("--since"));
+      ExpectToRestore(keeper, ledger.model(), {Span(101, 300)});
+      EXPECT_TRUE(RestoresBelowAGap(keeper, ledger.model(), Version{kept}));
+
+      TestNode node(runtime, 1);
+      ASSERT_OK(node.Open());
+      ASSERT_OK(SyncUpTo(node, Serve({&ledger.node()}), ledger.newest()));
+      ASSERT_OK(FillFrom(node, {&ledger.node()}));
+      ExpectToHold(node, ledger.model(), {Span(0, kept), Span(101, 300)});
+    });
+  }
+}
+
+// Release 0.4.0 kept no seams.
 TEST(Spans, OneThatCannotBeProvedHoldsUpNoLaterOne) {
-  bool saved_all = false;
   Simulate(1, [&](Runtime& runtime) {
     ServingLedger ledger(runtime, {.accounts = 20, .versions = 0});
     TestNode keeper(runtime, 2);
     ASSERT_OK(Create(keeper, ledger));
     ASSERT_NO_FATAL_FAILURE(LoseRecords(ledger, 90));
+    ASSERT_OK(
+        RemoveFile(ledger.node().disk(), JoinPath(ledger.node().options().directory, "seams")));
     EXPECT_THAT(CreateBackup(ContextOf(keeper), Serve({&ledger.node()}), {}).status().message(),
                 HasSubstr("--since"));
     ExpectToRestore(keeper, ledger.model(), {Span(101, 300)});
-    saved_all = RestoresBelowAGap(keeper, ledger.model(), Version{90});
 
     TestNode node(runtime, 1);
     ASSERT_OK(node.Open());
@@ -207,7 +228,6 @@ TEST(Spans, OneThatCannotBeProvedHoldsUpNoLaterOne) {
     std::ignore = FillFrom(node, {&ledger.node()});
     EXPECT_EQ(node.engine().floor(), Version{101});
   });
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(saved_all) << "not saved", "not saved");
 }
 
 TEST(Spans, AnEngineWithAWindowCopiesThatWindow) {

@@ -10,6 +10,7 @@
 #include "engine/history/opening_proof.h"
 #include "engine/repair/lost_files.h"
 #include "engine/sealing/catalog_files.h"
+#include "engine/sealing/seams.h"
 #include "log/log_files.h"
 #include "stores/built_in_state.h"
 
@@ -28,8 +29,8 @@ bool IsStoreOrSealedFileName(std::string_view name) {
 
 bool IsTopFileName(std::string_view name) {
   return IsMarkerFileName(name) || name == kReserveName || name == kOpeningProofName ||
-         name == kLostFilesName || name == kColdTokenName || IsCatalogFileName(name) ||
-         IsCertificateFileName(name);
+         name == kLostFilesName || name == kSeamsName || name == kColdTokenName ||
+         IsCatalogFileName(name) || IsCertificateFileName(name);
 }
 
 // A link that leads nowhere is not a directory.

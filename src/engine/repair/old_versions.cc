@@ -130,6 +130,13 @@ Result<sealed::ShardRoots> OldVersions::Roots(const Header& header) {
   return roots;
 }
 
+Status OldVersions::TakeRootsFromState(Gate& gate, const Header& header) {
+  TF_ASSIGN(const Gate::Pass pass, gate.EnterAt(header.version));
+  TF_ASSIGN(const sealed::ShardRoots roots, SealedState(gate, *pass).RootsOf(header));
+  fetched_roots_.emplace_front(header.version, roots);
+  return {};
+}
+
 Result<sealed::Boundary> OldVersions::StateAt(Version version) {
   TF_ASSIGN(const VersionRecords records, Records(version));
   loan_.reset();

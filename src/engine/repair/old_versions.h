@@ -23,6 +23,8 @@ class OldVersions {
   // Any memory that was lent lasts until the next call.
   Result<VersionRecords> Records(Version version);
   Result<sealed::ShardRoots> Roots(const Header& header);
+  // For the next call of that, if no peer has the version. The node's own tables may.
+  Status TakeRootsFromState(Gate& gate, const Header& header);
   // The header and the roots, with no frontier.
   Result<sealed::Boundary> StateAt(Version version);
 

@@ -171,13 +171,13 @@ Result<Version> FloorOfPeers(RepairSource& peers, VersionSpan span) {
 }
 
 // All of a lost file from `floor` on, or else as much of its end as peers still hold.
-Result<ListedFile> FetchRecords(const Site& site, const sealed::Workshop& workshop,
+Result<ListedFile> FetchRecords(const Site& site, Gate& gate, const sealed::Workshop& workshop,
                                 const ListedFile& lost, Version floor, RepairSource& peers) {
+  OldVersions versions(site, workshop, {&lost, 1}, &peers, [&] { return peers.stopped(); });
   const auto fetch_from = [&](Version first) {
     ListedFile wanted = lost;
     wanted.description.first = first;
     const sealed::Address draft{workshop.records_folder, sealed::Identity::Random(site.runtime)};
-    OldVersions versions(site, workshop, {&lost, 1}, &peers, [&] { return peers.stopped(); });
     Result<ListedFile> remade = RemakeRecords(workshop, wanted, floor, draft.identity, versions);
     // The sealer removes it in time if this cannot.
     if (!remade.ok()) static_cast<void>(workshop.disk.Remove(DraftOf(draft.path())));
@@ -187,9 +187,20 @@ Result<ListedFile> FetchRecords(const Site& site, const sealed::Workshop& worksh
   Result<ListedFile> whole = fetch_from(span.first);
   if (!LacksSource(whole.status())) return whole;
   const Result<Version> held = FloorOfPeers(peers, span);
-  if (!held.ok() || *held == span.first || *held == span.last) return whole;
-  // A file starts with the shards' roots of the version before it.
-  return fetch_from(Next(*held));
+  if (!held.ok()) return whole;
+  // A file starts with the shards' roots of the version before it, which peers have pruned.
+  const auto fetch_with_own_roots = [&]() -> Result<ListedFile> {
+    Header parent;
+    {
+      TF_ASSIGN(const VersionRecords oldest, peers.FetchRecords(*held));
+      parent = oldest.parent;
+    }
+    TF_TRY(versions.TakeRootsFromState(gate, parent));
+    return fetch_from(*held);
+  };
+  Result<ListedFile> all_held = fetch_with_own_roots();
+  if (all_held.ok()) return all_held;
+  return *held == span.last ? whole : fetch_from(Next(*held));
 }
 
 }  // namespace
@@ -362,8 +373,9 @@ Status FetchLostFiles(const Site& site, Gate& gate, std::uint64_t margin_bytes,
     const sealed::Workshop& workshop = drafts.workshop();
     const std::string folder = workshop.AddressOf({file.identity, range}).folder;
     TF_TRY(CheckMargin(workshop.disk, folder, margin_bytes + file.file_bytes));
-    TF_ASSIGN(const ListedFile remade, start ? FetchSnapshotAt(workshop, range.shard, *start, peers)
-                                             : FetchRecords(site, workshop, file, first, peers));
+    TF_ASSIGN(const ListedFile remade,
+              start ? FetchSnapshotAt(workshop, range.shard, *start, peers)
+                    : FetchRecords(site, gate, workshop, file, first, peers));
     site.lost_files.Offer(file.identity, remade);
     if (remade.description.first <= std::max(first, range.first)) return {};
     return Error(Code::kPruned, "peers gave only the lost versions from {} on",

@@ -188,6 +188,20 @@ void SealedFiles::FindKeys(std::span<const Hash> key_hashes, const KeyTaker& tak
 
 void SealedFiles::Suspect(const sealed::Identity& identity) { site_.lost_files.Suspect(identity); }
 
+void SealedFiles::OnFailedRead(const sealed::ListedFile& records) {
+  Suspect(records.identity);
+  if (has_sealer_ || site_.lost_files.Has(records.identity)) return;
+  const std::shared_ptr<const sealed::Catalog> catalog = catalog_.Pin();
+  for (const sealed::ListedFile& file :
+       catalog->Part(records.range).Series(sealed::Kind::kRecords)) {
+    const auto sectors =
+        sealed::SectorReader::Open(workshop_.DiskOf(file), workshop_.AddressOf(file));
+    const Status read =
+        sectors.ok() && file == records ? CheckSectors(**sectors) : sectors.status();
+    if (IsSealedDamage(read)) site_.lost_files.Add(file, read);
+  }
+}
+
 SealedStatistics SealedFiles::Statistics(Version floor) const {
   const std::shared_ptr<const sealed::Catalog> catalog = catalog_.Pin();
   SealedStatistics statistics{.files = catalog->listed().size(),

@@ -56,6 +56,8 @@ class SealedFiles {
  public:
   // Does no I/O, and starts with an empty catalog.
   explicit SealedFiles(const Site& site);
+  // Before any read.
+  void ExpectNoSealer() { has_sealer_ = false; }
 
   sealed::CurrentCatalog& catalog() { return catalog_; }
   // For work that reaches the site's files through another layer of disk.
@@ -75,6 +77,9 @@ class SealedFiles {
 
   // Asks the sealer to check a file, and to mend or replace it.
   void Suspect(const sealed::Identity& identity);
+  // The same for records that a read could not use. With no sealer, it finds out at once whether
+  // they are lost, and which others are missing, so that a backup can plan around them.
+  void OnFailedRead(const sealed::ListedFile& records);
 
   // As in State. For the one thread that scrubs.
   Result<State::ScrubStep> Scrub(std::uint64_t budget_bytes) {
@@ -115,6 +120,7 @@ class SealedFiles {
   };
 
   const Site& site_;
+  bool has_sealer_ = true;
   sealed::Compressor compressor_;
   sealed::ListCache lists_{SealedReadBytes(site_.options) / 2};
   // A sync takes the shards in turn, so it must hold more parts than there are shards.

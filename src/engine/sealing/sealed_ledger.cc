@@ -25,9 +25,8 @@ const ListedFile* SealedLedger::FileOf(Version version) {
 
 template <typename T>
 std::optional<T> SealedLedger::Take(Result<T> result) {
-  if (result.ok() ? records_->sectors().mended_count() > 0 : IsSealedDamage(result.status())) {
-    files_.Suspect(file_->identity);
-  }
+  if (result.ok() && records_->sectors().mended_count() > 0) files_.Suspect(file_->identity);
+  if (IsSealedDamage(result.status())) files_.OnFailedRead(*file_);
   if (result.ok()) return *std::move(result);
   trouble_ = result.status();
   return std::nullopt;
@@ -70,7 +69,7 @@ bool SealedLedger::GoTo(const ListedFile* file) {
   cursor_.reset();
 
   auto opened = files_.Open<sealed::Records>(*file);
-  if (IsSealedDamage(opened.status())) files_.Suspect(file->identity);
+  if (IsSealedDamage(opened.status())) files_.OnFailedRead(*file);
   if (!opened.ok()) {
     trouble_ = opened.status();
     return false;
@@ -87,7 +86,7 @@ bool SealedLedger::GoToVersion(Version version) {
          GoTo(FileOf(std::max(version, Version{1})));
 }
 
-bool SealedLedger::GoToLeaf(std::uint64_t leaf_index) {
+const ListedFile* SealedLedger::FileOfLeaf(std::uint64_t leaf_index) {
   const OverallMarker& marker = *view_.marker;
   const auto range = std::ranges::upper_bound(marker.older, leaf_index, {}, &OlderRange::end_leaf);
   const bool is_live = range == marker.older.end();
@@ -95,11 +94,11 @@ bool SealedLedger::GoToLeaf(std::uint64_t leaf_index) {
       catalog().Part(is_live ? sealed::kLiveRange : range->id).Series(Kind::kRecords);
   const auto file = std::ranges::partition_point(
       series, [&](const ListedFile& one) { return one.description.end_leaf <= leaf_index; });
-  return file != series.end() && file->description.first_leaf <= leaf_index &&
-         file->description.last >= (is_live ? marker.floor : range->first) &&
-         !(is_live && view_.stores->ledger().HasRecentLeaf(leaf_index) &&
-           file->description.first >= marker.log_floor()) &&
-         GoTo(&*file);
+  const bool holds = file != series.end() && file->description.first_leaf <= leaf_index &&
+                     file->description.last >= (is_live ? marker.floor : range->first) &&
+                     !(is_live && view_.stores->ledger().HasRecentLeaf(leaf_index) &&
+                       file->description.first >= marker.log_floor());
+  return holds ? &*file : nullptr;
 }
 
 Version SealedLedger::FloorOf(std::uint64_t leaf_index) const {
@@ -172,14 +171,26 @@ std::optional<std::vector<VersionRecords>> SealedLedger::RecordsOfRun(Version fi
 
 std::optional<Frontier> SealedLedger::FrontierBefore(std::uint64_t leaf_index) {
   const std::optional<std::uint64_t> leaf = RaiseToFloor(leaf_index);
-  if (!leaf || !GoToLeaf(*leaf)) return std::nullopt;
-  return Take(cursor_->FrontierBefore(*leaf));
+  const ListedFile* const file = leaf ? FileOfLeaf(*leaf) : nullptr;
+  if (file == nullptr) return std::nullopt;
+  if (auto before = GoTo(file) ? Take(cursor_->FrontierBefore(*leaf)) : std::nullopt) return before;
+  // The first leaf is the header that ends the file before.
+  const Version parent = Previous(file->description.first);
+  if (*leaf != file->description.first_leaf || !view_.Holds(parent)) return std::nullopt;
+  const Result<sealed::Boundary> start = EndOf(parent);
+  return start.ok() ? std::optional(start->frontier) : std::nullopt;
 }
 
 std::optional<Hash> SealedLedger::Node(AccumulatorNode node) {
   const std::uint64_t last_leaf = ((node.index + 1) << node.level) - 1;
-  if (RaiseToFloor(last_leaf) != last_leaf || !GoToLeaf(last_leaf)) return std::nullopt;
-  return Take(cursor_->Node(node));
+  const ListedFile* const file =
+      RaiseToFloor(last_leaf) == last_leaf ? FileOfLeaf(last_leaf) : nullptr;
+  if (file == nullptr) return std::nullopt;
+  if (const auto hash = GoTo(file) ? Take(cursor_->Node(node)) : std::nullopt) return hash;
+  const auto [seam, is_new] = seams_.try_emplace(file);
+  if (is_new) seam->second = ReadSeam(view_.stores->site(), file->description);
+  const auto kept = seam->second.find(node);
+  return kept == seam->second.end() ? std::nullopt : std::optional(kept->second);
 }
 
 Result<VersionSummary> SummaryAt(const View& view, Version version) {

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "engine/gate.h"
+#include "engine/sealing/seams.h"
 
 namespace tallyfold {
 
@@ -53,10 +54,11 @@ class SealedLedger {
   const sealed::Catalog& catalog();
   // Where two parts are joined, the newer may lack the version's records.
   const sealed::ListedFile* FileOf(Version version);
+  // Null too if memory has the leaf.
+  const sealed::ListedFile* FileOfLeaf(std::uint64_t leaf_index);
   // These put the cursor in a file, and say whether they could.
   bool GoTo(const sealed::ListedFile* file);
   bool GoToVersion(Version version);
-  bool GoToLeaf(std::uint64_t leaf_index);
   // Tells the sealer of any trouble that a read has met.
   template <typename T>
   std::optional<T> Take(Result<T> result);
@@ -67,6 +69,7 @@ class SealedLedger {
   SealedFiles& files_ = view_.stores->sealed();
   std::shared_ptr<const sealed::Catalog> catalog_;  // Pinned at the first need.
   std::map<Version, std::uint64_t> floor_leaves_;
+  std::map<const sealed::ListedFile*, Seam> seams_;  // Of the files that have failed.
   Status trouble_;
   const sealed::ListedFile* file_ = nullptr;  // These three are of one file.
   std::shared_ptr<const sealed::Records> records_;

@@ -49,6 +49,16 @@ Result<std::vector<StateProof>> SealedState::ProveKnownKeys(Version version,
   return proofs;
 }
 
+Result<sealed::ShardRoots> SealedState::RootsOf(const Header& header) {
+  FileSource source(gate_, view_, header.version);
+  const Result<sealed::Boundary> end = SealedLedger(view_).EndOf(header.version);
+  if (end.ok() && JoinLevel(end->shard_roots).hash == header.state_root) return end->shard_roots;
+  TF_ASSIGN(const sealed::ShardRoots roots, sealed::ShardRootsOf(source));
+  if (JoinLevel(roots).hash == header.state_root) return roots;
+  return Error(Code::kCorrupt, "the sealed files do not give the root of version {}",
+               Number(header.version));
+}
+
 Result<std::optional<Chunk>> SealedState::Export(Version version, const Prefix& prefix,
                                                  std::size_t limit_bytes) {
   TF_ASSIGN(const sealed::Boundary end, SealedLedger(view_).EndOf(version));

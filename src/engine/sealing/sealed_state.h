@@ -21,6 +21,8 @@ class SealedState {
   Result<std::vector<StateProof>> ProveKnownKeys(Version version, std::span<const Hash> key_hashes);
   Result<std::optional<Chunk>> Export(Version version, const Prefix& prefix,
                                       std::size_t limit_bytes);
+  // It needs no records of that version, whose header the caller has proved.
+  Result<sealed::ShardRoots> RootsOf(const Header& header);
 
  private:
   const Gate& gate_;

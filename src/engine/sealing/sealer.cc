@@ -100,6 +100,7 @@ void Sealer::Run() {
                                     {&Sealer::SealMarks},
                                     {&Sealer::RaiseHorizons},
                                     {&Sealer::Merge},
+                                    {&Sealer::KeepSeams},
                                     {&Sealer::MergeMarks},
                                     {&Sealer::TakeSnapshot},
                                     {&Sealer::MoveCold},
@@ -128,8 +129,8 @@ Status Sealer::SealAll() {
   pace_.EndRest();
   const Version committed = gate_.marker()->version();
   goal_ = committed;
-  TF_TRY(Exhaust(
-      {&Sealer::Mend, &Sealer::Seal, &Sealer::SealMarks, &Sealer::Merge, &Sealer::MergeMarks}));
+  TF_TRY(Exhaust({&Sealer::Mend, &Sealer::Seal, &Sealer::SealMarks, &Sealer::Merge,
+                  &Sealer::KeepSeams, &Sealer::MergeMarks}));
   return horizons_.RaiseNow(committed);
 }
 
@@ -483,6 +484,12 @@ Status Sealer::Doubt(const Status& status, std::span<const ListedFile> files) {
     }
   }
   return status;
+}
+
+Status Sealer::KeepSeams() {
+  const Status kept = seams_.Keep(Current());
+  // Raising the horizons frees space, so it must not wait for that.
+  return kept.code() == Code::kDiskFull ? Status() : kept;
 }
 
 Status Sealer::RaiseHorizons() {

@@ -15,6 +15,7 @@
 #include "engine/sealing/horizons.h"
 #include "engine/sealing/mender.h"
 #include "engine/sealing/range_keeper.h"
+#include "engine/sealing/seams.h"
 
 namespace tallyfold {
 
@@ -53,6 +54,7 @@ class Sealer {
   Status DropRanges() { return ranges_.Drop(); }
   Status Seal();
   Status SealMarks();
+  Status KeepSeams();
   Status RaiseHorizons();
   Status Merge();
   Status MergeMarks();
@@ -131,6 +133,7 @@ class Sealer {
                       publisher_,
                       pace_,
                       std::bind_front(&Sealer::RunBesideSealing, this)};
+  SeamKeeper seams_{site_, workshop_, std::bind_front(&Sealer::RunBesideSealing, this)};
   MarksSealer marks_{gate_, workshop_, pace_};
   HorizonRaiser horizons_{stores_, gate_, committer_, workshop_, pace_, publisher_, marks_};
   std::size_t snapshot_shard_ = 0;  // Shards take turns.

@@ -19,15 +19,10 @@ Status WrongAt(const Prefix& place) {
                ShardOf(place.bits), place.length);
 }
 
-}  // namespace
-
-StateTree::StateTree(const ShardRoots& roots, StateSource& source, PartCache* shared)
-    : source_(source), crown_({}, roots), own_(kOwnPartsBytes, 1), shared_(shared) {}
-
-Result<TreePart> StateTree::Build(const Prefix& top) {
+Result<TreePart> Build(StateSource& source, const Prefix& top) {
   std::vector<Subtree> lowest;
   if (top.length == kShardBits) {
-    TF_ASSIGN(const std::vector<Hash> marks, source_.MarksOf(ShardOf(top.bits)));
+    TF_ASSIGN(const std::vector<Hash> marks, source.MarksOf(ShardOf(top.bits)));
     std::ranges::transform(marks, std::back_inserter(lowest), &Subtree::Inner);
     if (!marks.empty()) return TreePart(top, lowest);
   }
@@ -38,7 +33,7 @@ Result<TreePart> StateTree::Build(const Prefix& top) {
   const auto finish = [&] {
     if (last) lowest[BitsOf(*last, top.length, depth)] = hasher.Finish();
   };
-  TF_TRY(source_.Scan(top, [&](const Entry& entry) {
+  TF_TRY(source.Scan(top, [&](const Entry& entry) {
     const Hash& key_hash = entry.position.key_hash;
     // The hasher asserts the order, which a false file may break.
     if (last >= key_hash || SharedBits(top.bits, key_hash) < top.length) return false;
@@ -54,12 +49,26 @@ Result<TreePart> StateTree::Build(const Prefix& top) {
   return TreePart(top, lowest);
 }
 
+}  // namespace
+
+Result<ShardRoots> ShardRootsOf(StateSource& source) {
+  ShardRoots roots;
+  for (std::size_t shard = 0; shard < kShardCount; ++shard) {
+    TF_ASSIGN(const TreePart part, Build(source, Prefix::Nth(shard, kShardBits)));
+    roots[shard] = part.nodes[1];
+  }
+  return roots;
+}
+
+StateTree::StateTree(const ShardRoots& roots, StateSource& source, PartCache* shared)
+    : source_(source), crown_({}, roots), own_(kOwnPartsBytes, 1), shared_(shared) {}
+
 Result<std::span<const Subtree>> StateTree::ChildrenAt(const Path& path) {
   if (path.end.length < kShardBits) return crown_.ChildrenOf(path.end, path.node.hash);
   last_ = own_.Find(path.end, path.node.hash);
   if (last_ == nullptr && shared_ != nullptr) last_ = shared_->Find(path.end, path.node.hash);
   if (last_ == nullptr) {
-    TF_ASSIGN(TreePart built, Build(path.end));
+    TF_ASSIGN(TreePart built, Build(source_, path.end));
     if (built.nodes[1].hash != path.node.hash) return WrongAt(path.end);
     last_ = std::make_shared<const TreePart>(std::move(built));
     own_.Add(last_);

@@ -29,6 +29,9 @@ class StateSource {
   virtual Status Scan(const Prefix& prefix, const Stack::Visitor& visit) = 0;
 };
 
+// As the source claims them. The caller compares them with a header.
+Result<ShardRoots> ShardRootsOf(StateSource& source);
+
 // It takes a few MiB, however large the state is, and neighbouring keys share their work. For one
 // thread.
 class StateTree {
@@ -47,7 +50,6 @@ class StateTree {
     std::vector<Hash> siblings;
   };
 
-  Result<TreePart> Build(const Prefix& top);
   // The path ends at an inner node. The result lasts until the next call.
   Result<std::span<const Subtree>> ChildrenAt(const Path& path);
   // Goes towards the target as far as there are inner nodes. Given a side, it goes on from there to
