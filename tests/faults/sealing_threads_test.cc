@@ -28,8 +28,10 @@ Status CheckValues(const Engine& engine, const Model& model, Version version,
   return {};
 }
 
-struct SealingOnThreads : testing::TestWithParam<bool> {};
-INSTANTIATE_TEST_SUITE_P(Pruning, SealingOnThreads, testing::Bool());
+// Whether it prunes, and whether it has a cold folder.
+struct SealingOnThreads : testing::TestWithParam<std::tuple<bool, bool>> {};
+INSTANTIATE_TEST_SUITE_P(Tiers, SealingOnThreads,
+                         testing::Combine(testing::Bool(), testing::Bool()));
 
 TEST_P(SealingOnThreads, ReadsRaceMergesDeletionsAndRollbacks) {
   constexpr std::uint64_t kVersions = 200;
@@ -47,9 +49,15 @@ TEST_P(SealingOnThreads, ReadsRaceMergesDeletionsAndRollbacks) {
   options.tuning = Tuning::Tiny();
   options.tuning.logged_versions = 3;
   options.tuning.seal_interval_ms = 2;
-  if (GetParam()) options.retained_versions = 90;
+  const auto [prunes, has_cold] = GetParam();
+  if (prunes) options.retained_versions = 90;
   const auto runtime = NewRealRuntime();
   const auto disk = NewMemoryDisk();
+  if (has_cold) {
+    options.cold_directory = "/cold";
+    options.hot_versions = 10;
+    ASSERT_OK(disk->CreateDirectory(options.cold_directory));
+  }
   const auto engine = *Engine::Open(options, *disk, *runtime);
   ASSERT_OK(engine->Initialize(
       {.read = [&](const Prefix& prefix) { return ModelEntries(history.genesis(), prefix); }}));
@@ -77,6 +85,7 @@ TEST_P(SealingOnThreads, ReadsRaceMergesDeletionsAndRollbacks) {
       while (tip % 5 == 0 && engine->statistics().sealed.point != version) runtime->Sleep(1ms);
     }
     while (engine->statistics().sealed.reads == 0) runtime->Sleep(1ms);
+    while (has_cold && engine->statistics().sealed.cold_bytes == 0) runtime->Sleep(1ms);
     return {};
   };
   EXPECT_OK(commit_all());
