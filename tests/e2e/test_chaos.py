@@ -21,6 +21,7 @@ from harness import (
 )
 from tallyfold import Client
 from test_settlement import RULES
+from test_volumes import add_below
 
 CHECKER = ROOT / "tools/checker"
 HOST = ROOT / "bench/network/host"
@@ -56,6 +57,28 @@ def notes(record):
     return [json.loads(line) for line in whole_lines]
 
 
+def await_note(record, **facts):
+    wait_for(lambda: any(facts.items() <= note.items() for note in notes(record)), facts)
+
+
+def await_every_fault(record):
+    for kind in sorted(FAULTS):
+        await_note(record, event="fault-end", kind=kind)
+
+
+def await_every_operation(cluster):
+    unseen = {"Tick", "Cover", "Group", "OpenAsset", "Hold", "Post", "Void", "SetOwner"}
+    with Client(cluster.directory, timeout_seconds=PATIENCE_SECONDS) as client:
+        blocks = client.blocks(1)
+
+        def all_have_succeeded():
+            ran = [each for each in next(blocks).transactions if each.outcome.name == "OK"]
+            unseen.difference_update(type(each.operation).__name__ for each in ran)
+            return not unseen
+
+        wait_for(all_have_succeeded, "every kind of operation")
+
+
 def run_checker(record, *archives):
     # Tests run side by side, and one at a time may build.
     subprocess.run(["flock", CHECKER / "build", CHECKER / "build"], check=True)
@@ -76,15 +99,14 @@ def test_the_promises_hold_through_every_fault_and_planted_violations_are_caught
     cluster = make_cluster("--allow-faults", *SHAPE, followers=2)
     run = start("run", cluster, record, "--gap", "300ms")
     cleanup.callback(run.kill)
-    for kind in sorted(FAULTS):
-        ended = {"event": "fault-end", "kind": kind}.items()
-        wait_for(lambda ended=ended: any(ended <= note.items() for note in notes(record)), kind)
+    await_every_fault(record)
     finish(run)
 
     summary = check(record)
     assert FAULTS <= set(summary["faults"])
     needed = ("stores", "votes", "fresh", "conflicts", "history", "healing")
     assert not [name for name in needed if summary["checks"][name] == 0]
+    assert summary["unhealed_looks"] > 0
     assert "No violation" in (record / "report.html").read_text()
     subprocess.run(
         ["go", "test", "-count=1", ".", "-args", "-record", record], cwd=CHECKER, check=True
@@ -99,8 +121,7 @@ def test_the_promises_hold_while_the_keys_of_all_members_change_amid_faults(
     run = start("run", cluster, record, "--gap", "300ms", "--change-members", *faults)
     cleanup.callback(run.kill)
     for founder in ("v0", "v1", "v2", "v3"):
-        rekeyed = {"event": "new-key", "node": founder}.items()
-        wait_for(lambda r=rekeyed: any(r <= note.items() for note in notes(record)), founder)
+        await_note(record, event="new-key", node=founder)
     finish(run)
     assert check(record)["checks"]["history"] > 0
 
@@ -109,19 +130,40 @@ def test_groups_holds_and_signed_batches_are_checked(make_cluster, record, clean
     cluster = make_cluster("--allow-faults", *SHAPE, *RULES)
     run = start("observe", cluster, record)
     cleanup.callback(run.kill)
-    unseen = {"Tick", "Cover", "Group", "OpenAsset", "Hold", "Post", "Void", "SetOwner"}
-    with Client(cluster.directory, timeout_seconds=PATIENCE_SECONDS) as client:
-        blocks = client.blocks(1)
-
-        def all_have_succeeded():
-            ran = [each for each in next(blocks).transactions if each.outcome.name == "OK"]
-            unseen.difference_update(type(each.operation).__name__ for each in ran)
-            return not unseen
-
-        wait_for(all_have_succeeded, "every kind of operation")
+    await_every_operation(cluster)
     finish(run)
     cluster.run("chaos", "collect", "--record", record)
     assert check(record)["checks"]["history"] > 0
+
+
+def test_settlement_sealing_cold_volumes_and_new_keys_meet_every_fault(
+    make_cluster, record, cleanup, tmp_path
+):
+    cluster = make_cluster(
+        "--allow-faults", "--segment-size", "256KiB", *SHAPE, *RULES, followers=1
+    )
+    cluster.down()
+    for name in ("v0", "v1", "v2", "v3", "f0"):
+        (cold := tmp_path / "cold" / name).mkdir(parents=True)
+        settings = f'seal_interval = "1s"\ncold_path = "{cold}"\nhot_versions = 20'
+        add_below(cluster.directory / name / "node.toml", "data_dir =", settings)
+    cluster.up()
+    run = start("run", cluster, record, "--gap", "300ms", "--change-members")
+    cleanup.callback(run.kill)
+    await_every_operation(cluster)
+    await_every_fault(record)
+    await_note(record, event="new-key")
+    wait_for(lambda: any(tmp_path.glob("cold/*/*/*.sealed")), "cold files")
+    earlier = len(notes(record))
+    wait_for(
+        lambda: sum(note["event"] == "fault" for note in notes(record)[earlier:]) >= 10,
+        "faults beside cold files",
+    )
+    finish(run)
+
+    summary = check(record)
+    assert FAULTS <= set(summary["faults"])
+    assert min(summary["sealed_nodes"], summary["cold_nodes"], summary["epoch"]) > 0
 
 
 def test_a_network_is_observed_while_others_break_it(make_cluster, record, cleanup):

@@ -60,8 +60,10 @@ func (a *audit) testDisks(node member) {
 			a.testHeader(who, found.Header)
 		}
 		switch found.Event {
-		case "verified", "complaint":
-			a.expect(storesWhole, found.Error == "" || a.blamesDamage(found, found.Error), "%v: %s", who, found.Error)
+		case "verified":
+			a.expect(storesWhole, found.Error == "", "%v: %s", who, found.Error)
+		case "complaint":
+			a.expect(storesWhole, a.blamesDamage(found, found.Error), "%v: %s", who, found.Error)
 		case "disk":
 			a.testStores(who, found)
 			for _, generation := range found.VoteLog {

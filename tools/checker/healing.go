@@ -73,12 +73,12 @@ func (a *audit) testUnhealedSilence(node string, first, next *sighting, seen *ca
 	// A process that lives through a handover heals again, and meanwhile goes on serving (M5.1).
 	crossed := seen.epochs.before(first.startedAfter()) < next.Epoch
 	if crossed && first.Epoch != next.Epoch {
-		return
+		return // It may have healed between the two, before the earlier epoch ended.
 	}
 	who := a.witness(node, "status", first.ended)
 	a.expect(healsFirst, next.Counters["votes_cast"] == first.Counters["votes_cast"], "%v votes before it has healed", who)
 	if crossed && first.State == "serving" {
-		return
+		return // It answers as a follower does, by a quorum of others that have healed (A5, A7).
 	}
 	a.expect(healsFirst, first.State != "serving" || next.State != "serving", "%v serves before it has healed", who)
 	answers := a.diaries[node].answers

@@ -76,7 +76,9 @@ func (a *audit) compareTransactions(who witness, version uint64, streamed []*api
 		if a.run.Injects || strings.HasPrefix(strings.TrimPrefix(executed.Transaction.GetClient(), "/"), a.run.Prefix) {
 			a.unsent[ran.transaction] = where
 		}
-		if executed.Transaction.GetClient() == "" {
+		// A cover is sent again with its batch, and its other copies must fail.
+		failedCover := executed.Transaction.GetCover() != nil && executed.Outcome != api.Outcome_OUTCOME_OK
+		if executed.Transaction.GetClient() == "" && !failedCover {
 			a.unnumbered[ran.transaction]++
 		}
 	}

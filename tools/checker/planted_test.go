@@ -98,6 +98,11 @@ var ledgerPlants = []plant{
 		s.call("v0", "Submit", &api.SubmitRequest{Transactions: []*api.Transaction{lost}}, &api.SubmitReply{})
 		s.called[len(s.called)-1].code = "pruned"
 	}},
+	{"a cover that is falsely said to have run", exactlyOnce, func(s *specimen) {
+		cover := &api.Transaction{Operation: &api.Transaction_Cover{Cover: &api.Cover{Count: 1}}}
+		s.call("v0", "Submit", &api.SubmitRequest{Transactions: []*api.Transaction{cover}}, &api.SubmitReply{})
+		s.called[len(s.called)-1].code = "pruned"
+	}},
 	{"other content that gets a used number's outcome", conflictsTold, func(s *specimen) {
 		alter(s, "Submit", func(r *api.SubmitReply) bool {
 			conflict := r.Receipts[0].Outcome == api.Outcome_OUTCOME_CONFLICT
@@ -227,6 +232,10 @@ var lifecyclePlants = []plant{
 	{"a final store that does not verify", storesWhole, func(s *specimen) {
 		s.forgetDamage()
 		s.lastNote("v0", "verified").Error = "corrupt: events"
+	}},
+	{"a flipped bit that is never mended", storesWhole, func(s *specimen) {
+		s.note(note{Event: "damaged", Node: "v0", Store: "events"})
+		s.note(note{Event: "verified", Node: "v0", Error: "corrupt: events"})
 	}},
 	{"damage that nobody did", storesWhole, func(s *specimen) {
 		s.forgetDamage()
@@ -368,6 +377,13 @@ var healingPlants = []plant{
 		s.show("v0", unhealed("catching_up", 0))
 		s.call("v0", "GetBatch", &api.GetBatchRequest{Version: proto.Uint64(1)}, &api.GetBatchReply{Version: 1})
 		s.show("v0", unhealed("catching_up", 0))
+	}},
+	{"a vote before healing in a new epoch", healsFirst, func(s *specimen) {
+		for votes := uint64(0); votes < 2; votes++ {
+			status := unhealed("serving", votes)
+			status.Epoch, status.Header = farEpoch, s.headerOf(s.audit().model.last())
+			s.show("v0", status)
+		}
 	}},
 	{"blank disks that heal each other", healsFirst, func(s *specimen) {
 		for range [2]int{} {

@@ -23,7 +23,7 @@ func (a *audit) testSubmission(who witness, call *exchange) {
 	prints := make([]fingerprint, len(request.Transactions))
 	for i, transaction := range request.Transactions {
 		prints[i] = fingerprintOf(encodeTransaction(transaction))
-		if runs := a.unnumbered[prints[i]]; transaction.Client == nil && transaction.GetCover() == nil {
+		if runs := a.unnumbered[prints[i]]; transaction.Client == nil {
 			a.expect(exactlyOnce, runs <= 1, "%v was sent {%v} once, and it ran %d times", who, transaction, runs)
 		}
 	}
@@ -87,7 +87,11 @@ func (a *audit) testPrunedRetry(who witness, request *api.SubmitRequest) {
 	for _, sent := range request.Transactions {
 		where, used := a.model.receiptOf(sent.GetClient(), sent.GetSequence())
 		ran := used && (a.model.at(where).transaction == fingerprintOf(encodeTransaction(sent)) || a.isImpostor(sent))
-		a.expect(exactlyOnce, ran || sent.GetCover() != nil || sent.GetSequence() >= farAhead, "%v says that {%v} ran long ago, but it never did", who, sent)
+		if sent.GetCover() != nil {
+			// The recorder signs each batch once, so it can have run only under this cover.
+			ran = a.unnumbered[fingerprintOf(encodeTransaction(sent))] > 0
+		}
+		a.expect(exactlyOnce, ran || sent.GetSequence() >= farAhead, "%v says that {%v} ran long ago, but it never did", who, sent)
 	}
 }
 

@@ -32,11 +32,15 @@ type summary struct {
 	PauseEnded instant `json:"longest_pause_ended_us"`
 	// From when every fault was undone until every node served the last version.
 	SettleSeconds float64 `json:"settle_seconds"`
-	// Nodes whose final stores still held a bit that was flipped on purpose.
-	Unrepaired int            `json:"unrepaired"`
-	Faults     map[string]int `json:"faults"` // Counted once for each member struck.
-	Refusals   map[string]int `json:"refusals"`
-	Checks     []checkResult  `json:"checks"`
+	// Nodes that were seen to answer from sealed files, and to hold some on a cold volume.
+	SealedNodes int `json:"sealed_nodes"`
+	ColdNodes   int `json:"cold_nodes"`
+	// Statuses of a node that had not healed, without which the check of healing sees little.
+	UnhealedLooks int            `json:"unhealed_looks"`
+	Epoch         uint64         `json:"epoch"`
+	Faults        map[string]int `json:"faults"` // Counted once for each member struck.
+	Refusals      map[string]int `json:"refusals"`
+	Checks        []checkResult  `json:"checks"`
 }
 
 func rounded(number float64) float64 { return math.Round(number*10) / 10 }
@@ -76,10 +80,8 @@ func summarize(a *audit) *summary {
 	for _, fault := range a.faults("") {
 		s.Faults[fault.kind]++
 	}
-	for _, verified := range a.notesOf("", "verified") {
-		if a.blamesDamage(verified, verified.Error) && verified.Error != "" {
-			s.Unrepaired++
-		}
+	for _, seen := range a.diaries {
+		s.noteReached(seen.sightings)
 	}
 	for which, texts := range checkTexts {
 		s.Violations += a.failed[which]
@@ -88,6 +90,26 @@ func summarize(a *audit) *summary {
 		})
 	}
 	return s
+}
+
+func (s *summary) noteReached(looks []sighting) {
+	sealed, cold := 0, 0
+	for _, look := range looks {
+		if look.Counters["sealed_reads"] > 0 {
+			sealed = 1
+		}
+		if look.GetStorage().GetColdBytes() > 0 {
+			cold = 1
+		}
+		if look.Role == "validator" && look.shows("healed", 0) {
+			s.UnhealedLooks++
+		}
+		if look.Epoch > s.Epoch {
+			s.Epoch = look.Epoch
+		}
+	}
+	s.SealedNodes += sealed
+	s.ColdNodes += cold
 }
 
 // acknowledgedBatches gives them in the order of their acknowledgements.

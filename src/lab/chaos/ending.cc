@@ -6,6 +6,8 @@
 #include "base/worker_pool.h"
 #include "lab/cluster/launcher.h"
 #include "node/host/process.h"
+#include "sync/remote_source.h"
+#include "tallyfold/v1/admin.grpc.pb.h"
 
 namespace tallyfold::chaos {
 namespace {
@@ -26,6 +28,25 @@ bool ReadKeys(Session& session, MemberIndex node, std::uint64_t version,
     request.clear_keys();
   }
   return true;
+}
+
+// A reading that meets damage fails, and the node then mends itself.
+void AwaitWholeStores(Session& session, MemberIndex node, Duration patience) {
+  const RemoteCall call = [&](std::string_view request, Duration timeout) -> Result<std::string> {
+    v1::Payload payload;
+    payload.mutable_data()->assign(request);
+    TF_ASSIGN(const v1::Payload reply,
+              session.Send(node, &v1::Admin::Stub::ReadBack, payload, timeout));
+    return reply.data();
+  };
+  std::uint64_t ticket = 0;
+  const auto is_whole = [&] {
+    using enum ReadBackProgress::Stage;
+    const Result<ReadBackProgress> progress = AskToReadBack(call, ticket, kCallTimeout);
+    if (progress.ok()) ticket = progress->stage == kFailed ? 0 : progress->ticket;
+    return progress.ok() && progress->stage == kWhole;
+  };
+  session.Await(patience, is_whole, 200ms);
 }
 
 }  // namespace
@@ -65,9 +86,10 @@ void RecordFinalLedgers(Session& session, const Workload& workload, std::uint64_
     return RecordDigests(session, node, first, last).ok() &&
            ReadKeys(session, node, last, workload.AllKeys(dice, kAccountsToRead / nodes));
   };
-  // These reads may be the first to meet a flipped bit, which the node must then repair.
   session.ForEach(session.nodes(), 16, [&](MemberIndex node) {
+    // These reads may be the first to meet a flipped bit, which the node must then repair.
     session.Await(patience, [&] { return record(node); }, 500ms);
+    AwaitWholeStores(session, node, patience);
   });
 }
 

@@ -13,7 +13,8 @@ namespace tallyfold::chaos {
 // Waits until every node serves one version, and notes whether they came to. Gives the highest.
 std::uint64_t AwaitConvergence(Session& session, Duration patience);
 
-// Asks every node for its status, its state and its history at the last version.
+// Asks every node for its status, its state and its history at the last version. Each then reads
+// its stores back, so that no damage is left to wait for the scrub.
 void RecordFinalLedgers(Session& session, const Workload& workload, std::uint64_t last,
                         Duration patience);
 

@@ -97,6 +97,7 @@ Result<Machine> Machine::Find(const Path& cluster, const Network& network, const
   }
   TF_ASSIGN(const NodeConfig config, LoadNodeConfig(machine.directory_ / kConfigFile));
   machine.data_ = config.data_dir;
+  machine.cold_ = config.cold_path;
   machine.retained_versions_ = config.retained_versions;
   return machine;
 }
@@ -138,7 +139,13 @@ Status Machine::RestoreImage() const {
   TF_TRY(EmptyDisk());
   std::error_code error;
   std::filesystem::rename(ImagePath(), data_, error);
-  return ToStatus(error, data_);
+  TF_TRY(ToStatus(error, data_));
+  if (cold_.empty()) return {};
+  // A copy only reads its cold folder until the stamp is removed.
+  for (const auto& folder : std::filesystem::directory_iterator(cold_, error)) {
+    if (!error) std::filesystem::remove(folder.path() / "stamp", error);
+  }
+  return ToStatus(error, cold_);
 }
 
 void Machine::NoteDisk(NoteFile& notes) const {
@@ -165,6 +172,8 @@ void Machine::NoteVerification(NoteFile& notes) const {
       VerifyDirectory(ReadOnlyOptions(data_), *NewRealDisk(), *NewRealRuntime());
   Json json = Json::object();
   if (!found.ok()) json["error"] = found.status().ToString();
+  if (found.ok() && found->damaged_sealed_files > 0) json["error"] = "sealed files are damaged";
+  if (found.ok() && found->marker_copy_lost) json["error"] = "a copy of the marker is damaged";
   if (found.ok() && found->committed) json["header"] = HeaderHex(found->committed->header);
   if (retained_versions_) json["retain_versions"] = *retained_versions_;
   notes.Add("verified", name_, json);

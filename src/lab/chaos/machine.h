@@ -45,6 +45,7 @@ class Machine {
   std::string name_;
   Path directory_;
   Path data_;  // Empty on a stub.
+  Path cold_;  // Empty if it has no cold volume.
   std::optional<std::uint64_t> retained_versions_;
   Hash ledger_;
 };

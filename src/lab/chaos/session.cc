@@ -25,12 +25,15 @@ Result<v1::NodeStatus> Session::AskStatus(MemberIndex member) {
   if (status.ok()) {
     status->clear_peers();
     status->clear_commit_latency();
-    status->clear_gauges();
     if (status->has_storage()) status->mutable_storage()->clear_stores();
-    auto& counters = *status->mutable_counters();
-    const std::uint64_t votes = counters["votes_cast"];
-    counters.clear();
-    counters["votes_cast"] = votes;
+    const auto keep = [](auto& numbers, std::initializer_list<const char*> names) {
+      const auto all = std::exchange(numbers, {});
+      for (const char* const name : names) {
+        if (all.contains(name)) numbers[name] = all.at(name);
+      }
+    };
+    keep(*status->mutable_counters(), {"votes_cast", "sealed_reads"});
+    keep(*status->mutable_gauges(), {"healed", "blank"});
   }
   Note(member, request, began, began, status.status(), status.ok() ? &*status : nullptr);
   return status;
