@@ -14,12 +14,12 @@ import traceback
 from pathlib import Path
 
 from .episode import Episode, draw_kinds
-from .steps import STEPS
+from .steps import HISTORY_KINDS, LEFT_OUT, STEPS
 from .verdicts import Violation
 from .world import World
 
 # The cluster takes the first of them, and the node that lies takes the last.
-PORTS = 30
+PORTS = 100
 
 
 def parse_options() -> argparse.Namespace:
@@ -29,7 +29,8 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--seed", type=int, default=1, help="of the first episode; they count up")
     parser.add_argument("--minutes", type=float, default=0, help="start episodes for this long")
     parser.add_argument("--steps", type=int, help="in an episode; by default one of each kind")
-    parser.add_argument("--kinds", nargs="+", choices=STEPS, default=list(STEPS), metavar="KIND")
+    parser.add_argument("--kinds", nargs="+", choices=STEPS, metavar="KIND")
+    parser.add_argument("--history", action="store_true", help="draw only what puts it at risk")
     parser.add_argument(
         "--share",
         type=int,
@@ -40,7 +41,10 @@ def parse_options() -> argparse.Namespace:
     )
     parser.add_argument("--base-port", type=int, default=7600, help=f"of {PORTS} on loopback")
     parser.add_argument("--dir", type=Path, help="where episodes keep their files")
-    return parser.parse_args()
+    options = parser.parse_args()
+    drawn = HISTORY_KINDS if options.history else STEPS
+    options.kinds = options.kinds or [kind for kind in drawn if kind not in LEFT_OUT]
+    return options
 
 
 def run_episode(options: argparse.Namespace, seed: int) -> bool:
@@ -60,6 +64,7 @@ def run_episode(options: argparse.Namespace, seed: int) -> bool:
         failure = {
             "rule": rule,
             "in": episode.taken[-1:],
+            "after": episode.taken[:-1],
             "evidence": str(error) if isinstance(error, Violation) else repr(error),
             "dir": directory,
         }
@@ -69,6 +74,7 @@ def run_episode(options: argparse.Namespace, seed: int) -> bool:
         "steps": len(episode.taken),
         "outages": episode.outages.total(),
         "versions": world.history.newest,
+        "reached": world.reached,
     }
     print(json.dumps(summary | failure, default=str, ensure_ascii=False), flush=True)
     return not failure

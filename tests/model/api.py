@@ -10,7 +10,7 @@ from tallyfold.v1 import ledger_pb2 as pb
 from tallyfold.v1.status_pb2 import NodeStatus
 
 from .history import Receipt
-from .rules import Number, Open, Operation, Transaction, Transfer, Write
+from .rules import Change, Number, Open, Operation, Transaction, Transfer, Write
 
 Reply = TypeVar("Reply", bound=Message)
 
@@ -68,6 +68,8 @@ def transaction_of(message: pb.Transaction) -> Transaction:
 def _operation_of(message: pb.Transaction) -> Operation:
     if message.HasField("open"):
         return Open(message.open.account, message.open.balance)
+    if message.HasField("change"):
+        return Change(message.change.epoch, tuple(message.change.validators))
     if message.HasField("transfer"):
         transfer = message.transfer
         return Transfer(getattr(transfer, "from"), transfer.to, transfer.amount)

@@ -4,7 +4,7 @@ import shutil
 from pathlib import Path
 from random import Random
 
-from .cluster import GENESIS_BALANCE, NODES
+from .cluster import GENESIS_BALANCE
 from .outages import cut_off
 from .program import Exit, Result
 from .submit_command import advance, outrun_retention
@@ -40,7 +40,7 @@ def back_up_after_pruning(world: World, random: Random) -> None:
 
 
 def back_up_from_cut_off_node(world: World, random: Random) -> None:
-    node = random.choice(NODES)
+    node = random.choice(world.cluster.nodes)
     with cut_off(world, node):
         advance(world, random, 3)
         known = world.witness.acknowledged
@@ -94,7 +94,7 @@ def verify_strangers(world: World, random: Random) -> None:
     text = (world.cluster.directory / "genesis.toml").read_text()
     genesis.write_text(text.replace(f"balance = {GENESIS_BALANCE}", "balance = 5"))
     world.shelf.clear()
-    create(world, random.choice(NODES))
+    create(world, random.choice(world.cluster.nodes))
     backups, other = world.shelf.directory, ("--genesis", genesis)
     commands: list[tuple[object, ...]] = [
         ("verify", "--data", empty),
@@ -130,8 +130,11 @@ def check_restore(world: World, asked: int | None, version: int, must_work: bool
     data.mkdir()
     options = () if asked is None else ("--version", asked)
     command = ("restore", "--from", world.shelf.directory, "--data", data, "--json", *options)
-    # A folder that a step deleted may have left a gap.
-    result = world.program.run(*command, "--accept-unproved-gap")
+    result = world.program.run(*command)
+    # A folder that a step deleted may have left a gap, and only that needs the option.
+    is_below_gap = not world.shelf.restorable().issuperset(range(version, world.shelf.newest))
+    if result.code == Exit.MISMATCH and is_below_gap:
+        result = world.program.run(*command, "--accept-unproved-gap")
     require(result.code == Exit.OK or not must_work, "backup", f"{world.shelf.folders}: {result}")
     if result.code == Exit.OK:
         check_restored(world, data, version, result)

@@ -2,6 +2,7 @@
 
 import contextlib
 import fcntl
+import json
 import os
 import re
 import select
@@ -15,18 +16,18 @@ from .api import Connection
 from .program import Exit, Program, Result
 from .verdicts import PATIENCE_SECONDS, require, wait_for
 
-VALIDATORS = ("v0", "v1", "v2", "v3")
+FOUNDERS = ("v0", "v1", "v2", "v3")
 FOLLOWER = "f0"
-NODES = (*VALIDATORS, FOLLOWER)
 STUBS = ("stub0", "stub1")
-MEMBERS = (*NODES, *STUBS)
 
 LEDGER = "tallyfold-dev"
 GENESIS_ACCOUNTS = 100
 GENESIS_BALANCE = 10**12
-# Both are small, so that a short episode passes them.
+# These are small, so that a short episode passes them.
 REPLAY_LIMIT_VERSIONS = 30
 SEGMENT_SIZE = "64KiB"
+SEAL_INTERVAL = "500ms"
+HOT_VERSIONS = 10
 
 # What a member prints when an assertion or a sanitizer ends it.
 CRASH_SIGNS = ("check failed", "Sanitizer", "runtime error:", "terminate called")
@@ -37,27 +38,43 @@ class Cluster:
         self._program = program
         self.directory = directory
         self.connections: dict[str, Connection] = {}
+        self.addresses: dict[str, str] = {}
         self.monitors: dict[str, str] = {}
+        self.nodes: tuple[str, ...] = ()  # The present validators, and the follower.
+
+    @property
+    def validators(self) -> tuple[str, ...]:
+        return tuple(node for node in self.nodes if node != FOLLOWER)
+
+    @property
+    def members(self) -> tuple[str, ...]:
+        return (*self.nodes, *STUBS)
 
     def create(
         self, base_port: int, *options: object, replay_limit_versions: int = REPLAY_LIMIT_VERSIONS
     ) -> None:
         self.manage(
             "up",
-            *("--validators", len(VALIDATORS), "--followers", 1, "--base-port", base_port),
+            *("--validators", len(FOUNDERS), "--followers", 1, "--base-port", base_port),
             *("--threads", 1, "--accounts", GENESIS_ACCOUNTS, "--allow-faults"),
             *("--segment-size", SEGMENT_SIZE, "--replay-limit", replay_limit_versions),
             *options,
             *("--timeout", f"{PATIENCE_SECONDS}s"),
         ).expect(Exit.OK)
-        for node in self.manage("status", "--json").json()["nodes"]:
+        self.connect()
+
+    def connect(self) -> None:
+        """Learns who the nodes are now, and their certificates."""
+        nodes = self.manage("status", "--json").json()["nodes"]
+        for node in nodes:
             name, identity = node["name"], self.directory / "client"
-            certificate = self.directory / name / "tls.crt"
-            self.connections[name] = Connection(node["address"], certificate, identity)
+            self.addresses[name] = node["address"]
+            self.connections[name] = Connection(node["address"], self.certificate(name), identity)
             self.monitors[name] = node["monitor"]
+        self.nodes = tuple(node["name"] for node in nodes)
 
     def close(self) -> None:
-        self.kill(*MEMBERS)
+        self.kill(*(file.parent.name for file in self.directory.glob("*/node.pid")))
         for connection in self.connections.values():
             connection.close()
 
@@ -73,6 +90,9 @@ class Cluster:
 
     def config(self, member: str) -> Path:
         return self.directory / member / "node.toml"
+
+    def certificate(self, member: str) -> Path:
+        return self.directory / member / "tls.crt"
 
     def status(self, node: str) -> NodeStatus:
         return self.connections[node].status()
@@ -121,10 +141,18 @@ class Cluster:
     def fault(self, member: str, command: str) -> None:
         self._program.insist("fault", *self.at(member), *command.split()).expect(Exit.OK)
 
-    def set_window(self, node: str, versions: int) -> None:
-        """Configures retention, which holds from the node's next start."""
-        text = re.sub(r"(?m)^retain_versions = .*\n", "", self.config(node).read_text())
-        text = text.replace("[storage]\n", f"[storage]\nretain_versions = {versions}\n")
+    def cut_power(self, *members: str) -> None:
+        """All at once. A member may end before it answers."""
+        for cut in [self._program.start("fault", *self.at(each), "power-cut") for each in members]:
+            cut.result()
+
+    def configure(self, node: str, **storage: int | str | None) -> None:
+        """Sets or removes settings, which hold from the node's next start."""
+        text = self.config(node).read_text()
+        for key, value in storage.items():
+            text = re.sub(rf"(?m)^{key} = .*\n", "", text)
+            if value is not None:
+                text = text.replace("[storage]\n", f"[storage]\n{key} = {json.dumps(value)}\n")
         self.config(node).write_text(text)
 
     def empty_disk(self, node: str) -> None:

@@ -7,7 +7,8 @@ from collections.abc import Iterator, Sequence
 from random import Random
 
 from . import orders
-from .cluster import MEMBERS, NODES
+from .cluster import SEAL_INTERVAL
+from .inventory import take_inventory
 from .load import Load
 from .outages import OUTAGES, stopped
 from .rules import Open
@@ -54,10 +55,15 @@ class Episode:
     def _set_up(self, base_port: int) -> None:
         world, random = self._world, Random(f"{self._seed}/set-up")
         world.cluster.create(base_port)
-        for node in random.sample(NODES, random.choice([1, 2, len(NODES) - 1])):
+        nodes = world.cluster.nodes
+        pruning = random.sample(nodes, random.choice([1, 2, len(nodes) - 1]))
+        for node in nodes:
             with stopped(world, node):
-                world.cluster.set_window(node, WINDOW_VERSIONS)
-                world.holdings.windows[node] = WINDOW_VERSIONS
+                world.cluster.configure(node, seal_interval=SEAL_INTERVAL)
+                if node in pruning:
+                    world.set_window(node, WINDOW_VERSIONS)
+                if random.random() < 0.5:
+                    world.give_cold_volume(node)
             world.audit()
         accounts = [Open(name, orders.OPENING_BALANCE) for name in orders.ACCOUNTS]
         Payroll(world, random, accounts).finish()
@@ -90,8 +96,10 @@ class Episode:
             if step.beside is Beside.LOAD_AND_OUTAGE and random.random() < OUTAGE_CHANCE:
                 outage = random.choice(OUTAGES)
                 self.outages[outage.__name__] += 1
-                stack.enter_context(outage(self._world, random.choice(MEMBERS)))
+                stack.enter_context(outage(self._world, random.choice(self._world.cluster.members)))
             step.take(self._world, random)
         self._world.audit()
         while self._world.owed:
             self._world.owed.pop()()
+        with self._load.paused():
+            take_inventory(self._world)

@@ -4,7 +4,7 @@ import shutil
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any
 
@@ -42,7 +42,7 @@ class Liar:
     def client(self) -> tallyfold.Client:
         """One that can reach only the liar."""
         whole = tallyfold.Network.load(self.view)
-        network = tallyfold.Network(whole.genesis, whole.endpoints[-1:], whole.identity)
+        network = replace(whole, endpoints=whole.endpoints[-1:])
         return tallyfold.Client(network, timeout_seconds=1, attempt_seconds=1)
 
 
@@ -76,7 +76,8 @@ def lying(world: World, honest: str, **lies: Lie) -> Iterator[Liar]:
     view = world.scratch("view")
     keys, cluster = view / NAME, world.cluster
     shutil.copytree(cluster.directory / "client", view / "client")
-    shutil.copy(cluster.directory / "genesis.toml", view)
+    for file in (cluster.directory / "genesis.toml", *cluster.directory.glob("members.cards")):
+        shutil.copy(file, view)
     address = f"127.0.0.1:{world.spare_port}"
     options = ("--dir", keys, "--name", NAME, "--role", "follower", "--address", address)
     world.program.run("keygen", *options).expect(Exit.OK)

@@ -24,7 +24,7 @@ from .world import World
 
 def tell_the_truth(world: World, random: Random) -> None:
     """With no lie both clients get through, so it is the lies that fail them in the other steps."""
-    with lying(world, random.choice(world.well())) as liar:
+    with lying(world, random.choice(sorted(world.holdings.keepers()))) as liar:
         Payroll(world, random, orders.operations(random)).finish(*liar.at())
         result = world.program.insist("get", *liar.at(), "--json", "--prove", "account", "alice")
         version = check_answer(world, "account", "alice", result.expect(Exit.OK))

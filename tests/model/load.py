@@ -1,14 +1,14 @@
 """The payers and the reader that go on beside the steps. Their answers are checked too."""
 
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from random import Random
 
 import grpc
 from tallyfold.v1 import ledger_pb2 as pb
 
 from . import orders
-from .cluster import NODES
 from .python_client import connect, submit
 from .rules import account_key, number_in
 from .verdicts import require
@@ -23,6 +23,7 @@ class Load:
     def __init__(self, world: World, seed: str) -> None:
         self._world, self._random = world, Random(seed)
         self._stopping = threading.Event()
+        self._is_paused = False
         self._threads: list[threading.Thread] = []
         self._failures: list[Exception] = []
 
@@ -43,6 +44,13 @@ class Load:
             self._threads.pop().join()
         self.check()
 
+    @contextmanager
+    def paused(self) -> Iterator[None]:
+        """The payers begin nothing, or a long history would grow while it is read."""
+        self._is_paused = True
+        yield
+        self._is_paused = False
+
     def abandon(self) -> None:
         self._stopping.set()
 
@@ -59,6 +67,8 @@ class Load:
     def _pay(self, random: Random) -> None:
         with connect(self._world.cluster.directory) as client:
             while not self._stopping.wait(random.uniform(0, PAYER_PAUSE_SECONDS)):
+                if self._is_paused:
+                    continue
                 batch = orders.operations(random, most=4)
                 self._world.history.allow(batch)
                 submit(self._world, client, batch)
@@ -66,7 +76,7 @@ class Load:
     def _read(self, random: Random) -> None:
         """Asks harmed nodes too, since they may refuse but may not answer wrongly."""
         while not self._stopping.wait(READER_PAUSE_SECONDS):
-            read_balances(self._world, random.choice(NODES), seconds=0.5)
+            read_balances(self._world, random.choice(self._world.cluster.nodes), seconds=0.5)
 
 
 def read_balances(world: World, node: str, seconds: float) -> bool:

@@ -5,7 +5,8 @@ import signal
 from random import Random
 
 from . import orders
-from .cluster import FOLLOWER, MEMBERS, STUBS, VALIDATORS
+from .cluster import FOLLOWER, STUBS
+from .node_steps import put_back
 from .submit_command import Payroll
 from .verdicts import watch
 from .world import World
@@ -16,9 +17,8 @@ def lose_power_everywhere(world: World, random: Random) -> None:
     sending = payroll.start()
     world.record.note("fault", fault="blackout")
     cluster = world.cluster
-    for cut in [world.program.start("fault", *cluster.at(each), "power-cut") for each in MEMBERS]:
-        cut.result()
-    cluster.restart(*random.sample(MEMBERS, len(MEMBERS)))
+    cluster.cut_power(*cluster.members)
+    cluster.restart(*random.sample(cluster.members, len(cluster.members)))
     payroll.judge(sending.result())
     payroll.finish()
 
@@ -26,9 +26,11 @@ def lose_power_everywhere(world: World, random: Random) -> None:
 def forget_in_turn(world: World, random: Random) -> None:
     """Only the follower commits a version, and then each validator in turn forgets its vote."""
     cluster = world.cluster
-    images = {node: world.scratch("image") for node in VALIDATORS}
+    images = {node: world.scratch("image") for node in cluster.validators}
+    held = {}
     for node, image in images.items():
         cluster.kill(node)
+        held[node] = world.holdings.owed(node)
         shutil.copytree(cluster.data(node), image)
         cluster.start(node)
         world.audit()
@@ -36,7 +38,7 @@ def forget_in_turn(world: World, random: Random) -> None:
     world.audit()
 
     version = world.witness.catch_up() + 1
-    for node in VALIDATORS:
+    for node in cluster.validators:
         cluster.fault(node, "hold path=marker op=write")
     payroll = Payroll(world, random, [orders.payment(random)])
     sending = payroll.start()
@@ -48,17 +50,16 @@ def forget_in_turn(world: World, random: Random) -> None:
     world.harmed = frozenset([FOLLOWER])
     cluster.send(signal.SIGSTOP, FOLLOWER)
     cluster.kill(*STUBS)
-    cluster.restart(*VALIDATORS)
+    cluster.restart(*cluster.validators)
 
-    for node in VALIDATORS:
+    for node in cluster.validators:
         world.wait_until_serving(node)
-    for node in random.sample(VALIDATORS, len(VALIDATORS)):
+    for node in random.sample(cluster.validators, len(cluster.validators)):
         cluster.kill(node)
-        shutil.rmtree(cluster.data(node))
-        images[node].rename(cluster.data(node))
+        put_back(world, node, images[node], held[node])
         if random.random() < 0.5:
             cluster.empty_disk(node)
-        world.holdings.forget(node)
+            world.holdings.forget(node)
         cluster.start(node)
         world.wait_until_serving(node)
     cluster.start(*STUBS)

@@ -5,7 +5,7 @@ import time
 from pathlib import Path
 from random import Random
 
-from .cluster import NODES, REPLAY_LIMIT_VERSIONS, VALIDATORS
+from .cluster import REPLAY_LIMIT_VERSIONS
 from .outages import harming, killed, stopped
 from .program import Exit
 from .read_steps import read_version
@@ -13,14 +13,18 @@ from .submit_command import advance
 from .verdicts import PATIENCE_SECONDS, require, watch
 from .world import WINDOW_VERSIONS, World
 
+# Moving so short a history would otherwise end before the next node is told to resync.
+SLOW_HISTORY = "slow path=.sealed op=sync delay=100ms"
+# An empty node replays a shorter ledger, and so has nothing to fill in.
+SNAPSHOT_VERSIONS = 65
+
 
 def prune(world: World, random: Random) -> None:
     """One more node gets a retention window, though never the last that has none."""
     keepers = sorted(world.holdings.keepers())
     if len(keepers) > 1:
         with stopped(world, node := random.choice(keepers)):
-            world.cluster.set_window(node, WINDOW_VERSIONS)
-            world.holdings.windows[node] = WINDOW_VERSIONS
+            world.set_window(node, WINDOW_VERSIONS)
     advance(world, random, 10)
 
 
@@ -35,13 +39,29 @@ def resync_in_turn(world: World, random: Random) -> None:
     keepers = world.holdings.keepers()
     for node in random.sample(sorted(keepers), len(keepers)):
         own = plant_file(world.cluster.data(node))
-        with harming(world, node, "resync"):
-            # It may refuse, when it has the last copy of something.
-            if world.program.run("resync", *world.cluster.at(node), "--yes").code == Exit.OK:
-                _wait_until_resynced(world, node)
-        world.harmed -= {node}
+        world.cluster.fault(node, SLOW_HISTORY)
+        resync(world, node)
         require(own.exists(), "own-files", f"a resync deleted {own}")
+    for node in keepers:
+        world.cluster.fault(node, "clear")
     _check_still_held(world, random, min(keepers.values()))
+
+
+def resync_beside_fill(world: World, random: Random) -> None:
+    """The same, while a node with a new disk is fetching their history."""
+    pruning = world.holdings.windows
+    keeper = min(world.holdings.keepers(), key=world.floor)
+    node = random.choice(
+        [each for each in world.cluster.nodes if each not in (keeper, min(pruning))]
+    )
+    advance(world, random, max(SNAPSHOT_VERSIONS - world.history.newest, 1))
+    with killed(world, node):
+        world.set_window(node, None)
+        world.cluster.empty_disk(node)
+        world.holdings.forget(node)
+    world.cluster.fault(node, SLOW_HISTORY)
+    world.audit()
+    resync_in_turn(world, random)
 
 
 def resync_together(world: World, random: Random) -> None:
@@ -60,26 +80,25 @@ def resync_together(world: World, random: Random) -> None:
 
 
 def empty_disk(world: World, random: Random) -> None:
-    with killed(world, node := random.choice(NODES)):
+    with killed(world, node := random.choice(world.cluster.nodes)):
         world.cluster.empty_disk(node)
         world.holdings.forget(node)
 
 
 def bring_back_old_image(world: World, random: Random) -> None:
-    node, image = random.choice(NODES), world.scratch("image")
+    node, image = random.choice(world.cluster.nodes), world.scratch("image")
     with killed(world, node):
         shutil.copytree(world.cluster.data(node), image)
+        held = world.holdings.owed(node)
     world.audit()
     advance(world, random, 5)
     with killed(world, node):
-        shutil.rmtree(world.cluster.data(node))
-        image.rename(world.cluster.data(node))
-        world.holdings.forget(node)
+        put_back(world, node, image, held)
 
 
 def delete_vote_log(world: World, random: Random) -> None:
     """A validator whose vote log is deleted under it must not go on as if it had one."""
-    node = random.choice(VALIDATORS)
+    node = random.choice(world.cluster.validators)
     votes = world.cluster.data(node) / "votes"
 
     def noticed() -> bool:
@@ -114,6 +133,28 @@ def flip_bit(world: World, random: Random) -> None:
             file.write_bytes(now[:at] + good[at : at + 1] + now[at + 1 :])
 
 
+def put_back(world: World, node: str, image: Path, held: set[int]) -> None:
+    """A copy takes the place of a stopped node's directory, and of its cold folder's owner."""
+    world.replace_data(node, image, held)
+    if volume := world.cold_volumes.get(node):
+        world.holdings.mending.add(node)
+        for stamp in volume.glob("*/stamp"):
+            stamp.unlink()
+
+
+def resync(world: World, node: str, insist: bool = False) -> None:
+    """It may refuse, when it has the last copy of something, unless its operator insists."""
+    command = ("resync", *world.cluster.at(node), "--yes")
+    with harming(world, node, "resync"):
+        result = world.program.run(*command)
+        if insist and result.code != Exit.OK:
+            result = world.program.insist(*command, "--last-copy").expect(Exit.OK)
+        if result.code == Exit.OK:
+            _wait_until_resynced(world, node)
+            world.reached["resync"] += 1
+    world.harmed -= {node}
+
+
 def plant_file(directory: Path) -> Path:
     """Puts a file of the operator's own where the program keeps its files."""
     file = directory / "operator-notes.txt"
@@ -135,5 +176,5 @@ def _check_still_held(world: World, random: Random, oldest: int) -> None:
 
 
 def _holder_of(world: World, version: int) -> str | None:
-    keepers = [node for node in NODES if node not in world.holdings.windows]
+    keepers = [node for node in world.cluster.nodes if node not in world.holdings.windows]
     return next((node for node in keepers if world.floor(node) <= version), None)

@@ -35,8 +35,7 @@ def killed(world: World, member: str) -> Iterator[None]:
 @contextmanager
 def without_power(world: World, member: str) -> Iterator[None]:
     with harming(world, member, "power-cut"):
-        # The member may end before it answers.
-        world.program.run("fault", *world.cluster.at(member), "power-cut")
+        world.cluster.cut_power(member)
         world.cluster.kill(member)
         yield
         world.cluster.start(member)

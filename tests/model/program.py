@@ -21,6 +21,7 @@ class Exit(enum.IntEnum):
     PRUNED = 5
     NOT_READY = 6
     CORRUPT = 10
+    MISMATCH = 11
     UNAVAILABLE = 14
     OVERLOADED = 15
     CANCELLED = 16

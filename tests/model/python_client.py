@@ -8,8 +8,8 @@ from typing import TypeVar
 import tallyfold
 
 from .history import Receipt
-from .rules import Number, Open, Operation, Transaction, Transfer, Write
-from .verdicts import wait_for
+from .rules import Change, Number, Open, Operation, Transaction, Transfer, Write
+from .verdicts import PATIENCE_SECONDS, Violation, wait_for, watch
 from .world import World
 
 T = TypeVar("T")
@@ -20,21 +20,30 @@ def connect(network: Path | tallyfold.Network, name: str | None = None) -> tally
 
 
 def connect_to_well(world: World) -> tallyfold.Client:
-    network = tallyfold.Network.load(world.cluster.directory)
-    well = [each for each in network.endpoints if each.name in world.well()]
+    cluster = world.cluster
+    network = tallyfold.Network.load(cluster.directory)
+    well = [
+        tallyfold.Endpoint(cluster.addresses[node], cluster.certificate(node).read_bytes(), node)
+        for node in world.well()
+    ]
     return connect(replace(network, endpoints=well))
 
 
 def insist(call: Callable[[], T]) -> T:
     """Repeats a call while no node answers in time."""
 
+    errors: list[Exception] = []
+
     def attempt() -> tuple[T] | None:
         try:
             return (call(),)
-        except tallyfold.UnavailableError:
+        except tallyfold.UnavailableError as error:
+            errors.append(error)
             return None
 
-    return wait_for(attempt, "the Python client to get an answer")[0]
+    if answer := watch(attempt, PATIENCE_SECONDS):
+        return answer[0]
+    raise Violation("progress", f"the Python client gets no answer: {errors[-1]}")
 
 
 def submit(
@@ -92,6 +101,7 @@ def for_client(operation: Operation) -> tallyfold.Operation:
             return tallyfold.Transfer(source, target, amount)
         case Write(puts, deletes):
             return tallyfold.Write(dict(puts), deletes)
+    raise TypeError(f"no client sends {operation}")
 
 
 def transaction_of(transaction: tallyfold.Transaction) -> Transaction:
@@ -101,6 +111,8 @@ def transaction_of(transaction: tallyfold.Transaction) -> Transaction:
             operation = Open(account, balance)
         case tallyfold.Transfer(source, target, amount):
             operation = Transfer(source, target, amount)
+        case tallyfold.Change(epoch):
+            operation = Change(epoch)
         case tallyfold.Write(puts, deletes):
             operation = Write(tuple(puts.items()), tuple(deletes))
     if transaction.client is None or transaction.sequence is None:

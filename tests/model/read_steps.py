@@ -9,12 +9,12 @@ from random import Random
 import tallyfold
 
 from . import orders
-from .cluster import NODES
 from .history import NOT_RUN, Receipt
 from .program import Exit, Result
 from .python_client import connect, connect_to_well, insist, transaction_of
 from .rules import (
     LARGEST_BALANCE,
+    Change,
     Open,
     Operation,
     Transfer,
@@ -62,12 +62,12 @@ def read_version(world: World, random: Random, node: str, version: int) -> None:
     target = (*world.cluster.at(node), "--json")
     result = world.program.insist("transaction", *target, "--prove", version, index)
     if _check_held(world, node, version, result):
-        expected = orders.as_json(block.transactions[index]), block.outcomes[index]
-        require(
-            (result.json()["transaction"], result.json()["outcome"]) == expected,
-            "reads",
-            str(result),
-        )
+        printed, ran = result.json(), block.transactions[index]
+        if isinstance(change := ran.operation, Change):
+            same = int(printed["transaction"]["change"]["epoch"]) == change.epoch
+        else:
+            same = printed["transaction"] == orders.as_json(ran)
+        require(same and printed["outcome"] == block.outcomes[index], "reads", str(result))
     number, outcome = block.transactions[index].number, block.outcomes[index]
     if number and outcome not in NOT_RUN:
         result = world.program.insist("receipt", *target, number.client, number.sequence)
@@ -93,7 +93,7 @@ def export_state(world: World, random: Random) -> None:
     version = world.witness.catch_up()
     result = world.program.insist("export", *world.cluster.at(), "--version", version)
     exported = [_stored_form(line) for line in result.expect(Exit.OK).lines()]
-    expected = [item for item in world.history.state(version).items() if item[0] != b"m/ledger"]
+    expected = [item for item in world.history.state(version).items() if item[0][:2] != b"m/"]
     wrong = set(exported) ^ set(expected)
     require(sorted(exported) == sorted(expected), "reads", f"wrong at {wrong}: {result}")
 
@@ -125,7 +125,7 @@ def _check_client_statement(world: World, account: str, newest: int) -> None:
             excuse, keepers = str(error), world.holdings.keepers()
             require(0 not in map(keepers.get, asked), "history", f"a node has it: {error}")
         except tallyfold.UnavailableError as error:
-            if asked != NODES or not world.way_round(str(error)):
+            if asked != world.cluster.nodes or not world.way_round(str(error)):
                 raise
             world.owed.append(partial(_check_client_statement, world, account, newest))
             with connect_to_well(world) as others:
@@ -133,7 +133,7 @@ def _check_client_statement(world: World, account: str, newest: int) -> None:
         check_statement(world, account, newest, entries, excuse, "the Python client")
 
     with connect(world.cluster.directory) as client:
-        insist(lambda: read(client, NODES))
+        insist(lambda: read(client, world.cluster.nodes))
 
 
 def check_statement(

@@ -10,7 +10,6 @@ import tallyfold
 
 from . import orders
 from .backup_steps import check_restored, create
-from .cluster import MEMBERS, NODES, VALIDATORS
 from .outages import killed
 from .program import Exit, Result
 from .python_client import connect, insist
@@ -56,7 +55,7 @@ def restore_beside_own_files(world: World, random: Random) -> None:
 def restore_member(world: World, random: Random) -> None:
     """One node gets a new disk and a backup, and its machine may restart halfway."""
     _back_up_a_chain(world, random)
-    cluster, node = world.cluster, random.choice(NODES)
+    cluster, node = world.cluster, random.choice(world.cluster.nodes)
     target = ("--config", cluster.config(node))
     with killed(world, node):
         cluster.empty_disk(node)
@@ -76,7 +75,7 @@ def restore_network(world: World, random: Random) -> None:
     saved = _lose_every_disk(world, newest)
 
     # One operator restores it all, and the others begin without waiting for that one.
-    careful, *others = random.sample(VALIDATORS, len(VALIDATORS))
+    careful, *others = random.sample(world.cluster.validators, len(world.cluster.validators))
     choices = random.sample(["empty", "killed", "older"], random.choice([1, 3]))
     plans = {node: random.choice(choices) for node in others}
     world.record.note("disaster", version=newest, careful=careful, plans=plans)
@@ -89,7 +88,7 @@ def restore_network(world: World, random: Random) -> None:
             older = random.choice(world.shelf.folders[-3:-1]).version
             _restore(world, *target, "--version", older).expect(Exit.OK)
     _restore(world, "--config", cluster.config(careful)).expect(Exit.OK)
-    for member in MEMBERS:
+    for member in world.cluster.members:
         if member != careful:
             cluster.manage("start", member)
     payroll = Payroll(world, random, [orders.payment(random)])
@@ -111,7 +110,7 @@ def go_back_on_purpose(world: World, random: Random) -> None:
     _back_up_a_chain(world, random)
     version = world.shelf.folders[-2].version
     saved = _lose_every_disk(world, version)
-    for node in VALIDATORS:
+    for node in world.cluster.validators:
         command = ("--config", world.cluster.config(node), "--version", version, "--go-back")
         _restore(world, *command).expect(Exit.CANCELLED)
         _restore(world, *command, "--yes").expect(Exit.OK)
@@ -124,16 +123,16 @@ def _lose_every_disk(world: World, kept: int) -> tallyfold.Header:
     """Takes the model back to a version, and returns the last header that a reader had saved."""
     with connect(world.cluster.directory) as client:
         saved = insist(client.header)
-    world.cluster.kill(*MEMBERS)
+    world.cluster.kill(*world.cluster.members)
     world.witness.go_back(kept)
-    for node in NODES:
+    for node in world.cluster.nodes:
         world.cluster.empty_disk(node)
         world.holdings.forget(node)
     return saved
 
 
 def _go_on(world: World) -> None:
-    world.cluster.start(*MEMBERS)
+    world.cluster.start(*world.cluster.members)
     world.cluster.manage("permit").expect(Exit.OK)
     world.audit()
 

@@ -3,7 +3,7 @@
 import bisect
 import hashlib
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 LARGEST_BALANCE = 2**64 - 1
 
@@ -27,7 +27,15 @@ class Write:
     deletes: tuple[str, ...] = ()
 
 
-Operation = Open | Transfer | Write
+@dataclass(frozen=True)
+class Change:
+    """The epoch names it, since the command that makes it also makes the keys."""
+
+    epoch: int
+    validators: tuple[bytes, ...] = field(default=(), compare=False)
+
+
+Operation = Open | Transfer | Write | Change
 
 
 @dataclass(frozen=True)
@@ -91,6 +99,10 @@ def _run(state: Mapping[bytes, bytes], operation: Operation) -> tuple[str, Write
             if account_key(account) in state:
                 return "exists", {}
             return "ok", {account_key(account): stored_number(balance)}
+        case Change(epoch, validators):
+            no_rules = bytes(3)
+            record = bytes([epoch, len(validators)]) + b"".join(validators) + no_rules
+            return "ok", {b"m/members": record}
         case Transfer():
             return _transfer(state, operation)
         case Write(puts, deletes):

@@ -8,8 +8,11 @@ from random import Random
 from . import (
     backup_steps,
     client_steps,
+    file_steps,
+    history_steps,
     lied_to_payer_steps,
     lied_to_reader_steps,
+    member_steps,
     network_steps,
     node_steps,
     read_steps,
@@ -85,13 +88,47 @@ _TAKEN = {
         node_steps.delete_vote_log,
         node_steps.flip_bit,
         network_steps.lose_power_everywhere,
+        history_steps.lift_window,
+        history_steps.restore_over_history,
+        history_steps.resync_last_copy,
+        history_steps.restore_past_windows,
+        history_steps.drop_history,
+        history_steps.back_up_every_span,
+        file_steps.go_cold,
+        file_steps.lose_cold_volume,
+        file_steps.lose_sealed_file,
+        file_steps.lose_catalog,
+        file_steps.lose_markers_before_sealing,
+        file_steps.run_clone,
+        file_steps.seed_from_copy,
+        member_steps.replace_keys,
+        member_steps.replace_validator,
     ],
     Beside.NOTHING: [
         backup_steps.back_up_in_full,
         restore_steps.restore_network,
         restore_steps.go_back_on_purpose,
         network_steps.forget_in_turn,
+        history_steps.outgrow_size,
+        history_steps.discard_within_size,
+        history_steps.leave_gap,
+        history_steps.sleep_past_windows,
+        node_steps.resync_beside_fill,
+        file_steps.lose_markers,
     ],
 }
 
 STEPS = {take.__name__: Step(take, beside) for beside, all in _TAKEN.items() for take in all}
+
+_ON_HISTORY = {each.__name__ for each in (file_steps, history_steps, member_steps, node_steps)}
+HISTORY_KINDS = [kind for kind, step in STEPS.items() if step.take.__module__ in _ON_HISTORY]
+
+# The kinds that meet one of the README's known issues, with its title. Only `--kinds` draws them.
+LEFT_OUT = {
+    "lose_markers": "Versions that are set aside before damage cannot be restored",
+    "lose_sealed_file": "A resync or a restore beside a lost sealed file leaves a hole",
+    "replace_validator": "A leaver takes along the last copy of what it has set aside",
+    "lose_markers_before_sealing": (
+        "A resync or a restore deletes the unsealed versions of stores that cannot open"
+    ),
+}

@@ -10,7 +10,6 @@ import grpc
 import tallyfold
 from tallyfold.v1 import ledger_pb2 as pb
 
-from .cluster import NODES
 from .load import read_balances
 from .outages import cut_off
 from .python_client import connect, insist
@@ -41,7 +40,7 @@ def stream_and_resume(world: World, random: Random) -> None:
 
 def stream_from_cut_off_node(world: World, random: Random) -> None:
     """A node that is cut off ends its streams, and is not ready."""
-    node = random.choice(NODES)
+    node = random.choice(world.cluster.nodes)
     connection = world.cluster.connections[node]
     parts = connection.stream("Subscribe", pb.SubscribeRequest(), pb.VersionPart, NOTICE_SECONDS)
     with cut_off(world, node):

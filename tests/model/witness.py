@@ -1,7 +1,7 @@
 """Keeps the model level with the ledger, and judges claims about versions against it."""
 
 import threading
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 
 import grpc
 from tallyfold.v1 import ledger_pb2 as pb
@@ -48,16 +48,9 @@ class Witness:
         with self._streaming:
             if self._violation:
                 raise self._violation
-            request = pb.SubscribeRequest(from_version=self._history.newest + 1, to_version=last)
-            executed: list[pb.ExecutedTransaction] = []
             try:
-                for part in source.stream("Subscribe", request, pb.VersionPart, seconds=2):
-                    expected = self._history.newest + 1
-                    require(part.version == expected, "stream", f"{part.version} for {expected}")
-                    executed += part.transactions
-                    if part.last:
-                        self._history.append(_block_of(executed, part.header.state_root))
-                        executed = []
+                for block in blocks_from(source, self._history.newest + 1, last, seconds=2):
+                    self._history.append(block)
             except grpc.RpcError:
                 pass  # The caller goes on with another node.
             except Violation as violation:
@@ -99,6 +92,14 @@ class Witness:
         self.acknowledge(receipt.version)
 
 
-def _block_of(executed: Sequence[pb.ExecutedTransaction], state_root: bytes) -> Block:
-    transactions = [transaction_of(each.transaction) for each in executed]
-    return Block(transactions, [outcome_of(each.outcome) for each in executed], state_root)
+def blocks_from(source: Connection, first: int, last: int, seconds: float) -> Iterator[Block]:
+    request = pb.SubscribeRequest(from_version=first, to_version=last)
+    executed: list[pb.ExecutedTransaction] = []
+    for part in source.stream("Subscribe", request, pb.VersionPart, seconds):
+        require(part.version == first, "stream", f"{part.version} for {first}")
+        executed += part.transactions
+        if part.last:
+            transactions = [transaction_of(each.transaction) for each in executed]
+            outcomes = [outcome_of(each.outcome) for each in executed]
+            yield Block(transactions, outcomes, part.header.state_root)
+            executed, first = [], first + 1

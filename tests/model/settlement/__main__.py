@@ -13,7 +13,7 @@ from random import Random
 
 import tallyfold as tf
 
-from ..cluster import MEMBERS, NODES, Cluster
+from ..cluster import SEAL_INTERVAL, Cluster
 from ..program import Program
 from ..record import Record
 from ..verdicts import PATIENCE_SECONDS, require, wait_for
@@ -23,6 +23,7 @@ from .operators import Operators
 from .senders import Bank, Meddler
 
 SENDS_BETWEEN_KILLS = 10
+DISK_FAULTS = ("fail op=write times=3", "fail op=sync times=3", "fail error=full times=3")
 
 
 def send_through_kills(
@@ -53,7 +54,11 @@ def send_through_kills(
             let_all_send()
             for kill in range(kills):
                 operators.change()
-                cluster.restart(*random.sample(MEMBERS, (1, 3, len(MEMBERS))[kill % 3]))
+                harmed = random.sample(cluster.members, (1, 3, len(cluster.members))[kill % 3])
+                cluster.fault(random.choice(cluster.nodes), random.choice(DISK_FAULTS))
+                let_all_send()
+                cluster.cut_power(*harmed[::2])
+                cluster.restart(*harmed)
                 let_all_send()
         finally:
             stop.set()
@@ -75,11 +80,14 @@ def run(cluster: Cluster, seed: int, kills: int) -> Counter[str]:
         sender.client.close()
 
     def are_level() -> bool:
-        statuses = map(cluster.status, NODES)
-        return all(each.state == "serving" and each.version >= last.version for each in statuses)
+        statuses = map(cluster.status, cluster.nodes)
+        return all(
+            each.state == "serving" and each.storage.sealed_version >= last.version
+            for each in statuses
+        )
 
-    wait_for(are_level, "every node to catch up")
-    for node in NODES:
+    wait_for(are_level, "every node to catch up, and to seal its history")
+    for node in cluster.nodes:
         audit = Audit(cluster.connections[node], last.version, operators.founders)
         for bank in banks:
             audit.check_told(bank, last.ledger)
@@ -101,6 +109,9 @@ def main() -> None:
         rules = "--rules", 1, "--registrar", KEYS["R"].public_key.hex()
         # No node may skip versions by taking a snapshot, since each one's history is audited.
         cluster.create(options.base_port, *rules, replay_limit_versions=10**6)
+        for node in cluster.nodes:
+            cluster.configure(node, seal_interval=SEAL_INTERVAL)
+        cluster.restart(*cluster.nodes)
         print(json.dumps(run(cluster, options.seed, options.kills), sort_keys=True))
 
 

@@ -7,7 +7,7 @@ import grpc
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from tallyfold.v1 import ledger_pb2 as pb
 
-from ..cluster import LEDGER, VALIDATORS, Cluster
+from ..cluster import LEDGER, Cluster
 from ..verdicts import PATIENCE_SECONDS, require, wait_for
 from .deals import KEYS
 from .rules import change_message, member_record
@@ -16,7 +16,10 @@ from .rules import change_message, member_record
 class Operators:
     def __init__(self, cluster: Cluster, random: Random) -> None:
         self._cluster, self._random = cluster, random
-        seeds = [(cluster.directory / name / "signing.key").read_text() for name in VALIDATORS]
+        seeds = [
+            (cluster.directory / name / "signing.key").read_text()
+            for name in self._cluster.validators
+        ]
         keys = [Ed25519PrivateKey.from_private_bytes(bytes.fromhex(seed)) for seed in seeds]
         self._keys = {key.public_key().public_bytes_raw(): key for key in keys}
         self.founders = list(self._keys)
@@ -39,7 +42,7 @@ class Operators:
         self._last, self._named = change, member_record(change)
 
     def _submit(self, change: pb.Change) -> bool:
-        node = self._cluster.connections[self._random.choice(VALIDATORS)]
+        node = self._cluster.connections[self._random.choice(self._cluster.validators)]
         request = pb.SubmitRequest(transactions=[pb.Transaction(change=change)])
         try:
             (receipt,) = node.call("Submit", request, pb.SubmitReply, PATIENCE_SECONDS).receipts

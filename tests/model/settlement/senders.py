@@ -9,7 +9,7 @@ import grpc
 import tallyfold as tf
 from tallyfold.v1 import ledger_pb2 as pb
 
-from ..cluster import VALIDATORS, Cluster
+from ..cluster import Cluster
 from ..verdicts import PATIENCE_SECONDS, require
 from .deals import KEYS, draw_batch, draw_signers
 
@@ -58,7 +58,7 @@ class Meddler:
         for name in random.sample(["C/c", "/c", "U/c", "c"], 3):
             signed = self._sign(name)
             block += self._tampered(signed) + signed * random.choice([0, 1, 1, 1, 2])
-        connection = self._cluster.connections[random.choice(VALIDATORS)]
+        connection = self._cluster.connections[random.choice(self._cluster.validators)]
         with contextlib.suppress(grpc.RpcError):
             connection.call(
                 "Submit", pb.SubmitRequest(transactions=block, as_block=True), pb.SubmitReply
