@@ -128,6 +128,7 @@ each design decision, with the options that lost and their figures. Both record 
 - [Putting weakened tests back](decisions/weakened-tests.md)
 - [Simulating whole clusters](decisions/simulation.md)
 - [Checking a real network against its promises](decisions/chaos.md)
+- [Checking that history outlasts every step](decisions/inventory.md)
 - [Checking what the commands claim](decisions/model-test.md)
 - [Folders that show the design](decisions/source-folders.md)
 - [The schedule of CI](decisions/ci-schedule.md)

@@ -1,11 +1,15 @@
 #include "sim/cluster.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <utility>
 
 #include "disk/files.h"
 #include "disk/memory_disk.h"
+#include "protocol/handover_store.h"
 #include "replica/lifecycle/earlier_versions.h"
+#include "replica/lifecycle/restored_node.h"
 #include "replica/lifecycle/resync_request.h"
 #include "replica/voting/permit.h"
 #include "replica/wrong_state.h"
@@ -66,6 +70,12 @@ void DeclareNewLedger(Disk& disk) {
   TF_CHECK(CreateDirectories(disk, directory).ok());
 
   TF_CHECK(replica::WritePermit(disk, directory, {Version{0}}).ok());
+}
+
+Succession SuccessionTo(const MemberChain& chain, const Header& header) {
+  std::vector<std::string> handovers = chain.EncodedAfter();
+  handovers.resize(Number(chain.At(header.version).epoch));
+  return {chain.founders().hash, std::move(handovers)};
 }
 
 void Add(ReplicaCounters& total, const ReplicaCounters& more) {
@@ -145,6 +155,11 @@ MemberChain Cluster::chain() const {
     if (member.chain && member.chain->epoch() > newest.epoch()) newest = *member.chain;
   }
   return newest;
+}
+
+std::vector<NodeId> Cluster::validators() const {
+  if (members_change()) return LinksOf(genesis_, chain().newest());
+  return {replicas_.begin(), replicas_.begin() + std::ssize(genesis_.validators)};
 }
 
 Submission Cluster::ChangeTo(const std::vector<NodeId>& validators) const {
@@ -238,7 +253,7 @@ void Cluster::Stop(NodeId id, Ending ending) {
       !*ReadHaltRecord(*member.base_disk, std::string(kDataDirectory))) {
     oracle_.Report("A4: {} showed a halt that its disk has not kept", genesis_.Describe(id));
   }
-  if (genesis_.IsValidator(id) || options_.members_change) {
+  if (MayVote(id)) {
     replica::VoteLog log(*member.base_disk, std::string(kDataDirectory), genesis_.LedgerHash());
     oracle_.CheckVoteLog(id, *log.Recover());
   }
@@ -269,6 +284,33 @@ void Cluster::RestoreImage(NodeId id, Image image) {
   Replace(id, members_.at(Number(id)).image.get(), image);
 }
 
+void Cluster::CopyData(NodeId source, NodeId id) {
+  TF_CHECK(!IsRunning(source));
+  const std::unique_ptr<Disk> copy = NewMemoryDisk();
+  const std::string directory(kDataDirectory);
+  TF_CHECK(CopyAll(files(source), directory, *copy, directory).ok());
+  for (const char* const own : {"votes", "permit"}) {
+    TF_CHECK(RemoveAll(*copy, JoinPath(directory, own)).ok());
+  }
+  Replace(id, copy.get(), Image::kDataOnly);
+  const std::vector<std::string> names = *files(source).List(ParentOf(kPinPath));
+  for (const std::string& name : names) {
+    if (!name.starts_with("history-")) continue;
+    const std::string folder = JoinPath(ParentOf(kPinPath), name);
+    TF_CHECK(RemoveAll(files(id), folder).ok());
+    TF_CHECK(CopyAll(files(source), folder, files(id), folder).ok());
+  }
+}
+
+void Cluster::Destroy(NodeId id, const std::vector<std::string>& paths) {
+  TF_CHECK(!IsRunning(id));
+  Member& member = members_.at(Number(id));
+  member.runtime->Log(Severity::kInfo, fmt::format("[lost {}]", fmt::join(paths, ", ")));
+  member.disk->CutPower();
+  for (const std::string& path : paths) TF_CHECK(RemoveFile(*member.base_disk, path).ok());
+  member.disk->Restart();
+}
+
 void Cluster::SaveImage(NodeId id) {
   TF_CHECK(!IsRunning(id));
   Member& member = members_.at(Number(id));
@@ -279,20 +321,37 @@ void Cluster::SaveImage(NodeId id) {
   member.imaged_pin = pin.ok() ? std::optional(*pin) : std::nullopt;
 }
 
-Status Cluster::BackUp(NodeId id) {
+Status Cluster::BackUp(NodeId id, const CreateOptions& options) {
   const std::shared_ptr<Replica> source = replica(id);
   if (source == nullptr || source->engine() == nullptr) return {Code::kUnavailable, "it is down"};
   Sources sources;
   sources.push_back(std::make_unique<EngineSource>(genesis_.Describe(id), *source->engine()));
-  return CreateBackup(BackupContextOf(*backups_), std::move(sources), {}).status();
+  return CreateBackup(BackupContextOf(*backups_), std::move(sources), options).status();
 }
 
 Status Cluster::RestoreFromBackup(NodeId id) {
   Wipe(id);
+  return Restore(id, {OptionsOf(id).engine});
+}
+
+Status Cluster::RestoreOverData(NodeId id) {
+  if (MayVote(id)) oracle_.NoteLoss(id);
+  const std::string directory(kDataDirectory);
+  RestoreOptions options{OptionsOf(id).engine};
+  options.before_discard = std::bind_front(replica::KeepCommitPoint, std::ref(disk(id)), directory);
+  options.before_finish = [&](const Restored& restored) -> Status {
+    const auto [founders, handovers] = SuccessionTo(chain(), restored.header);
+    TF_TRY(WriteHandovers(disk(id), directory, {restored.header.ledger, founders}, handovers));
+    const Epoch epoch{handovers.size()};
+    return replica::SettleRestoredNode(disk(id), directory, restored, false, 0, epoch).status();
+  };
+  return Restore(id, std::move(options));
+}
+
+Status Cluster::Restore(NodeId id, RestoreOptions options) {
   Member& member = members_.at(Number(id));
   member.runtime->Log(Severity::kInfo, "[restoring a backup]");
   TF_TRY(CopyAll(*backups_, kBackupDirectory, *member.base_disk, kBackupDirectory));
-  RestoreOptions options{OptionsOf(id).engine};
   options.confirm_overwrite = [](std::string_view) { return Status(); };
   if (runtime_.Random() % 2 == 0) {
     member.disk->Inject({.kind = Fault::Kind::kPowerCut, .after = runtime_.Random() % 600});
@@ -332,6 +391,15 @@ void Cluster::Observe(NodeId from, NodeId to, const wire::Message& message, Epoc
   const std::shared_ptr<Tap> tap = members_.at(Number(to)).tap;
   lock.unlock();
   if (tap != nullptr) (*tap)(from, message, epoch);
+}
+
+void Cluster::SetRetention(NodeId id, Retention retention) {
+  TF_CHECK(!IsRunning(id));
+  Member& member = members_.at(Number(id));
+  member.runtime->Log(Severity::kInfo,
+                      fmt::format("[a window of {}, and a size of {}]",
+                                  retention.versions.value_or(0), retention.bytes.value_or(0)));
+  member.retention = retention;
 }
 
 void Cluster::SetWrongExecution(NodeId id, bool wrong) {
@@ -391,7 +459,7 @@ std::uint64_t Cluster::NowMs() const {
 
 ReplicaOptions Cluster::OptionsOf(NodeId id) const {
   ReplicaOptions options{.genesis = genesis_, .self = id, .timing = options_.timing};
-  if (genesis_.IsValidator(id) || options_.members_change) options.key = KeyOf(id);
+  if (MayVote(id)) options.key = KeyOf(id);
   options.epochs = HostOf(id);
   options.pin = kPinPath;
   options.wall_clock_ms = [this] { return NowMs(); };
@@ -406,6 +474,10 @@ ReplicaOptions Cluster::OptionsOf(NodeId id) const {
   options.engine.open_state = WrongState({}, members_.at(Number(id)).wrong);
   options.vote_log_bytes = 16 << 10;
   if (options_.adjust_replica) options_.adjust_replica(options);
+  if (const std::optional<Retention>& retention = members_.at(Number(id)).retention) {
+    options.engine.retained_versions = retention->versions;
+    options.engine.retained_bytes = retention->bytes;
+  }
   return options;
 }
 
@@ -414,8 +486,13 @@ BackupContext Cluster::BackupContextOf(Disk& disk) const {
   context.sync.pool.patience = milliseconds(100);
   context.execute = ExecuteRun;
   context.check_certificate = [this](const Committed& committed) {
+    if (members_change()) return chain().Check(committed, MemberChain::Trust::kRetiredToo);
     return CheckCommitted(genesis_, committed);
   };
+  if (members_change()) {
+    context.succession_to = [this](const Header& header) { return SuccessionTo(chain(), header); };
+    context.learn_succession = [](const Succession&) { return Status(); };
+  }
   context.confirm_earlier = ConfirmEarlier;
   context.source_has_eras = [] { return true; };
   return context;
@@ -439,7 +516,7 @@ void Cluster::Replace(NodeId id, Disk* contents, Image image) {
   const auto request = ReadResyncRequest(*member.base_disk, directory);
   member.came_with_resync = request.ok() && request->has_value();
   member.disk->Restart();
-  if (genesis_.IsValidator(id) || options_.members_change) oracle_.NoteLoss(id);
+  if (MayVote(id)) oracle_.NoteLoss(id);
 }
 
 }  // namespace tallyfold::sim

@@ -68,6 +68,11 @@ class Cluster {
   static SigningKey KeyOf(NodeId member);
   // The newest handovers that any member has entered an epoch by.
   MemberChain chain() const;
+  bool members_change() const { return options_.members_change; }
+  // Those of the newest epoch.
+  std::vector<NodeId> validators() const;
+  // Whether it is a validator in some epoch, or could become one.
+  bool MayVote(NodeId replica) const { return genesis_.IsValidator(replica) || members_change(); }
   // To these validators, signed by them and by the present ones.
   Submission ChangeTo(const std::vector<NodeId>& validators) const;
 
@@ -86,6 +91,8 @@ class Cluster {
   enum class Image : std::uint8_t { kWholeMachine, kDataOnly };
   // An image of the whole machine takes the pin back too.
   void RestoreImage(NodeId member, Image image = Image::kWholeMachine);
+  // Gives it a stopped peer's data directory and cold folder, without that peer's votes.
+  void CopyData(NodeId source, NodeId member);
   // How often they, or a restore, have replaced its disk.
   std::uint64_t replacements(NodeId member) const {
     return members_.at(Number(member)).replacements;
@@ -94,19 +101,29 @@ class Cluster {
   bool came_with_resync(NodeId member) const {
     return members_.at(Number(member)).came_with_resync;
   }
+  // Deletes some of a stopped replica's files.
+  void Destroy(NodeId member, const std::vector<std::string>& paths);
   // Copies a stopped replica's disk for RestoreImage.
   void SaveImage(NodeId member);
 
   // Adds what a running replica has committed to the cluster's backups.
-  Status BackUp(NodeId member);
+  Status BackUp(NodeId member, const CreateOptions& options = {});
   // Empties a stopped replica's disk and restores a backup there, twice if a fault stops the first.
   Status RestoreFromBackup(NodeId member);
+  // The same, over whatever its disk holds.
+  Status RestoreOverData(NodeId member);
 
   // Sees what is sent to the member, as the observer does. It waits until the last tap is idle.
   using Tap = std::function<void(NodeId from, const wire::Message& message, Epoch epoch)>;
   void SetTap(NodeId member, Tap tap);
 
   ReplicaOptions OptionsOf(NodeId member) const;
+  struct Retention {
+    std::optional<std::uint64_t> versions;
+    std::optional<std::uint64_t> bytes;
+  };
+  // Replaces that of a stopped replica.
+  void SetRetention(NodeId member, Retention retention);
   void SetWrongExecution(NodeId member, bool wrong);
   FaultDisk& disk(NodeId member) { return *members_.at(Number(member)).disk; }
   // For looking at its files, which meets no fault and takes no time.
@@ -135,6 +152,7 @@ class Cluster {
     std::unique_ptr<Disk> costly_disk;
     std::unique_ptr<Disk> image;
     std::optional<std::string> imaged_pin;
+    std::optional<Retention> retention;
     std::atomic<std::uint64_t> replacements = 0;
     std::atomic<bool> came_with_resync = false;
     std::atomic<bool> wrong = false;
@@ -147,6 +165,7 @@ class Cluster {
   void Observe(NodeId from, NodeId to, const wire::Message& message, Epoch epoch);
   EpochHost HostOf(NodeId member) const;
   BackupContext BackupContextOf(Disk& disk) const;
+  Status Restore(NodeId member, RestoreOptions options);
   void Replace(NodeId member, Disk* contents, Image image);
 
   Runtime& runtime_;

@@ -86,6 +86,11 @@ Status HistoryWatch::Resync(NodeId id, ResyncRequest request) {
   return answer;
 }
 
+void HistoryWatch::Forget(NodeId id) {
+  replicas_[id].held.reset();
+  replicas_[id].older.clear();
+}
+
 void HistoryWatch::CheckKeptElsewhere(NodeId id, const VersionRange& deleted) {
   for (const NodeId peer : cluster_.replicas()) {
     if (peer == id || cluster_.OptionsOf(peer).engine.prunes()) continue;

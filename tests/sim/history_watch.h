@@ -21,6 +21,8 @@ class HistoryWatch {
   void Look(NodeId replica);
   // Asks a running replica to resync, and judges its answer.
   Status Resync(NodeId replica, ResyncRequest request);
+  // An operator has changed what the replica holds or keeps, which only the inventory follows.
+  void Forget(NodeId replica);
 
  private:
   struct Seen {

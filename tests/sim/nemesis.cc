@@ -17,8 +17,8 @@ constexpr Duration kLongestStageOfDoubling = std::chrono::seconds(4);
 
 }  // namespace
 
-Nemesis::Nemesis(Cluster& cluster, std::uint64_t seed) : cluster_(cluster), random_(seed) {
-  const std::vector<Harm> all = {
+std::vector<Nemesis::Harm> Nemesis::HarmsToAgreement() {
+  return {
       {"replica crashes", 6, &Nemesis::CrashReplica},
       {"stub crashes", 3, &Nemesis::CrashStub},
       {"power cuts everywhere", 1, &Nemesis::CutAllPower},
@@ -39,6 +39,11 @@ Nemesis::Nemesis(Cluster& cluster, std::uint64_t seed) : cluster_(cluster), rand
       {"resyncs", 1, &Nemesis::Resync},
       {"doubled keys", 6, &Nemesis::DoubleKey},
   };
+}
+
+Nemesis::Nemesis(Cluster& cluster, std::uint64_t seed, Aim aim) : cluster_(cluster), random_(seed) {
+  if (aim == Aim::kHistory) inventory_.emplace(cluster, tallies_);
+  const std::vector<Harm> all = aim == Aim::kHistory ? HarmsToHistory() : HarmsToAgreement();
   while (harms_.empty()) {
     for (const Harm& harm : all) {
       if (Below(3) != 0) harms_.insert(harms_.end(), harm.weight, harm);
@@ -51,6 +56,11 @@ void Nemesis::Strike() {
   if (!(this->*harm.inflict)()) return;
   ++tallies_[harm.name];
   if (harm.counted == Counted::kAtOnce) ++faults_;
+  TakeInventory();
+}
+
+void Nemesis::TakeInventory() {
+  if (inventory_) inventory_->Take();
 }
 
 void Nemesis::Tend() {
@@ -266,14 +276,19 @@ bool Nemesis::Rewind(NodeId id) {
 bool Nemesis::BackUpOrRestore() {
   const NodeId id = AnyOf(cluster_.replicas());
   if (!has_backup_ || Below(2) == 0) {
-    cluster_.disk(id).Release();
-    if (cluster_.Serve({id}, Version{1}) && cluster_.BackUp(id).ok()) has_backup_ = true;
+    BackUp(id);
     return false;
   }
   if (!MayLose(id)) return false;
   Stop(id, Ending::kPowerCut);
   if (cluster_.RestoreFromBackup(id).ok()) ++tallies_["restores that finished"];
   return true;
+}
+
+void Nemesis::BackUp(NodeId id) {
+  cluster_.disk(id).Release();
+  const CreateOptions options{.full = inventory_ && Below(2) == 0};
+  if (cluster_.Serve({id}, Version{1}) && cluster_.BackUp(id, options).ok()) has_backup_ = true;
 }
 
 bool Nemesis::Corrupt() {
@@ -299,7 +314,7 @@ bool Nemesis::ExecuteWrongly() {
 bool Nemesis::Resync() {
   const NodeId id = AnyOf(cluster_.replicas());
   if (!cluster_.IsRunning(id) || !MayLose(id)) return false;
-  if (cluster_.genesis().IsValidator(id)) cluster_.oracle().NoteLoss(id);
+  if (cluster_.MayVote(id)) cluster_.oracle().NoteLoss(id);
   cluster_.disk(id).Release();
   return history_.Resync(id, {.last_copy = Below(2) == 0}).ok();
 }
@@ -348,6 +363,7 @@ void Nemesis::TendDoubling(Time now) {
 }
 
 void Nemesis::TendReplica(NodeId id) {
+  if (inventory_) inventory_->Look(id);
   if (!cluster_.IsRunning(id)) return;
   if (cluster_.disk(id).down()) return Stop(id, Ending::kKill);
 
@@ -358,7 +374,11 @@ void Nemesis::TendReplica(NodeId id) {
                              cluster_.genesis().Describe(id), Number(status.committed->version),
                              Number(must_reach_[id]));
   }
-  if (status.healed && status.state == ReplicaState::kServing) cluster_.oracle().NoteHealed(id);
+  const bool only_follows = cluster_.members_change() && status.epoch == cluster_.chain().epoch() &&
+                            std::ranges::count(cluster_.validators(), id) == 0;
+  if ((status.healed || only_follows) && status.state == ReplicaState::kServing) {
+    cluster_.oracle().NoteHealed(id);
+  }
   history_.Look(id);
   if (status.state == ReplicaState::kStranded && Below(64) == 0) {
     cluster_.disk(id).Release();
@@ -397,7 +417,7 @@ void Nemesis::Stop(NodeId id, Ending ending) {
 
 bool Nemesis::MayLose(NodeId id) const {
   const Genesis& genesis = cluster_.genesis();
-  if (!genesis.IsValidator(id)) return true;
+  if (!cluster_.MayVote(id)) return true;
   std::set<NodeId> faulty = cluster_.oracle().lost();
   faulty.insert(corrupted_.begin(), corrupted_.end());
   faulty.insert(wrong_.begin(), wrong_.end());
@@ -405,7 +425,7 @@ bool Nemesis::MayLose(NodeId id) const {
     faulty.insert(doubling_->validator);
   }
   faulty.insert(id);
-  std::erase_if(faulty, [&](NodeId member) { return !genesis.IsValidator(member); });
+  std::erase_if(faulty, [&](NodeId member) { return !cluster_.MayVote(member); });
   return 3 * faulty.size() < genesis.validators.size();
 }
 

@@ -14,18 +14,19 @@
 
 #include "sim/cluster.h"
 #include "sim/history_watch.h"
+#include "sim/inventory.h"
 #include "sim/twin.h"
 
 namespace tallyfold::sim {
 
-// How often each kind of thing happened.
-using Tallies = std::map<std::string, std::uint64_t>;
-
 // One thread at a time may call it.
 class Nemesis {
  public:
+  // Harm to history needs the simulated runtime, and a cluster whose members may change.
+  enum class Aim : std::uint8_t { kAgreement, kHistory };
+
   // Each run leaves out some kinds of harm, so that the others go deeper.
-  Nemesis(Cluster& cluster, std::uint64_t seed);
+  Nemesis(Cluster& cluster, std::uint64_t seed, Aim aim = Aim::kAgreement);
 
   void Strike();
   // Restarts members whose time has come, undoes harm that has run its course, and checks each
@@ -33,6 +34,10 @@ class Nemesis {
   void Tend();
   // Undoes all harm. Tend then brings everything back.
   void Relent();
+  // If it aims at history, reads back all that each replica should still have.
+  void TakeInventory();
+  // As Cluster::Verify, but a file that this destroyed may stay lost, since no peer need have it.
+  Status Verify(NodeId id) { return inventory_ ? inventory_->Verify(id) : cluster_.Verify(id); }
 
   // Whether a stored bit of this replica may still be wrong.
   bool MayBeCorrupt(NodeId replica) const { return corrupted_.contains(replica); }
@@ -59,6 +64,7 @@ class Nemesis {
     wire::Seat seat;  // The twin's.
   };
 
+  static std::vector<Harm> HarmsToAgreement();
   bool CrashReplica();
   bool CrashStub();
   bool CutAllPower();
@@ -79,6 +85,18 @@ class Nemesis {
   bool Resync();
   bool DoubleKey();
 
+  static std::vector<Harm> HarmsToHistory();
+  bool RestoreOverHistory();
+  bool ChangeRetention();
+  bool KeepAway();
+  bool HinderSealing();
+  bool DropHistory();
+  bool CopyDirectory();
+  bool LoseSealedFile();
+  bool LoseCatalog();
+  bool ChangeValidators();
+
+  void BackUp(NodeId id);
   bool Empty(NodeId id);
   bool Rewind(NodeId id);
   void TendForgetting(Time now);
@@ -97,6 +115,7 @@ class Nemesis {
 
   Cluster& cluster_;
   HistoryWatch history_{cluster_};
+  std::optional<Inventory> inventory_;
   std::mt19937_64 random_;
   std::vector<Harm> harms_;
   std::multimap<Time, std::function<void()>> undos_;

@@ -226,6 +226,26 @@ Status Oracle::CheckSnapshot(NodeId node, const Snapshot& snapshot,
   return records.status().code() == Code::kPruned ? Status() : records.status();
 }
 
+Status Oracle::CheckContents(NodeId node, const Snapshot& snapshot,
+                             const std::vector<std::string>& keys) {
+  const Version version = snapshot.header().version;
+  CheckCommitted(node, snapshot.header());
+  const std::vector<std::string_view> views(keys.begin(), keys.end());
+  TF_ASSIGN(const std::vector<Value> values, snapshot.Get(views));
+  TF_ASSIGN(const BlockRecords records, snapshot.Records());
+
+  const std::lock_guard lock(mutex_);
+  if (!verdict_.ok()) return verdict_;
+  const Model& history = model_.history();
+  const auto expected = [&](const std::string& key) { return history.Get(version, key); };
+  if (records != history.block(version).records ||
+      !std::ranges::equal(values, keys, {}, {}, expected)) {
+    Violate(fmt::format("P4: {} holds wrong contents of version {}", genesis_.Describe(node),
+                        Number(version)));
+  }
+  return {};
+}
+
 void Oracle::CheckOrderedAtMostOnce(std::string_view transaction) {
   const std::lock_guard lock(mutex_);
   const auto found = times_ordered_.find(transaction);

@@ -68,6 +68,8 @@ class Oracle {
   void CheckAcknowledged(const Submission& submission, const Acknowledgement& acknowledgement);
   // Reads `keys`, with their proofs, and the version's transactions. Errors are passed on.
   Status CheckSnapshot(NodeId node, const Snapshot& snapshot, const std::vector<std::string>& keys);
+  // The same with no proofs, which is far quicker. The records must be there.
+  Status CheckContents(NodeId node, const Snapshot& snapshot, const std::vector<std::string>& keys);
   // Unnumbered transactions and whole blocks, which no sequence protects.
   void CheckOrderedAtMostOnce(std::string_view transaction);
   // A numbered transaction whose only sender was told that it was out of order.

@@ -55,37 +55,60 @@ ClusterOptions ShapeOf(const SimulationOptions& simulation, std::mt19937_64& ran
   return options;
 }
 
+// Four founders and one or two who may join. Each keeps history in its own way, and seals soon.
+ClusterOptions ShapeForHistory(ClusterOptions options, std::mt19937_64& random) {
+  options.validators = 4;
+  options.followers = 1 + random() % 2;
+  options.members_change = true;
+  const auto most_of_them = [&] {
+    const std::uint64_t half = random();
+    return half | random();
+  };
+  options.adjust_replica = [adjust = std::move(options.adjust_replica), cold = most_of_them(),
+                            pruning = random() % 2 == 0 ? most_of_them() : random(),
+                            window = 5 + random() % 40](ReplicaOptions& replica) {
+    adjust(replica);
+    const auto is_among = [&](std::uint64_t set) { return (set >> Number(replica.self) & 1) != 0; };
+    replica.engine.retained_versions = is_among(pruning) ? std::optional(window) : std::nullopt;
+    replica.engine.cold_directory = is_among(cold) ? ParentOf(kPinPath) : "";
+    replica.engine.hot_versions = 8;
+    replica.engine.tuning.seal_interval_ms = 1000;
+  };
+  return options;
+}
+
 // A validator serves only in a later term than any that a stub held before it started (A8).
 class TermWatch {
  public:
   void Look(Cluster& cluster) {
+    const std::vector<NodeId> validators = cluster.validators();
     for (const NodeId id : cluster.replicas()) {
-      if (!cluster.genesis().IsValidator(id)) continue;
       const std::shared_ptr<Replica> replica = cluster.replica(id);
       Life& life = lives_[id];
       if (life.replica.lock() != replica) life = {replica, held_};
       const ReplicaStatus status = cluster.StatusOf(id);
-      if (status.state == ReplicaState::kServing && life.held_before != Term{0} &&
-          status.term <= life.held_before) {
+      const auto [epoch, term] = life.held_before;
+      if (status.state == ReplicaState::kServing && std::ranges::count(validators, id) > 0 &&
+          term != Term{0} && status.epoch == cluster.chain().epoch() && status.epoch == epoch &&
+          status.term <= term) {
         cluster.oracle().Report("A8: {} serves in term {}, but started after a stub held term {}",
-                                cluster.genesis().Describe(id), Number(status.term),
-                                Number(life.held_before));
+                                cluster.genesis().Describe(id), Number(status.term), Number(term));
       }
     }
     for (const NodeId id : cluster.stubs()) {
       const OrdererStatus status = cluster.StubStatusOf(id);
-      if (status.ordering) held_ = std::max(held_, status.term);
+      if (status.ordering) held_ = std::max(held_, {status.epoch, status.term});
     }
   }
 
  private:
   struct Life {
     std::weak_ptr<Replica> replica;
-    Term held_before{};
+    std::pair<Epoch, Term> held_before;
   };
 
   std::map<NodeId, Life> lives_;
-  Term held_{};
+  std::pair<Epoch, Term> held_;  // Each epoch counts its own terms.
 };
 
 std::string DescribeReplicas(Cluster& cluster) {
@@ -117,7 +140,7 @@ Status Converge(Cluster& cluster, Nemesis& nemesis, Clients& clients) {
   return all_reach([&] { return oracle.certified(); });
 }
 
-Status CheckFinalLedgers(Cluster& cluster, const Nemesis& nemesis) {
+Status CheckFinalLedgers(Cluster& cluster, Nemesis& nemesis) {
   Oracle& oracle = cluster.oracle();
   for (const NodeId id : cluster.replicas()) {
     const Result<CertifiedSnapshot> last = cluster.replica(id)->ReadCertified();
@@ -128,7 +151,7 @@ Status CheckFinalLedgers(Cluster& cluster, const Nemesis& nemesis) {
   cluster.StopAll(Cluster::Ending::kPowerCut);
   for (const NodeId id : cluster.replicas()) {
     if (!nemesis.MayBeCorrupt(id)) {
-      TF_TRY(cluster.Verify(id).During(cluster.genesis().Describe(id)));
+      TF_TRY(nemesis.Verify(id).During(cluster.genesis().Describe(id)));
     }
   }
   return oracle.verdict();
@@ -146,6 +169,7 @@ void Count(Cluster& cluster, const Nemesis& nemesis, const Clients& clients,
   tallies["messages lost or repeated"] = cluster.network().mishaps();
   tallies["shards lost, damaged or forged"] = cluster.network().spoiled_shards();
   tallies["versions certified"] = Number(cluster.oracle().certified());
+  tallies["changes of validators"] = Number(cluster.chain().epoch());
   tallies["terms"] = Number(cluster.oracle().highest_term());
   tallies["rollbacks"] = counters.rollbacks;
   tallies["blocks replaced"] = counters.blocks_replaced;
@@ -160,12 +184,16 @@ void Count(Cluster& cluster, const Nemesis& nemesis, const Clients& clients,
 
 void Run(Runtime& runtime, const SimulationOptions& options, SimulationResult& result) {
   std::mt19937_64 random(options.seed);
-  Cluster cluster(runtime, ShapeOf(options, random));
-  Nemesis nemesis(cluster, random());
+  const bool for_history = AimsAtHistory(options.seed);
+  const ClusterOptions shape = ShapeOf(options, random);
+  Cluster cluster(runtime, for_history ? ShapeForHistory(shape, random) : shape);
+  Nemesis nemesis(cluster, random(),
+                  for_history ? Nemesis::Aim::kHistory : Nemesis::Aim::kAgreement);
   cluster.StartAll();
-  Clients clients(cluster, random(), milliseconds(60 + random() % 300));
+  // Every inventory reads the whole history, so those runs make fewer versions.
+  Clients clients(cluster, random(), milliseconds((for_history ? 500 : 60) + random() % 300));
 
-  const std::uint64_t ticks_per_strike = 4 << random() % 4;
+  const std::uint64_t ticks_per_strike = for_history ? 24 << random() % 2 : 4 << random() % 4;
   TermWatch terms;
   const Time end = runtime.Now() + options.faulty_time;
   while (runtime.Now() < end && cluster.oracle().verdict().ok()) {
@@ -177,6 +205,7 @@ void Run(Runtime& runtime, const SimulationOptions& options, SimulationResult& r
 
   result.verdict = Converge(cluster, nemesis, clients);
   clients.Stop();
+  if (result.verdict.ok()) nemesis.TakeInventory();
   std::uint64_t sealed_reads = 0;
   std::uint64_t short_logs = 0;
   for (const NodeId id : cluster.replicas()) {

@@ -21,6 +21,9 @@ constexpr bool HasSettlementRules(std::uint64_t seed) {
   return seed % 1000 >= 300 && seed % 1000 < 700;
 }
 
+// Those from 800 on put history at risk, change the validators, and take an inventory at each step.
+constexpr bool AimsAtHistory(std::uint64_t seed) { return seed % 1000 >= 800; }
+
 struct SimulationResult {
   Status verdict;
   std::uint64_t fingerprint = 0;  // Of the schedule. The same seed gives the same one.

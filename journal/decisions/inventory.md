@@ -1,0 +1,21 @@
+# Checking that history outlasts every step
+
+Testers found about thirty ways in which 0.4.0 lost history. The model test and the simulation had found none. Both believed a node's status, rarely sealed a file, and never
+restored over a node's history. A peer that supplied the lost versions again also hid the loss.
+
+Both now keep an **inventory**. A node owes each version that it has listed, until its retention, `history drop` or a new disk takes it. After every step each owed version is read and compared
+with the model, or else backed up from where it is set aside.
+
+| | The model test | The simulation |
+|---|---|---|
+| Reads | The running node, through the API | A copy of the disk, as a kill would leave it |
+| A destroyed file | Is mended from a peer, or put back | Is put back in the copy alone |
+| A size | Takes nothing of a history that fits | Takes only the oldest versions |
+| On 0.4.0 | `resync_last_copy`, `lose_markers`, `run_clone` and `lose_catalog` fail the rule `kept` | 11 of the seeds 800 to 819 failed rule H1 |
+
+## Options that lost
+
+- **Owing a version as a network, and not as a node.** That passes while any peer keeps everything, which is why the losses had gone unseen.
+- **Adding the new steps to every simulated seed.** It would have changed what the existing seeds play, and an inventory makes a run several times as long. The seeds from 800 in each thousand have them instead.
+  Those runs leave out doubled keys, wrong execution and flipped bits.
+- **Reading set-aside versions as served ones are read.** A range that was split has no state of its own, so that failed on ranges which a backup saves whole.
