@@ -15,4 +15,4 @@ and after a change a member that lacks a quorum of links calls five times a seco
 **Cost.** A whole network, or a lone validator, starts a second later. The cards' protocol has two more messages, of which 0.4.0 ignores one and is never sent the other.
 The models and the simulation already let any member get a handover at any time, which is why neither showed this.
 
-**Tests.** `tests/e2e/test_unknown_newcomers.py`.
+**Tests.** `tests/e2e/test_unknown_newcomers.py`, and `CallerModel`, which has time and calls. The wait has [since grown](late-newcomers-get-only-a-second.md).

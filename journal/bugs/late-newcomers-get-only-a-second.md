@@ -6,6 +6,8 @@
 
 **Cause.** The wait for unknown callers is 1 s.
 
-**Fix.** None has been tried. It is a known issue.
+**Fix.** It is 2.4 s: the 2 s that known members get, the time between two calls, and as long again for the call. With 2 s alone, a model with time still lost the race (`kListensForCall`).
 
-**Test.** `test_late_newcomer.py`, which is expected to fail.
+**Cost.** A network that stands still, or a lone validator, starts 1.4 s later than with the shorter wait.
+
+**Tests.** `test_late_newcomer.py`, and `CallerModel`.

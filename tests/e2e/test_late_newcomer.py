@@ -5,13 +5,11 @@ from datetime import datetime, timedelta
 
 import pytest
 from harness import spawn
-from known_issues import known_issue, promised
 from revival import STUBS, open_one
 from test_unknown_newcomers import start_apart
 
 
 @pytest.mark.alone
-@known_issue("Machines that were put back give a newcomer only a second")
 def test_a_validator_has_two_seconds_to_show_its_versions(make_cluster, tmp_path, cleanup):
     cluster, old = make_cluster(validators=3), ("v0", "v1", "v2", *STUBS)
     open_one(cluster, "early")
@@ -39,5 +37,4 @@ def test_a_validator_has_two_seconds_to_show_its_versions(make_cluster, tmp_path
 
     began = time_of("listens on")
     waited = time_of("serving at version 1") - began
-    with promised():
-        assert waited >= timedelta(seconds=2)
+    assert waited >= timedelta(seconds=2)

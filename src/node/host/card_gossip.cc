@@ -10,7 +10,6 @@ namespace tallyfold {
 namespace {
 
 constexpr Duration kRound = std::chrono::seconds(1);
-constexpr Duration kCallInterval = kCallingTime / 5;
 constexpr std::uint64_t kRoundsBetweenIdleQuestions = 5;
 // Each question costs both ends a handshake. These bound one round's.
 constexpr std::size_t kAskedAtStart = 3;

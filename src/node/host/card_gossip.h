@@ -24,7 +24,9 @@
 
 namespace tallyfold {
 
-inline constexpr Duration kCallingTime = std::chrono::seconds(1);
+inline constexpr Duration kCallInterval = std::chrono::milliseconds(200);
+// A member that is back within 2 s still has the time to call (A8).
+inline constexpr Duration kCallingTime = std::chrono::seconds(2) + 2 * kCallInterval;
 
 // One thread starts and stops it. Any thread may call the rest.
 class CardGossip final : public Reception {
