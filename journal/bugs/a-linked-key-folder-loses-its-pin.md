@@ -6,6 +6,9 @@
 
 **Cause.** Only the last part of the key's path is tested for a link.
 
-**Fix.** None has been tried. It is a known issue.
+**Fix.** Every part is tested, from the configuration's own path on. Any link makes a validator need `keys.pin`, unless the data directory lies behind it too, as when a whole node is on a linked volume.
+Asking only whether both paths pass the link would not do, since a release's folder often links to lasting data.
 
-**Test.** `test_linked_key_folder.py`, which is expected to fail.
+**Cost.** Such a validator needs that setting before it is upgraded.
+
+**Test.** `test_linked_key_folder.py`.

@@ -3,12 +3,10 @@
 import shutil
 
 from harness import INVALID, tallyfold, wait_for
-from known_issues import known_issue, promised
 from revival import STUBS, open_one, start
 from test_pins import set_pin
 
 
-@known_issue("A newcomer that is given keys.pin while it runs keeps its pin elsewhere")
 def test_a_newcomer_uses_the_pin_that_it_was_told_to_set(bank, tmp_path):
     own, change = bank.directory / "f0", tmp_path / "change.toml"
 
@@ -27,6 +25,10 @@ def test_a_newcomer_uses_the_pin_that_it_was_told_to_set(bank, tmp_path):
     members("v0", "propose", "--add", bank.directory / "followers.toml")
     assert "set keys.pin" in members("f0", "sign", "--yes", code=INVALID).stderr
     set_pin(bank, own / "lasting.pin", "f0")
+    assert "restart it before it joins" in members("f0", "sign", "--yes", code=INVALID).stderr
+    bank.stop("f0")
+    bank.start("f0")
+    bank.converge()
     for name in ("f0", "v0"):
         members(name, "sign", "--yes")
     members("v0", "submit")
@@ -47,5 +49,4 @@ def test_a_newcomer_uses_the_pin_that_it_was_told_to_set(bank, tmp_path):
     start(bank, *STUBS, "f0")
     if wait_for(decided, "f0 to serve or wait for a permit")["state"] == "serving":
         balance = bank.balance("acknowledged", "--node", "f0")
-        with promised():
-            assert balance == 1
+        assert balance == 1

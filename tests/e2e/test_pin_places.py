@@ -5,6 +5,7 @@ import shutil
 import signal
 import subprocess
 
+import pytest
 from harness import BINARY, INVALID, tallyfold, wait_for
 from revival import open_one, wait_for_reason
 from test_pins import set_pin
@@ -35,6 +36,25 @@ def test_a_linked_key_needs_a_place_for_its_pin(make_cluster, tmp_path):
     cluster.start("v0")
     wait_for_reason(cluster, "v0", "blank disks")
     assert "pin shows that the ledger reached version 2" in cluster.manage("permit").stderr
+
+
+@pytest.mark.parametrize("moves_it", [False, True])
+def test_no_start_leaves_a_later_pin_beside_the_key(make_cluster, tmp_path, moves_it):
+    cluster = make_cluster(validators=1)
+    own = cluster.directory / "v0"
+    open_one(cluster, "early")
+    cluster.pause("v0")
+    shutil.copytree(own / "data", tmp_path / "image")
+    if moves_it:
+        shutil.move(own / "signing.key.pin", own / "lasting.pin")
+    cluster.resume("v0")
+    set_pin(cluster, own / "lasting.pin")
+    open_one(cluster, "acknowledged")
+    cluster.down()
+    shutil.rmtree(own / "data")
+    shutil.move(tmp_path / "image", own / "data")
+    cluster.start("v0")
+    wait_for_reason(cluster, "v0", "blank disks")
 
 
 def test_a_folder_that_allows_writes_and_takes_none_is_refused(make_cluster):

@@ -85,6 +85,18 @@ void ReadAccess(TomlTable table, NodeConfig& config) {
   table.Read("admin", config.admin_certificates);
 }
 
+// A deployment may swap any link, except one that the data lies behind too.
+bool PassesLinkApartFrom(const Path& path, const Path& data_dir) {
+  Path walked;
+  for (const Path& part : path) {
+    walked /= part;
+    std::error_code ignored;
+    if (std::filesystem::is_symlink(walked, ignored) && !IsWithin(data_dir, AbsolutePath(walked)))
+      return true;
+  }
+  return false;
+}
+
 void ReadStorage(TomlTable table, NodeConfig& config) {
   table.Read("data_dir", config.data_dir);
   table.Read("volume", config.volume);
@@ -279,6 +291,10 @@ Status CheckSegmentSize(std::uint64_t bytes) {
   return Error(Code::kInvalid, "a segment is from 64KiB to 1GiB, and a multiple of 4KiB");
 }
 
+bool IsWithin(const Path& path, const Path& directory) {
+  return std::ranges::mismatch(directory, path).in1 == directory.end();
+}
+
 Result<NodeConfig> LoadNodeConfig(const Path& path) {
   TF_ASSIGN(TomlTable file, TomlTable::Load(path));
   NodeConfig config;
@@ -290,12 +306,10 @@ Result<NodeConfig> LoadNodeConfig(const Path& path) {
   TomlTable keys = file.Table("keys");
   keys.Read("signing_key", config.signing_key);
   keys.Read("pin", config.pin);
+  std::string key_beside_pin;  // As it is written.
   if (config.pin.empty() && !config.signing_key.empty()) {
-    Path key_as_written;
-    keys.ReadUnresolved("signing_key", key_as_written);
-    std::error_code ignored;
-    config.pin_is_unsure = std::filesystem::is_symlink(key_as_written, ignored);
-    config.pin = config.signing_key.string() + ".pin";
+    keys.Read("signing_key", key_beside_pin);
+    config.pin = config.default_pin();
   }
   // A file that is no pin would be taken for a damaged one, and replaced.
   if (!config.pin.empty() && config.pin.extension() != ".pin") {
@@ -318,6 +332,8 @@ Result<NodeConfig> LoadNodeConfig(const Path& path) {
 
   ReadMonitor(file.Table("monitor"), config.grpc_address, config.monitor);
   ReadStorage(file.Table("storage"), config);
+  config.pin_is_unsure = !key_beside_pin.empty() &&
+                         PassesLinkApartFrom(path.parent_path() / key_beside_pin, config.data_dir);
   ReadOrdering(file.Table("ordering"), config);
   ReadTiming(file.Table("timing"), config.timing);
 

@@ -31,7 +31,8 @@ struct NodeConfig {
 
   Path signing_key;  // A follower need not have one.
   Path pin;  // Only a validator uses it. Loading puts it beside the signing key, if it is not set.
-  bool pin_is_unsure = false;  // It is not set, and the key is a link.
+  bool pin_is_unsure = false;  // It is not set, and a link leads to the key.
+  Path default_pin() const { return signing_key.string() + ".pin"; }
   Path tls_key;
   Path tls_certificate;
 
@@ -87,5 +88,8 @@ Status CheckSegmentSize(std::uint64_t bytes);
 Result<NodeConfig> LoadNodeConfig(const Path& path);
 // The commented file, with the keys that matter to this role.
 std::string FormatNodeConfig(const NodeConfig& config, Role role);
+
+// For paths of a configuration, which loading has resolved.
+bool IsWithin(const Path& path, const Path& directory);
 
 }  // namespace tallyfold

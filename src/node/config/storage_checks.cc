@@ -16,10 +16,6 @@
 namespace tallyfold {
 namespace {
 
-bool IsWithin(const Path& path, const Path& directory) {
-  return std::ranges::mismatch(directory, path).in1 == directory.end();
-}
-
 bool ShareVolume(const Path& one, const Path& other) {
   struct stat first{}, second{};
   return stat(one.c_str(), &first) == 0 && stat(other.c_str(), &second) == 0 &&
@@ -115,7 +111,7 @@ Status CheckPin(const NodeConfig& config, const Network& network) {
   if (config.pin_is_unsure) {
     return Error(
         Code::kInvalid,
-        "the signing key is a link, so a deployment may replace its folder or its "
+        "a link leads to the signing key, so a deployment may replace its folder or its "
         "target's: set keys.pin to {0} if that folder lasts, or else to a file in one that "
         "does, and move any {0} and {1}.* there",
         config.pin.string(), config.name);
@@ -135,6 +131,20 @@ Status CheckPin(const NodeConfig& config, const Network& network) {
   const PublicKey& key = *network.members[Number(place)].key;
   const Status read = replica::ReadPin(*NewRealDisk(), config.pin, genesis, key).status();
   return read.code() == Code::kCorrupt ? Status() : read;
+}
+
+Status CarryPinOver(const NodeConfig& config, const Genesis& genesis, const PublicKey& key) {
+  const std::unique_ptr<Disk> disk = NewRealDisk();
+  const Result<replica::Pin> left = replica::ReadPin(*disk, config.default_pin(), genesis, key);
+  const Result<replica::Pin> pin = replica::ReadPin(*disk, config.pin, genesis, key);
+  const auto progress = [](const replica::Pin& one) {
+    return std::tuple(one.first_open_epoch(), one.epoch, EraOf(one.term), one.version);
+  };
+  if (!left.ok() || !pin.ok() || pin->damage_stamp != 0 || progress(*left) <= progress(*pin))
+    return {};
+  TF_TRY(replica::WritePin(*disk, config.pin, genesis, key, *left));
+  static_cast<void>(RemoveFile(*disk, config.default_pin()));  // Its folder may be read-only.
+  return {};
 }
 
 Status CheckSecondHaltDirectory(const NodeConfig& config) {

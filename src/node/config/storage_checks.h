@@ -20,6 +20,9 @@ Status CheckStorageIsWritable(const NodeConfig& config);
 // For a validator. It fails, with the way out, unless its pin is outside its data, is its own or
 // missing or damaged, and can be written by this process's user.
 Status CheckPin(const NodeConfig& config, const Network& network);
+// For a start. A process that began before keys.pin was set has gone on writing beside the key, so
+// a later pin there replaces the one at keys.pin.
+Status CarryPinOver(const NodeConfig& config, const Genesis& genesis, const PublicKey& key);
 
 // It fails, with the way out, unless this process's user could keep a halt outside data_dir. That
 // is a fallback, so a node warns and starts all the same.

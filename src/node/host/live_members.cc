@@ -35,6 +35,17 @@ Status CheckIsSameMember(const MemberSetup& running, const MemberSetup& read) {
   return {};
 }
 
+// Its signature of a change vouches for the pin in its files, and only a start moves the pin.
+Status CheckJoinsWithItsPin(const MemberSetup& running, const MemberSetup& read) {
+  const std::optional<PublicKey>& key = running.member().key;
+  const CardBook& book = *read.network.cards;
+  if (!key || read.config.pin == running.config.pin || book.Find(*key).name.empty() ||
+      book.chain().newest().PlaceOf(*key))
+    return {};
+  return Error(Code::kMismatch, "keys.pin has changed since {} started: restart it before it joins",
+               running.config.name);
+}
+
 // No listed member's name has a space.
 Member GuestWith(const std::string& certificate) {
   return {.role = Role::kFollower,
@@ -127,6 +138,7 @@ Status LiveMembers::Reload() {
 Result<std::string> LiveMembers::TakeFiles() {
   TF_ASSIGN(MemberSetup read, LoadMemberFiles(config_path_, ListReading::kSkippingLong));
   TF_TRY(CheckIsSameMember(setup_, read));
+  TF_TRY(CheckJoinsWithItsPin(setup_, read));
   // This is the last step that can fail.
   if (read.server.listen_address != files_.listen_address) {
     TF_TRY(server_.MoveTo(read.server.listen_address));

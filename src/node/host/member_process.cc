@@ -214,7 +214,10 @@ class MemberProcess {
     options.self = setup_.self;
     options.key = setup_.signing_key;
     options.epochs = Epochs();
-    if (setup_.member().role == Role::kValidator) TF_TRY(CheckPin(config, setup_.network));
+    if (setup_.member().role == Role::kValidator) {
+      TF_TRY(CheckPin(config, setup_.network));
+      TF_TRY(CarryPinOver(config, options.genesis, *setup_.member().key));
+    }
     options.calling_time = kCallingTime;
     options.pin = config.pin;
     options.pin_writer = pin_writer_ = std::make_shared<replica::PinWriter>(disk(), runtime_);
