@@ -12,4 +12,4 @@ The first fix aged a validator's reports only by its own, and kept them across t
 
 **Test.** `QuorumClock.IsNotSetBackByReportsThatWaited` and `QuorumClock.FollowsAClockThatIsSetBack`.
 
-**Cost.** A clock that is set back counts as ahead for up to 4 s more, or for 16 reports if they come seldom. So two clocks that are ahead in turn can move the time, as an independent model tester of the fix showed. That is a known issue.
+**A regression.** [Clocks that were ahead in turn](clocks-ahead-in-turn-moved-the-time.md) then counted as ahead together.

@@ -95,7 +95,7 @@ void Campaign::OnGrant(NodeId from, const wire::Grant& grant) {
   claiming_->RejectIf([&](NodeId validator, const wire::Grant& one) {
     return !one.granted || wire::IsGivenUp(one, fence_) || seats.IsSuperseded(validator, one.seat);
   });
-  if (grant.granted) return;
+  if (grant.granted) return context_.clock.Note(from, grant.clock_ms, context_.runtime.Now());
   // A validator that has restarted refuses the term that it granted, and the others may do.
   if (grant.term <= claimed_ && Headcount(context_.genesis, claiming_->first()).suffices()) {
     return claiming_->RenewSoon();

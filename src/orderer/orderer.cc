@@ -140,15 +140,11 @@ class ThreadedOrderer final : public Orderer {
     status.acknowledged = bulletin.acknowledged;
   }
 
-  void NoteClock(NodeId from, std::uint64_t clock_ms) {
-    if (context_.genesis.IsValidator(from))
-      context_.clock.Note(from, clock_ms, context_.runtime.Now());
-  }
-
   void PassToSequencer(NodeId from, wire::Message& message) {
     if (const auto* ballot = std::get_if<wire::Ballot>(&message)) {
       if (context_.seats.Refuse(from, ballot->seat, context_.messenger)) return;
-      NoteClock(from, ballot->clock_ms);
+      if (context_.genesis.IsValidator(from))
+        context_.clock.Note(from, ballot->clock_ms, context_.runtime.Now());
       sequencer_->OnBallot(from, *ballot);
     } else if (const auto* answer = std::get_if<wire::Answer>(&message)) {
       if (context_.seats.Refuse(from, answer->seat, context_.messenger)) return;
@@ -177,7 +173,6 @@ class ThreadedOrderer final : public Orderer {
       campaign_->OnAnswer(from, *answer);
       yielder_->OnAnswer(from, *answer);
     } else if (const auto* grant = std::get_if<wire::Grant>(&message)) {
-      if (grant->granted) NoteClock(from, grant->clock_ms);
       campaign_->OnGrant(from, *grant);
     } else if (const auto* appeal = std::get_if<wire::Appeal>(&message);
                appeal != nullptr && context_.genesis.IsStub(from) &&

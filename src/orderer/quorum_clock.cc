@@ -8,9 +8,10 @@
 namespace tallyfold::orderer {
 namespace {
 
-// A clock that is set back is followed after two rounds.
+// A clock that is slow, or is set back too little to run backwards, is followed after two rounds.
 constexpr Duration kRound = std::chrono::seconds(2);
 constexpr Duration kLongestCountedSilence = std::chrono::milliseconds(250);
+constexpr Duration kSweep = std::chrono::milliseconds(200);
 
 }  // namespace
 
@@ -18,18 +19,44 @@ std::uint64_t QuorumClock::Reading::AdvancedTo(Time now) const {
   return clock_ms + static_cast<std::uint64_t>((now - heard_at) / std::chrono::milliseconds(1));
 }
 
+std::uint64_t QuorumClock::Reports::AdvancedTo(Time now) const {
+  return std::max(best.AdvancedTo(now), best_before.AdvancedTo(now));
+}
+
+void QuorumClock::Reports::LowerTo(const Reading& limit) {
+  for (Reading* const reading : {&best, &best_before}) {
+    if (reading->AdvancedTo(limit.heard_at) > limit.clock_ms) *reading = limit;
+  }
+}
+
 void QuorumClock::Note(NodeId validator, std::uint64_t clock_ms, Time now) {
   const Reading reading{clock_ms, now};
   awake_ += std::min(now - std::exchange(heard_at_, now), kLongestCountedSilence);
-  const Reports fresh{reading, reading, now, awake_};
+  const Reports fresh{reading, reading, reading, awake_};
   Reports& reports = reports_.try_emplace(validator, fresh).first->second;
-  reports.heard_at = now;
+  if (const Reading last = std::exchange(reports.last, reading); clock_ms < last.clock_ms) {
+    // This report may have waited as long as the last one had.
+    const std::uint64_t waited_ms =
+        std::max(reports.AdvancedTo(now), last.AdvancedTo(now)) - last.AdvancedTo(now);
+    reports.LowerTo({clock_ms + waited_ms, now});
+  }
   if (awake_ - reports.round_began >= 2 * kRound) {
     reports = fresh;
   } else if (awake_ - reports.round_began >= kRound) {
-    reports = {reading, reports.best, now, awake_};
+    reports = {reading, reports.best, reading, awake_};
   } else if (clock_ms > reports.best.AdvancedTo(now)) {
     reports.best = reading;
+  }
+  if (awake_ >= next_sweep_) LowerTheSilent(now);
+}
+
+void QuorumClock::LowerTheSilent(Time now) {
+  next_sweep_ = awake_ + kSweep;
+  const Time since = std::exchange(swept_at_, now);
+  if (reports_.size() < quorum_) return;
+  const Reading median{NowMs(now), now};
+  for (auto& [validator, reports] : reports_) {
+    if (reports.last.heard_at < since) reports.LowerTo(median);
   }
 }
 
@@ -38,8 +65,7 @@ std::uint64_t QuorumClock::NowMs(Time now) const {
   std::vector<Reading> latest;
   latest.reserve(reports_.size());
   for (const auto& [validator, reports] : reports_) {
-    latest.push_back({std::max(reports.best.AdvancedTo(now), reports.best_before.AdvancedTo(now)),
-                      reports.heard_at});
+    latest.push_back({reports.AdvancedTo(now), reports.last.heard_at});
   }
   std::ranges::sort(latest, std::greater(), &Reading::heard_at);
   latest.resize(quorum_);

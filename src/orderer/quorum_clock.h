@@ -15,7 +15,10 @@ namespace tallyfold::orderer {
 // A report may have waited for any time, on its way or while the stub was paused, so it shows only
 // that the clock is at least that far. A validator's time is therefore the latest that its recent
 // reports give. Reports age only while some validator's arrive, so a pause makes it forget nothing.
-// Each term needs a new one.
+//
+// Two clocks that are ahead in turn must not count as ahead together. So a clock that runs
+// backwards takes its earlier reports with it, and one that falls silent counts for no more than
+// the median. Each term needs a new one.
 class QuorumClock {
  public:
   explicit QuorumClock(std::size_t quorum) : quorum_(quorum) {}
@@ -35,13 +38,20 @@ class QuorumClock {
   struct Reports {
     Reading best;
     Reading best_before;
-    Time heard_at;
+    Reading last;
     Duration round_began{};  // By `awake_`.
+
+    std::uint64_t AdvancedTo(Time now) const;
+    void LowerTo(const Reading& limit);
   };
+
+  void LowerTheSilent(Time now);
 
   std::size_t quorum_;
   Time heard_at_{};
   Duration awake_{};  // For how long reports have been arriving.
+  Time swept_at_{};
+  Duration next_sweep_{};  // By `awake_`.
   std::map<NodeId, Reports> reports_;
 };
 

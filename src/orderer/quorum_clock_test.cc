@@ -1,6 +1,5 @@
 #include "orderer/quorum_clock.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace tallyfold::orderer {
@@ -53,15 +52,31 @@ TEST(QuorumClock, ForgetsTheReportsOfOneThatWasAwayWhileOthersCame) {
   EXPECT_EQ(clock.NowMs(At(4100)), 9100U);
 }
 
-// Known issue: Clocks that are ahead in turn count as ahead together
 TEST(QuorumClock, OneClockAheadAtATimeMovesNothing) {
   QuorumClock clock(3);
   clock.Note(NodeId{0}, 9'000'000, At(0));
   clock.Note(NodeId{0}, 6000, At(1000));
   clock.Note(NodeId{1}, 9'000'000, At(1000));
   clock.Note(NodeId{2}, 6000, At(1000));
-  const bool is_right = clock.NowMs(At(1000)) == 6000;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_right) << "ahead", "ahead");
+  EXPECT_EQ(clock.NowMs(At(1000)), 6000U);
+}
+
+TEST(QuorumClock, NorDoesOneThatWasAheadWhenItFellSilent) {
+  QuorumClock clock(3);
+  clock.Note(NodeId{0}, 9'000'000, At(0));
+  for (int ms = 0; ms < 600; ms += 100) {
+    for (const NodeId right : {NodeId{1}, NodeId{2}}) clock.Note(right, 5000 + ms, At(ms));
+  }
+  clock.Note(NodeId{1}, 9'000'000, At(600));
+  EXPECT_EQ(clock.NowMs(At(600)), 5600U);
+}
+
+TEST(QuorumClock, AReportThatWasOvertakenDuringAPauseDoesNotCostThePause) {
+  QuorumClock clock(1);
+  clock.Note(NodeId{0}, 5000, At(0));
+  clock.Note(NodeId{0}, 5101, At(3000));
+  clock.Note(NodeId{0}, 5100, At(3000));
+  EXPECT_EQ(clock.NowMs(At(3000)), 7999U);
 }
 
 }  // namespace
