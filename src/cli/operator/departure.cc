@@ -38,8 +38,11 @@ Ranges AtStake(const Holding& leaver, std::span<const Holding> staying) {
   return lacked;
 }
 
-Ranges Stranded(const Holding& leaver, std::span<const Holding> staying) {
+Ranges Stranded(const v1::NodeStatus& status, std::span<const Holding> staying) {
+  const Holding leaver = HoldingOf(status);
   Ranges ranges = AtStake(leaver, staying);
+  for (const v1::VersionRange& range : status.history().set_aside())
+    ranges.push_back({Version{range.first()}, Version{range.last()}});
   // The genesis file gives version 0 again.
   Subtract(ranges, {Version{0}, Version{0}});
   for (const Holding& member : staying) {
@@ -69,10 +72,14 @@ Status CheckHistoryStays(const Target& target, const Proposal& proposal) {
     const Holding holding = HoldingOf(sighting.status);
     if (!leaves(*sighting.member) && holding.versions) staying.push_back(holding);
   }
-  if (staying.empty()) return {};
+  if (staying.empty()) {
+    return Error(Code::kUnavailable,
+                 "no member that stays says what it holds, so one that leaves may hold a last "
+                 "copy. Start one, or give --last-copy");
+  }
   for (const Sighting& sighting : members) {
     if (!leaves(*sighting.member)) continue;
-    const Ranges stranded = Stranded(HoldingOf(sighting.status), staying);
+    const Ranges stranded = Stranded(sighting.status, staying);
     if (stranded.empty()) continue;
     return Error(Code::kDenied,
                  "{0} may hold the last copy of {1}, which no member that stays is sure to keep. "

@@ -92,7 +92,9 @@ Status Propose(const MembersArguments& arguments) {
     return Error(Code::kInvalid, "give --add, --remove, --rules or --registrar");
   }
   TF_TRY(proposal.ToNextChange(network).status());
-  if (!arguments.last_copy) TF_TRY(CheckHistoryStays(target, proposal));
+  // A proposal may be written out of the network's reach, since submitting it checks again.
+  const Status stays = arguments.last_copy ? Status() : CheckHistoryStays(target, proposal);
+  if (stays.code() != Code::kUnavailable) TF_TRY(stays);
   TF_TRY(WriteNewFile(arguments.file, proposal.Format()));
   PrintLine(proposal.Describe(network));
   return {};

@@ -1,0 +1,11 @@
+# A removal missed last copies that no peer had heard of
+
+**Found by** an independent model tester who read [the check](replacing-validators-stranded-history.md), and by the model test.
+
+**How it showed.** A validator whose only copy of old versions was set aside by a restore was removed with no `--last-copy`. The check also passed if no member that stays said what it holds.
+
+**Cause.** It counted only the versions that the leaver serves, and took silence for consent.
+
+**Fix.** What the leaver has set aside counts too. With no word from those who stay, `members submit` exits as `unavailable`. `members propose` still works then, since a proposal may be written away from the network. Refusing that too broke existing tests.
+
+**Tests.** `tests/e2e/test_unseen_last_copies.py`.
