@@ -9,6 +9,6 @@
 **Fix.** A change that a permit names is the target too.
 
 That alone failed: the epoch ended, which dropped the permits, and the new one waited for a second round. A validator now keeps the permit that led it to close, unless the change adds a validator.
-The command has not asked a newcomer what it holds, so such a change still takes new permits, as the status and the manual say. No model has permits and healing together, so only the simulation checks this rule.
+The command has not asked a newcomer what it holds, so such a change still takes new permits, as the status and the manual say. `KeptPermitModel` shows that each part of this rule is needed. Its healing takes one step, so only the simulation has permits with both rounds.
 
 **Test.** `DeadEnds.PermitsLeadEmptyValidatorsToAChangeThatOnlyOneHasClosed`.
