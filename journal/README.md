@@ -47,6 +47,8 @@ each design decision, with the options that lost and their figures. Both record 
 - [Agreement: terms, the vote log and retries](decisions/agreement.md)
 - [Fences](decisions/fences.md)
 - [Old copies of validators](decisions/old-copies-of-validators.md)
+- [Reads and acknowledgements while pins fail](decisions/reads-and-failing-pins.md)
+- [Losses that no rule prevents](decisions/losses-that-no-rule-prevents.md)
 - [Going on from a node that stopped in a catch-up](decisions/lagging-survivor.md)
 - [When a slow stub gives way](decisions/stub-handover.md)
 - [Stubs are known by key](decisions/stubs-by-key.md)

@@ -2,10 +2,12 @@
 
 **Found by** an independent model tester of operators' tools.
 
-**How it shows.** After going back, `status` counts a follower that halted with the given-up history as holding versions that no member has.
+**How it showed.** After going back, `status` counts a follower that halted with the given-up history as holding versions that no member has.
 
 **Cause.** `CountHolders` counts halted members, and a member does not tell its peers why it halted.
 
-**Still open.** No fix has been tried. Leaving out every halted member would hide true copies.
+**Fix.** A member tells its peers that it is contradicted, and they count none of its versions. Other halted members still count, since their copies are true.
 
-**Test.** `tests/e2e/test_contradicted_holders.py` is expected to fail.
+**Cost.** The versions that it shares with the ledger are left out too.
+
+**Test.** `tests/e2e/test_contradicted_holders.py`.

@@ -6,6 +6,6 @@
 
 **Cause.** Only the acknowledgement waits for the pins. Reads go by the markers.
 
-**Fix.** None has been tried. It is a known issue.
+**Fix.** Reads, receipts and streams show no version until the node knows that a quorum's pins hold it. [The decision](../decisions/reads-and-failing-pins.md) has the options and the costs.
 
-**Test.** `test_unpinned_reads.py`, which is expected to fail.
+**Tests.** `tests/sim/pinned_reads_test.cc`, `test_unpinned_reads.py` and `ReaderModel`.

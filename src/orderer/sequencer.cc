@@ -447,6 +447,9 @@ void Sequencer::Acknowledge(Time now) {
     if (slot.block->version > acknowledged_ && slot.block->version <= reached) LearnPace(slot, now);
   }
   acknowledged_ = reached;
+  // Reads wait for this news, and no certificate is due that would bring it.
+  if (reached >= head_.version)
+    heartbeat_at_ = std::min(heartbeat_at_, now + context_.timing.retry / 10);
   progressed_at_ = now;
 
   while (!slots_.empty() && slots_.front().block->version <= std::min(reached, certified()) &&

@@ -28,10 +28,11 @@ std::string RangeText(const VersionRange& range);
 // Whether others can rely on a member to go on holding what it has. The numbers are sent to peers.
 enum class Custody : std::uint8_t {
   kKeeps,
-  kPrunes,    // It has a retention window.
-  kDiscards,  // An operator has asked it to resync, or to drop history.
-  kDamaged,   // It knows of damage that it has not mended.
-  kHalted,    // It gives its peers nothing.
+  kPrunes,        // It has a retention window.
+  kDiscards,      // An operator has asked it to resync, or to drop history.
+  kDamaged,       // It knows of damage that it has not mended.
+  kHalted,        // It gives its peers nothing.
+  kContradicted,  // It has halted, and its versions may be of another history than the ledger's.
 };
 
 struct Holding {
@@ -39,6 +40,8 @@ struct Holding {
   Custody custody = Custody::kKeeps;
   bool serving = false;  // So it also holds whatever has been committed since it said this.
   std::vector<VersionRange> older;  // What it holds below gaps, oldest first.
+  // The last certificate that it gave up, having seen its holder halt and come back emptied (A4).
+  Version saw_given_up{};
 
   // Oldest first, and with the versions below all that it holds if it `keeps_all`.
   std::vector<VersionRange> Gaps(bool keeps_all) const;
@@ -56,7 +59,7 @@ struct HeldRange {
   friend bool operator==(const HeldRange&, const HeldRange&) = default;
 };
 // Splits versions 0 to `newest` wherever the number of members that hold them changes. A member
-// that is discarding holds nothing.
+// that is discarding, or is contradicted, holds nothing.
 std::vector<HeldRange> CountHolders(std::span<const Holding> members, Version newest);
 
 // What discarding a node's stores would delete.

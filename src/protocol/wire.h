@@ -192,6 +192,7 @@ struct Answer {
   bool seat_came_late = false;
   // Its term is still the one that it entered the epoch with, which stands for term 0 (M5).
   bool term_is_unused = false;
+  CommitPoint pinned;  // How much of `committed` its pin holds, if it has reported no more (A7).
 };
 
 struct Claim {

@@ -25,7 +25,12 @@ Protocol::Protocol(Context& context, Storage& storage)
       voter_(context, committer_, fences_),
       seat_probe_(context, voter_),
       fetcher_(std::in_place, context, committer_, relay_),
-      census_(context, [this] { return lifecycle_.inventory(); }),
+      census_(context,
+              [this] {
+                Census::Own own = lifecycle_.inventory();
+                own.holding.saw_given_up = dead_end_watch_.saw_given_up();
+                return own;
+              }),
       lifecycle_(context, storage, committer_, voter_, *fetcher_, census_),
       stall_watch_(context, census_, committer_, relay_, voter_),
       submitter_(context, committer_, relay_),
@@ -255,6 +260,8 @@ void Protocol::OnAnswer(NodeId from, const wire::Answer& answer) {
                        (!voter_.open() || voter_.blank() || voter_.lacks_permitted_version());
   if (answer.committed && !is_lost) fetcher_->NoteCommitted(from, *answer.committed);
   reads_.OnAnswer(from, answer);
+  pinned_.SetFence(fences_.fence());
+  if (voter_.open()) pinned_.OnAnswer(from, answer.pinned);
 }
 
 void Protocol::OnWant(NodeId from, const wire::Want& want) {
@@ -280,14 +287,20 @@ Time Protocol::DriveClients(Time now) {
   // Submissions outlast a rollback, since they may already be ordered.
   if (lifecycle_.halt()) submitter_.FailAll(refusal);
   context_.origins.SetFence(fences_.fence());
+  pinned_.SetFence(fences_.fence());
   submitter_.Drive(now, refusal.ok() ? storage_.engine() : nullptr, voter_.term());
   if (!refusal.ok()) {
     reads_.FailAll(refusal);
     return Time::max();
   }
-  const bool counts_itself = voter_.healed() && voter_.takes_part();
-  return reads_.Drive(now, counts_itself ? voter_.committed()->header.version : CommitPoint(),
-                      committer_.chain().base().version);
+  wire::Answer own;
+  if (voter_.healed() && voter_.takes_part()) {
+    own = {.committed = voter_.committed()->header.version, .pinned = voter_.Pinned()};
+  }
+  const Version committed = committer_.chain().base().version;
+  pinned_.Drive(
+      now, {committed, submitter_.acknowledged(), own.pinned, relay_.LiveStub(now).has_value()});
+  return reads_.Drive(now, std::move(own), committed, pinned_.version());
 }
 
 bool Protocol::CommitsAreLate(Time now) const {

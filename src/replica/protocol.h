@@ -6,6 +6,7 @@
 
 #include "protocol/repair_budget.h"
 #include "replica/clients/fresh_reads.h"
+#include "replica/clients/pinned_point.h"
 #include "replica/clients/submitter.h"
 #include "replica/commit/ancestor_check.h"
 #include "replica/commit/committer.h"
@@ -47,6 +48,8 @@ class Protocol {
   Submitter& submitter() { return submitter_; }
   SeatProbe& seat_probe() { return seat_probe_; }
   FreshReads& reads() { return reads_; }
+  // Any thread may call this.
+  Version pinned() const { return pinned_.version(); }
 
  private:
   // These are in protocol_epochs.cc.
@@ -80,6 +83,7 @@ class Protocol {
   DeadEndWatch dead_end_watch_{context_, census_, committer_};
   Submitter submitter_;
   FreshReads reads_;
+  PinnedPoint pinned_{context_};
   Lifecycle::Standing standing_;
   Time crossing_until_ = Time::min();  // It goes on serving while it heals in a new epoch.
 };

@@ -33,6 +33,7 @@ void Protocol::Enter(Time now) {
   lifecycle_.Enter(is_level ? Occasion::kCrossing : Occasion::kStart);
   submitter_.Enter();
   reads_.Enter();
+  pinned_.Enter();
 }
 
 // One validator's closing is enough for the others to fetch the change, and close too.

@@ -211,6 +211,8 @@ class ThreadedReplica final : public Replica {
     return ReadAt(version);
   }
 
+  Version pinned() const override { return protocol_.pinned(); }
+
   Result<SnapshotPointer> ReadAt(Version version) const override {
     TF_TRY(Refusal());
     return engine()->ReadAt(version);

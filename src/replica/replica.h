@@ -153,11 +153,14 @@ class Replica : public Receiver {
   virtual void FreshVersion(Duration timeout, VersionCallback done) = 0;
   virtual Result<std::shared_ptr<const Snapshot>> ReadFresh(Duration timeout) = 0;
 
+  // The newest version that it knows a quorum's pins to hold. No client is shown a later one.
+  virtual Version pinned() const = 0;
   // These ask nobody else.
   virtual Result<std::shared_ptr<const Snapshot>> ReadAt(Version version) const = 0;
   virtual Result<CertifiedSnapshot> ReadCertified() const = 0;
 
-  // Gives the commit point once it has reached `version`, or kNotYetCommitted after the timeout.
+  // Gives the newest version that is committed and pinned, once that has reached `version`, or
+  // kNotYetCommitted after the timeout.
   virtual void WaitForVersion(Version version, Duration timeout, VersionCallback done) = 0;
   virtual Result<Version> WaitForVersion(Version version, Duration timeout) = 0;
 

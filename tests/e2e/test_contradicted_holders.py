@@ -4,7 +4,6 @@ import re
 import time
 
 from harness import PATIENCE_SECONDS, open_account, wait_for
-from known_issues import known_issue, promised
 from test_sync import floor_of
 from test_volumes import add_below
 
@@ -13,7 +12,6 @@ def pay(cluster, name, count):
     cluster.submit([[open_account(f"{name}{i}", 1)] for i in range(count)], "--as-blocks")
 
 
-@known_issue("A contradicted node counts as a holder")
 def test_given_up_versions_have_no_holder(make_cluster, tmp_path):
     cluster, backups = make_cluster(validators=1, followers=1), tmp_path / "backups"
     pay(cluster, "kept", 10)
@@ -41,5 +39,4 @@ def test_given_up_versions_have_no_holder(make_cluster, tmp_path):
     while not any(holders := holders_of(20)) and time.monotonic() < deadline:
         time.sleep(0.1)
     assert holders
-    with promised():
-        assert holders == [0]
+    assert holders == [0]

@@ -3,7 +3,6 @@
 import time
 
 from harness import block_lines, open_account, tallyfold
-from known_issues import known_issue, promised
 from revival import STUBS, empty, open_one, start
 
 
@@ -45,9 +44,9 @@ def contradict(make_cluster, *odd, followers=0):
     return cluster
 
 
-@known_issue("A resync of a contradicted validator leaves the ledger stopped")
 def test_the_ledger_goes_on_after_a_resync(make_cluster):
     cluster = contradict(make_cluster, "v3")
     cluster.run("resync", "--node", "v3", "--last-copy", "--yes")
-    with promised():
-        assert commits(cluster, 15)
+    assert commits(cluster, 15)
+    cluster.wait_for_state("v3", "serving")
+    assert cluster.balance("last", "--node", "v3") == 1

@@ -1,48 +1,32 @@
-"""What is shown of a commit that no pin holds."""
+"""No client is shown a commit that old data directories could take back with no permit."""
 
-import shutil
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness import open_account, wait_for
-from known_issues import known_issue, promised
-from revival import STUBS, start
-from tallyfold import Client, InDoubt, Transfer, UnsettledError
+from harness import NOT_YET_COMMITTED, PATIENCE_SECONDS, open_account, wait_for
+from tallyfold import Client, InDoubt, Transfer
 
 
 @pytest.mark.quiet
-@known_issue("Old data directories take back a payment that was read before it was pinned")
-def test_a_payment_that_was_proved_goes_only_by_a_permit(make_cluster, tmp_path):
+def test_a_payment_is_shown_only_once_it_is_pinned(make_cluster, cleanup):
     cluster = make_cluster("--allow-faults", validators=1)
-    names = ["v0"]
-    cluster.submit([[open_account("alice", 100), open_account("bob", 0)]], "--node", "v0")
-    cluster.converge()
-    cluster.down()
-    for name in names:
-        shutil.copytree(cluster.directory / name / "data", tmp_path / name)
-    cluster.up()
-    cluster.converge()
-    cluster.ordering_stub()
-    for name in names:
-        cluster.fault(name, "fail path=signing.key.pin times=forever")
-    payment = [Transfer("alice", "bob", 7)]
-    with Client(cluster.directory, name="payer", timeout_seconds=3) as client:
-        ending = client.send(payment)
-        wait_for(lambda: cluster.balance("bob") == 7, "a proved, fresh read of the payment")
-        assert client.receipt(1).ok
-        assert isinstance(ending, InDoubt)
-        with pytest.raises(UnsettledError):
-            ending.settle()
-    cluster.kill(*names, *STUBS)
-    for name in names:
-        shutil.rmtree(cluster.directory / name / "data")
-        shutil.move(tmp_path / name, cluster.directory / name / "data")
-    start(cluster, *STUBS, *names)
+    opened = cluster.submit([[open_account("alice", 100), open_account("bob", 0)]])
+    paid = opened[-1]["version"] + 1
+    pool = cleanup.enter_context(ThreadPoolExecutor())
+    reader = cleanup.enter_context(Client(cluster.directory, timeout_seconds=PATIENCE_SECONDS))
+    streamed = pool.submit(lambda: next(iter(reader.blocks(paid))))
+    cleanup.callback(cluster.fault, "v0", "clear")
 
-    def decided():
-        node = cluster.nodes()["v0"]
-        return node if node["state"] == "serving" or "blank disks" in node["reason"] else None
+    cluster.fault("v0", "fail path=signing.key.pin times=forever")
+    with Client(cluster.directory, name="payer", timeout_seconds=3) as payer:
+        assert isinstance(payer.send([Transfer("alice", "bob", 7)]), InDoubt)
+    wait_for(lambda: cluster.nodes()["v0"]["version"] == paid, "the commit to go on")
+    assert cluster.balance("bob") == 0
+    assert reader.receipt(1, client="payer") is None
+    cluster.run("get", "account", "bob", "--version", paid, "--node", "v0", code=NOT_YET_COMMITTED)
+    assert not streamed.done()
 
-    if wait_for(decided, "v0 to serve or wait for permits")["state"] == "serving":
-        balance = cluster.balance("bob")
-        with promised():
-            assert balance == 7
+    cluster.fault("v0", "clear")
+    streamed.result(PATIENCE_SECONDS)
+    assert cluster.balance("bob") == 7
+    assert reader.receipt(1, client="payer").ok

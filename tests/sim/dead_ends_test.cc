@@ -61,6 +61,61 @@ TEST(DeadEnds, TheOthersGoOnOnceAContradictedValidatorIsEmptied) {
   }
 }
 
+TEST(DeadEnds, AResyncGivesUpAContradictedValidatorsCommitPointThroughAnyPowerCut) {
+  for (const Duration lasted : {0ms, 1ms, 3ms, 10ms, 30ms, 1000ms}) {
+    Scenario::Run([&](Scenario& s) {
+      MeetALongerRun(s);
+      ASSERT_OK(s.replica(kD)->Resync({.last_copy = true}));
+      s.Sleep(lasted);
+      s.Stop(kD, Ending::kPowerCut);
+      s.Bring({kA, kB, kC, kD});
+      s.AwaitServing(s.replicas(), Write(s, kA));
+      EXPECT_EQ(s.CommittedAt(kD), Version{11});
+    });
+  }
+}
+
+TEST(DeadEnds, OneGivesUpACertificateAfterTheOthersHaveGoneOn) {
+  for (const bool sees_halt : {true, false}) {
+    Scenario::Run([&](Scenario& s) {
+      const auto keep_in_the_dark = [](NodeId from, NodeId to, const wire::Message* message) {
+        return from != kD || to != kB || !Is<wire::Inventory>(message);
+      };
+      if (!sees_halt) s.network().SetFilter(keep_in_the_dark);
+      MeetALongerRun(s);
+      s.network().SetFilter([=](NodeId from, NodeId to, const wire::Message* message) {
+        return keep_in_the_dark(from, to, message) && (from != kB || to != kStub);
+      });
+      ASSERT_OK(s.replica(kD)->Resync({.last_copy = true}));
+      s.AwaitServing({kA, kC, kD});
+      const Version later = Write(s, kA);
+      s.Await([&] { return s.CommittedAt(kB) == later; });
+      ASSERT_EQ(s.StatusOf(kB).certified, Version{20});
+      s.Heal();
+      s.AwaitServing({kB}, later);
+    });
+  }
+}
+
+// Each answer is a second old, and so is of less than the newest certificate.
+TEST(DeadEnds, ANodeThatCannotCatchUpGivesUpNothingOfABusyLedger) {
+  Scenario::Run([](Scenario& s) {
+    s.BringAll();
+    s.Stop(kD, Ending::kClean);
+    s.Pay(kA, 200);
+    s.network().SetFilter([](NodeId from, NodeId /*to*/, const wire::Message* message) {
+      return from != kD || (message != nullptr && !Is<wire::Want>(message));
+    });
+    s.Start(kD);
+    for (int payment = 0; payment < 75; ++payment) {
+      s.Pay(kA);
+      s.Sleep(200ms);
+    }
+    EXPECT_EQ(s.CommittedAt(kD), Version{0});
+    EXPECT_THAT(s.Log(), testing::Not(testing::HasSubstr("giving up the certificate")));
+  });
+}
+
 TEST(DeadEnds, NoCertificateIsGivenUpWhileItsHolderIsOnlyAway) {
   Scenario::Run([](Scenario& s) {
     MeetALongerRun(s);

@@ -25,7 +25,7 @@ void FreshReads::OnAnswer(NodeId from, const wire::Answer& answer) {
   for (Question& question : questions_) Record(question, from, answer);
 }
 
-Time FreshReads::Drive(Time now, CommitPoint reported, Version committed) {
+Time FreshReads::Drive(Time now, wire::Answer own, Version committed, Version pinned) {
   const Timing& timing = context_.timing;
   const auto is_asking = [this] { return !questions_.empty() && !questions_.back().target; };
   if (!unasked_.empty() && !is_asking() && now >= ask_at_) {
@@ -37,21 +37,28 @@ Time FreshReads::Drive(Time now, CommitPoint reported, Version committed) {
     ask_at_ = now + kPausePerValidator * (context_.genesis.validators.size() - 1);
     ++context_.counters.fresh_read_questions;
   }
-  if (is_asking() && reported) {
+  if (is_asking() && own.committed) {
     Question& question = questions_.back();
-    Record(question, context_.self(), {.nonce = question.canvass.nonce(), .committed = reported});
+    own.nonce = question.canvass.nonce();
+    Record(question, context_.self(), own);
   }
   if (is_asking()) questions_.back().canvass.Drive(context_.messenger, now);
 
+  const Version shown = std::min(committed, pinned);
   for (Question& question : questions_) {
     if (!question.target || *question.target > committed) continue;
-    for (Waiter& waiter : std::exchange(question.waiters, {})) Finish(waiter, committed);
+    if (!question.wanted) {
+      question.wanted = committed;
+      question.wanted_until = now + timing.takeover / 2;
+    }
+    if (shown < (now < question.wanted_until ? *question.wanted : question.least)) continue;
+    for (Waiter& waiter : std::exchange(question.waiters, {})) Finish(waiter, shown);
   }
-  while (!by_version_.empty() && by_version_.begin()->first <= committed) {
-    Finish(by_version_.extract(by_version_.begin()).mapped(), committed);
+  while (!by_version_.empty() && by_version_.begin()->first <= shown) {
+    Finish(by_version_.extract(by_version_.begin()).mapped(), shown);
   }
   if (now >= expire_at_) {
-    Expire(now, committed);
+    Expire(now, committed, shown);
     expire_at_ = now + timing.retry / 2;
   }
   std::erase_if(questions_, [](const Question& question) { return question.waiters.empty(); });
@@ -96,14 +103,20 @@ void FreshReads::Record(Question& question, NodeId from, const wire::Answer& ans
   }
   if (!question.canvass.Add(from, answer) || question.canvass.replies().size() < quorum) return;
   std::vector<Version> markers;
+  std::vector<Version> pins;
   for (const auto& [validator, reply] : question.canvass.replies()) {
     markers.push_back(reply.committed.value_or(Version{0}));
+    pins.push_back(reply.pinned.value_or(markers.back()));
   }
-  std::ranges::nth_element(markers, markers.begin() + static_cast<std::ptrdiff_t>(quorum - 1));
-  question.target = markers[quorum - 1];
+  const auto highest_of_a_quorum = [quorum](std::vector<Version>& versions) {
+    std::ranges::nth_element(versions, versions.begin() + static_cast<std::ptrdiff_t>(quorum - 1));
+    return versions[quorum - 1];
+  };
+  question.target = highest_of_a_quorum(markers);
+  question.least = highest_of_a_quorum(pins);
 }
 
-void FreshReads::Expire(Time now, Version committed) {
+void FreshReads::Expire(Time now, Version committed, Version shown) {
   const auto expire = [&](Waiter& waiter, const auto& describe) {
     if (now < waiter.deadline) return false;
     Finish(waiter, describe());
@@ -112,11 +125,15 @@ void FreshReads::Expire(Time now, Version committed) {
   const auto no_quorum = [] {
     return Error(Code::kUnavailable, "no quorum of validators answered in time for a fresh read");
   };
+  const auto unpinned = [shown](Code code) {
+    return Error(code, "no quorum's pins are known to hold more than version {}", Number(shown));
+  };
   std::erase_if(unasked_, [&](Waiter& waiter) { return expire(waiter, no_quorum); });
   for (Question& question : questions_) {
     std::erase_if(question.waiters, [&](Waiter& waiter) {
       if (!question.target) return expire(waiter, no_quorum);
       return expire(waiter, [&] {
+        if (*question.target <= committed) return unpinned(Code::kUnavailable);
         return Error(Code::kUnavailable, "a fresh read needs version {}, and this node is at {}",
                      Number(*question.target), Number(committed));
       });
@@ -124,6 +141,7 @@ void FreshReads::Expire(Time now, Version committed) {
   }
   for (auto entry = by_version_.begin(); entry != by_version_.end();) {
     const bool expired = expire(entry->second, [&] {
+      if (entry->first <= committed) return unpinned(Code::kNotYetCommitted);
       return Error(Code::kNotYetCommitted, "version {} is above the commit point, {}",
                    Number(entry->first), Number(committed));
     });

@@ -3,6 +3,9 @@
 // Rule A7. A read waits for a question that is put after it began, and then for the highest marker
 // that a quorum reports. An acknowledged marker is held by a quorum too, and the two quorums share
 // more than a third of the validators, so one that has lost nothing.
+//
+// It then waits for a quorum's pins to hold what this node has committed. If they are slow, it
+// takes the version that they do hold, once the answers show that no later one was acknowledged.
 
 #include <deque>
 #include <map>
@@ -24,9 +27,9 @@ class FreshReads {
   void AwaitVersion(Version version, Time deadline, Replica::VersionCallback done);
   void OnAnswer(NodeId from, const wire::Answer& answer);
 
-  // `reported` is what this node would answer, if anything, and `committed` is what it can read.
-  // Returns when it next needs to run.
-  Time Drive(Time now, CommitPoint reported, Version committed);
+  // `own` is what this node would answer. It can read `committed`, and a quorum's pins hold
+  // `pinned`. Returns when it next needs to run.
+  Time Drive(Time now, wire::Answer own, Version committed, Version pinned);
   // Its questions will be put again, to the new validators.
   void Enter();
   void FailAll(const Status& error);
@@ -41,12 +44,16 @@ class FreshReads {
     std::vector<Waiter> waiters;
     // Any quorum will do, so this falls as more answers come.
     std::optional<Version> target;
+    Version least{};  // The same by the pins.
+    // The commit point when that first reached the target, and until when the pins may lack it.
+    std::optional<Version> wanted;
+    Time wanted_until = Time::max();
   };
 
   bool Admit(const Replica::VersionCallback& done);
   void Finish(Waiter& waiter, Result<Version> result);
   void Record(Question& question, NodeId from, const wire::Answer& answer);
-  void Expire(Time now, Version committed);
+  void Expire(Time now, Version committed, Version shown);
 
   Context& context_;
   const Seats& seats_;

@@ -1,6 +1,7 @@
 #include "replica/commit/dead_end_watch.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace tallyfold::replica {
 namespace {
@@ -11,9 +12,10 @@ constexpr int kRounds = 10;
 
 void DeadEndWatch::Drive(Time now) {
   const Duration takeover = context_.timing.takeover;
-  const BlockId tip = committer_.chain().tip();
-  if (committer_.certified() <= tip.version || tip != tip_ || epoch_ != context_.epoch()) {
-    tip_ = tip;
+  const bool has_risen = std::exchange(certified_, committer_.certified()) < committer_.certified();
+  if (saw_given_up_ <= committer_.chain().tip().version) saw_given_up_ = Version{0};
+  // Its own tip may move meanwhile, once others have given the certificate up.
+  if (certified_ <= committer_.chain().tip().version || has_risen || epoch_ != context_.epoch()) {
     epoch_ = context_.epoch();
     halted_holders_.clear();
     rounds_gone_ = 0;
@@ -26,26 +28,32 @@ void DeadEndWatch::Drive(Time now) {
                  "giving up the certificate of version {}, which no member holds",
                  Number(committer_.certified()));
     rounds_gone_ = 0;
+    if (!halted_holders_.empty()) saw_given_up_ = certified_;
     return committer_.DisownNewest();
   }
   for (const NodeId member : census_.Members()) census_.Ask(member);
 }
 
 bool DeadEndWatch::WasGivenUp(Time since) {
+  const Version tip = committer_.chain().tip().version;
   // Nothing gives up a handover (M7), and only going back gives up the certificate in a marker.
-  bool may_be_held = tip_.version < context_.view->floor() || !committer_.directly_certified();
+  bool may_be_held = tip < context_.view->floor() || !committer_.directly_certified();
   const Committer::Reported reported = committer_.reported();
   const bool is_hearsay = reported.certified < committer_.certified();
   const Version sought =
-      is_hearsay ? committer_.certified() : std::max(reported.committed, Next(tip_.version));
+      is_hearsay ? committer_.certified() : std::max(reported.committed, Next(tip));
   std::size_t emptied = 0;
+  bool has_witness = false;
   for (const NodeId member : census_.Members()) {
     const std::optional<Holding> answer = census_.AnswerSince(member, since);
     if (!answer) {
       may_be_held = true;
       continue;
     }
-    const bool is_halted = answer->custody == Custody::kHalted;
+    has_witness =
+        has_witness || (context_.genesis.IsValidator(member) && answer->saw_given_up == certified_);
+    const bool is_halted =
+        answer->custody == Custody::kHalted || answer->custody == Custody::kContradicted;
     if (answer->versions && answer->versions->last >= sought) {
       may_be_held = true;
       if (is_halted) halted_holders_.insert(member);
@@ -54,7 +62,8 @@ bool DeadEndWatch::WasGivenUp(Time since) {
     }
   }
   // One that is only opening its stores shows no versions either, but not for long.
-  const bool is_gone = !may_be_held && (emptied > 0 || is_hearsay || !context_.is_validator()) &&
+  const bool is_gone = !may_be_held &&
+                       (emptied > 0 || has_witness || is_hearsay || !context_.is_validator()) &&
                        emptied == halted_holders_.size();
   rounds_gone_ = is_gone ? rounds_gone_ + 1 : 0;
   return rounds_gone_ >= kRounds;

@@ -5,7 +5,7 @@
 // seen, and no member holds anything more, this has the node give the certificate up.
 //
 // A follower, or a node that has it only at second hand, as the emptied one soon does, need not
-// have seen the halt.
+// have seen the halt. Nor need one that hears from a validator who did.
 
 #include <set>
 
@@ -21,6 +21,8 @@ class DeadEndWatch {
       : context_(context), census_(census), committer_(committer) {}
 
   void Drive(Time now);
+  // As in a Holding.
+  Version saw_given_up() const { return saw_given_up_; }
 
  private:
   // Goes by the answers to questions that were sent after that time.
@@ -29,7 +31,8 @@ class DeadEndWatch {
   Context& context_;
   Census& census_;
   Committer& committer_;
-  BlockId tip_;
+  Version certified_{};
+  Version saw_given_up_{};
   Epoch epoch_{};
   Time ask_at_ = Time::min();
   std::set<NodeId> halted_holders_;

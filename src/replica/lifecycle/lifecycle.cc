@@ -349,9 +349,13 @@ void Lifecycle::Do(const action::WithdrawRequest& /*action*/) {
       [this] { return WithdrawResyncRequest(context_.disk, context_.options.engine.directory); });
 }
 
-void Lifecycle::Do(const action::DiscardHistory& /*action*/) {
+void Lifecycle::Do(const action::DiscardHistory& action) {
+  const bool gives_up = action.licence.gives_up && voter_.open() && voter_.GiveUpHistory();
   if (!voter_.open() || voter_.SecureCommitPoint()) {
-    return RunPlainJob([this] { return storage_.Discard(); });
+    return RunPlainJob([this] { return storage_.Discard(); },
+                       [this, gives_up](event::JobEnded& /*ended*/) {
+                         if (gives_up && committer_.newest()) committer_.DisownNewest();
+                       });
   }
   const Time now = context_.runtime.Now();
   if (voter_.failure().code() != Code::kDiskFull || now < make_room_at_) return;

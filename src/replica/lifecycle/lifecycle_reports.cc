@@ -107,7 +107,8 @@ Census::Own Lifecycle::inventory() const {
   if (resync_ || drop_.under_way() || Is<state::Vetting>() || Is<state::Discarding>()) {
     custody = Custody::kDiscards;
   } else if (halt()) {
-    custody = Custody::kHalted;
+    custody =
+        halt()->reason == HaltReason::kContradicted ? Custody::kContradicted : Custody::kHalted;
   } else if (!statistics.is_whole()) {
     custody = Custody::kDamaged;
   } else if (context_.options.engine.prunes()) {

@@ -35,10 +35,14 @@ Status RequestResync(Disk& disk, const std::string& directory, ResyncRequest req
 }
 
 Result<std::optional<ResyncRequest>> ReadResyncRequest(Disk& disk, const std::string& directory) {
-  for (const ResyncRequest request : {kLastCopy, kPlain}) {
-    const Status opened = disk.Open(PathOf(directory, request), OpenMode::kRead).status();
-    if (opened.ok()) return request;
-    if (opened.code() != Code::kNotFound) return opened;
+  for (ResyncRequest request : {kLastCopy, kPlain}) {
+    const Result<std::string> bytes = ReadCheckedFile(disk, PathOf(directory, request));
+    if (bytes.status().code() == Code::kNotFound) continue;
+    const Result<HaltRecord> lifted = bytes.ok() ? DecodeHaltRecord(*bytes) : bytes.status();
+    if (lifted.status().code() != Code::kCorrupt) TF_TRY(lifted.status());
+    request.gives_up =
+        request.last_copy && lifted.ok() && lifted->reason == HaltReason::kContradicted;
+    return request;
   }
   return std::nullopt;
 }

@@ -15,6 +15,8 @@ namespace tallyfold {
 struct ResyncRequest {
   // The operator agrees to lose whatever no peer holds.
   bool last_copy = false;
+  // Only reading sets this. The request lifted a halt as contradicted, so it gives that history up.
+  bool gives_up = false;
 
   friend bool operator==(const ResyncRequest&, const ResyncRequest&) = default;
 };

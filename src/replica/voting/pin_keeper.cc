@@ -55,6 +55,7 @@ Status PinKeeper::Load(const Engine& stores, VoteRecord& votes) {
   const std::optional<Committed> marked = stores.committed();
   Version held = marked ? marked->header.version : Version{0};
   if (votes.committed) held = std::max(held, votes.committed->header.version);
+  held_at_start_ = held;
   // A disk of a later era may have been set aside while another one moved the pin on.
   const bool is_of_later_era = EraOf(votes.term) > EraOf(loaded_.term);
   bool is_behind = is_of_later_era ? loaded_.IsAheadOf(votes.pinned_term, votes.pinned_version)
@@ -108,6 +109,12 @@ void PinKeeper::Set(Term term, const Committed& committed) {
   pin_.certified_in = TermOf(committed);
 }
 
+void PinKeeper::ForgetCommitPoint() {
+  if (std::exchange(pin_.version, Version{0}) == Version{0}) return;
+  pin_.block = {};
+  pin_.damage_stamp = context_.runtime.Random() | 1;
+}
+
 void PinKeeper::SetHandover(const Handover& handover) {
   const Epoch opened = handover.record.epoch;
   if (!pin_.handover || pin_.handover->record.epoch < opened) pin_.handover = handover;
@@ -121,6 +128,15 @@ CommitPoint PinKeeper::Covered(Version version, Term certified_in) const {
       saved_.EraOfCommit(view.epoch(), view.floor()) < EraOf(certified_in))
     return std::nullopt;
   return std::min(version, saved_.version);
+}
+
+CommitPoint PinKeeper::Vouched(const Committed& committed) const {
+  const Version version = committed.header.version;
+  CommitPoint covered = Covered(version, TermOf(committed));
+  // A node that starts on a full disk must still be read.
+  if (covered && failing_) covered = std::max(*covered, std::min(held_at_start_, loaded_.version));
+  return covered >= std::min(held_at_start_, version) ? std::min(covered, CommitPoint(version))
+                                                      : std::nullopt;
 }
 
 void PinKeeper::Drive(Time now) {

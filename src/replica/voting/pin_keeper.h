@@ -27,6 +27,8 @@ class PinKeeper {
 
   // Only for a validator that has healed, and so may lower its pin. Both values are durable.
   void Set(Term term, const Committed& committed);
+  // It then stands for a damaged pin, so any disk is blank until the validator has healed.
+  void ForgetCommitPoint();
   // Each of these is written at once, and must be in `saved` before anyone hears of it.
   void SetClosing(Handover closing) { pin_.closing = std::move(closing); }
   void SetHandover(const Handover& handover);
@@ -41,6 +43,8 @@ class PinKeeper {
   }
   // How much of a commit point the durable pin covers, which is all that may be reported.
   CommitPoint Covered(Version version, Term certified_in) const;
+  // The same for readers. It is empty while an earlier process may have reported more.
+  CommitPoint Vouched(const Committed& committed) const;
   bool failing() const { return failing_; }
   // Writes the pin as it is, and says whether it had tried before and has not failed.
   bool Probe();
@@ -51,7 +55,9 @@ class PinKeeper {
   void NoteOutcome(const Status& outcome);
 
   Context& context_;
-  Pin loaded_;  // Only Load and Open use it.
+  // Only Load writes these two.
+  Pin loaded_;
+  Version held_at_start_{};
   Pin pin_;
   Pin saved_;
   bool has_tried_ = false;

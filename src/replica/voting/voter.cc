@@ -88,7 +88,8 @@ bool Voter::SecureCommitPoint() {
   if (!context_.is_validator()) return true;
   TrackCommitPoint();
   if (secured_ < VersionOf(record_.committed) && !writing_) must_write_ = must_replace_ = true;
-  return !must_write_ && !writing_;
+  const bool lowers_pin = pin_.saved().damage_stamp != pin().damage_stamp && !pin_failing();
+  return !must_write_ && !writing_ && !lowers_pin;
 }
 
 void Voter::OnBulletin(const wire::Bulletin& bulletin) {
@@ -156,7 +157,8 @@ void Voter::DrivePin() {
 }
 
 void Voter::TrackCommitPoint() {
-  if (!committer_.committed()) return;
+  gives_up_ = gives_up_ && committer_.committed();
+  if (!committer_.committed() || gives_up_) return;
   record_.Commit(*committer_.committed());
   // A restored backup brings a certificate and no vote log. Blocks of an older term than that
   // certificate's are never followed, so a stub must not be left to hold one.

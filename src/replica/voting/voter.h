@@ -69,6 +69,10 @@ class Voter {
   const Status& permit_failure() const { return permit_.failure(); }
   const Pin& pin() const { return pin_.pin(); }
   bool pin_failing() const { return pin_.failing(); }
+  // As in an answer.
+  CommitPoint Pinned() const {
+    return record_.committed ? pin_.Vouched(*record_.committed) : std::nullopt;
+  }
   // A follower has had no need to, so it tries, and knows when it is next asked.
   bool CanWritePin();
   // What was given up earlier, while a permit goes back. Its own fence may lie beyond that.
@@ -110,6 +114,9 @@ class Voter {
   void FinishHealing(const std::map<Version, VoteRecord::Voted>& adopted);
   // Returns true once the log holds the commit point, after which the marker may be discarded.
   bool SecureCommitPoint();
+  // For stores that an operator discards because they were contradicted. It forgets their commit
+  // point, in its pin too, and is blank. Returns false if a fence or a handover sees to that.
+  bool GiveUpHistory();
 
   // A stub has shown that it runs, so it will soon take a term if it has none.
   void NoteStub() { stub_heard_at_ = context_.runtime.Now(); }
@@ -170,7 +177,9 @@ class Voter {
   void RestAfter(Duration campaign);
   // Whether healers must wait to raise its term.
   bool IsResting(Time now) const;
+  bool IsVoid(const std::optional<Committed>& committed) const;
   void ForgetGivenUp();
+  void ForgetCommitPoint();
   void TrackCommitPoint();
   void QueueBlocks();
   void StartWrite();
@@ -224,6 +233,7 @@ class Voter {
   bool term_is_unused_ = false;      // As in an answer.
   bool keeps_seat_ = false;          // While it heals only because it has entered an epoch.
   std::optional<Header> closed_by_permit_;
+  bool gives_up_ = false;  // From GiveUpHistory until the stores are empty.
   int closings_sent_ = 0;
   Time send_closing_at_ = Time::min();
   std::map<NodeId, Time> show_closing_at_;

@@ -70,14 +70,26 @@ void Voter::OnLogLost() {
   BecomeBlank();
 }
 
+bool Voter::IsVoid(const std::optional<Committed>& committed) const {
+  return committed &&
+         (fences_.agreed().Voids(*committed) || context_.view->Voids(committed->header));
+}
+
+bool Voter::GiveUpHistory() {
+  if (IsVoid(record_.committed)) return false;
+  gives_up_ = true;
+  if (record_.committed) ForgetCommitPoint();
+  if (context_.is_validator()) pin_.ForgetCommitPoint();
+  return true;
+}
+
 // Once its stores no longer hold a version that was given up, nothing binds it to reach that. The
 // commit point stood for its votes, so without it the disk is blank.
 void Voter::ForgetGivenUp() {
-  const auto is_void = [this](const std::optional<Committed>& committed) {
-    return committed &&
-           (fences_.agreed().Voids(*committed) || context_.view->Voids(committed->header));
-  };
-  if (!is_void(record_.committed) || is_void(committer_.committed())) return;
+  if (IsVoid(record_.committed) && !IsVoid(committer_.committed())) ForgetCommitPoint();
+}
+
+void Voter::ForgetCommitPoint() {
   context_.Log(Severity::kWarning, "it forgets version {}, which the network has given up",
                Number(record_.committed->header.version));
   record_.committed.reset();

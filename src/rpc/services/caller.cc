@@ -41,9 +41,16 @@ Result<SnapshotPointer> ReadFreshFor(const ServerCall& call, Replica& replica, D
   return replica.ReadAt(version);
 }
 
+Result<SnapshotPointer> ReadPinned(const Replica& replica, Version version) {
+  Result<SnapshotPointer> snapshot = replica.ReadAt(version);
+  if (!snapshot.ok() || version <= replica.pinned()) return snapshot;
+  return Error(Code::kNotYetCommitted, "no quorum's pins are known to hold version {}",
+               Number(version));
+}
+
 Result<SnapshotPointer> ReadFor(const ServerCall& call, Replica& replica, CommitPoint version) {
   if (!version) return ReadFreshFor(call, replica, TimeLeft(call));
-  Result<SnapshotPointer> snapshot = replica.ReadAt(*version);
+  Result<SnapshotPointer> snapshot = ReadPinned(replica, *version);
   if (snapshot.status().code() != Code::kNotYetCommitted) return snapshot;
   TF_TRY(call.caller().RequirePresentNode());
   if (*version > replica.status().ordered) return snapshot;

@@ -25,5 +25,7 @@ Result<SnapshotPointer> ReadFreshFor(const ServerCall& call, Replica& replica, D
 // The version that a request names, or a fresh one if it names none. It waits a moment for a
 // version that the node knows to be ordered.
 Result<SnapshotPointer> ReadFor(const ServerCall& call, Replica& replica, CommitPoint version);
+// It waits for nothing, and takes a version for uncommitted until a quorum's pins hold it.
+Result<std::shared_ptr<const Snapshot>> ReadPinned(const Replica& replica, Version version);
 
 }  // namespace tallyfold

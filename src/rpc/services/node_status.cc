@@ -53,7 +53,9 @@ void ToMessage(const VersionRange& range, v1::VersionRange& out) {
 
 void ToMessage(const HistoryStatus& history, v1::HistoryStatus& out) {
   if (history.own.versions) ToMessage(*history.own.versions, *out.mutable_held());
-  out.set_custody(static_cast<v1::HistoryStatus::Custody>(history.own.custody));
+  out.set_custody(history.own.custody == Custody::kContradicted
+                      ? v1::HistoryStatus::HALTED
+                      : static_cast<v1::HistoryStatus::Custody>(history.own.custody));
   for (const VersionRange& range : history.own.older) ToMessage(range, *out.add_older());
   for (const VersionRange& gap : history.gaps) ToMessage(gap, *out.add_gaps());
   for (const auto& [first, last] : history.set_aside)

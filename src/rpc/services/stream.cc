@@ -98,7 +98,7 @@ class Stream {
   Result<SnapshotPointer> AwaitNext() {
     for (int steps = 1;; ++steps) {
       TF_TRY(CheckCaller(call_));
-      Result<SnapshotPointer> snapshot = replica_.ReadAt(next_);
+      Result<SnapshotPointer> snapshot = ReadPinned(replica_, next_);
       if (snapshot.status().code() != Code::kNotYetCommitted) return snapshot;
       claim_.SetPatience(kLongestSilence);
       const Status waited = replica_.WaitForVersion(next_, kIdleStep).status();

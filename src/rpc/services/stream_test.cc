@@ -21,6 +21,7 @@ class LaggingReplica final : public Replica {
     if (!caught_up_) return Error(Code::kNotYetCommitted, "the node is behind");
     return engine_.ReadAt(version);
   }
+  Version pinned() const override { return engine_.committed()->header.version; }
   const Engine* engine() const override { return &engine_; }
   MemberChain members() const override { return MemberChain(ValidatorSet{}); }
   void LearnMembers(MemberChain /*chain*/) override {}

@@ -1,0 +1,84 @@
+// Clients are shown only what a quorum's pins hold (A7, A13).
+
+#include <gmock/gmock.h>
+
+#include "disk/files.h"
+#include "sim/revival.h"
+
+namespace tallyfold::sim {
+namespace {
+
+using namespace std::chrono_literals;
+using Ending = Cluster::Ending;
+
+const Fault kUnwritable{.path = "/keys", .times = Fault::kForever};
+
+void ExpectShown(Scenario& s, const std::vector<NodeId>& nodes, Version newest) {
+  for (const NodeId node : nodes) {
+    EXPECT_OK(s.replica(node)->WaitForVersion(newest, 500ms));
+    const auto fresh = s.replica(node)->ReadFresh(5s);
+    ASSERT_OK(fresh);
+    EXPECT_EQ((*fresh)->header().version, newest);
+    EXPECT_TRUE(HasCode(s.replica(node)->WaitForVersion(Next(newest), 1s), Code::kNotYetCommitted));
+  }
+}
+
+TEST(PinnedReads, GoOnBelowACommitThatTooFewPinsHold) {
+  for (const bool has_stub : {true, false}) {
+    Scenario::Run([&](Scenario& s) {
+      s.Bring({kA, kB, kC, kD, kFollower, kStub});
+      const Version paid = s.Pay(kA);
+      s.Sleep(1s);
+      for (const NodeId one : {kB, kC, kD}) s.disk(one).Inject(kUnwritable);
+      s.PayLater(kA);
+      s.AwaitServing(s.replicas(), Next(paid));
+      if (!has_stub) s.Stop(kStub, Ending::kKill);
+      ExpectShown(s, s.replicas(), paid);
+      s.disk(kB).ClearFaults();
+      EXPECT_TRUE(HasCode(s.replica(kA)->WaitForVersion(Next(paid), 3s), Code::kNotYetCommitted));
+      EXPECT_TRUE(HasCode(s.replica(kA)->ReadFresh(3s), Code::kUnavailable));
+      s.disk(kC).ClearFaults();
+      s.Sleep(2s);
+      ExpectShown(s, s.replicas(), Next(paid));
+    });
+  }
+}
+
+TEST(PinnedReads, NeedNoStubAndNoWriteOfAPinAfterAStart) {
+  Scenario::Run([](Scenario& s) {
+    s.Bring({kA, kB, kC, kStub});
+    const Version paid = s.Pay(kA);
+    s.StopAll(Ending::kClean);
+    s.disk(kC).Inject({.operations = Operations::kWrite, .path = ".pin", .times = Fault::kForever});
+    s.Bring({kA, kB, kC, kFollower});
+    ExpectShown(s, {kA, kC, kFollower}, paid);
+  });
+}
+
+TEST(PinnedReads, AreNotStaleThoughThePinsHaveGone) {
+  Scenario::Run([](Scenario& s) {
+    s.Bring({kA, kB, kC, kStub});
+    s.Pay(kA);
+    s.StopAll(Ending::kClean);
+    for (const NodeId one : {kA, kB, kC}) {
+      ASSERT_OK(RemoveFile(s.disk(one), kPinPath));
+      s.disk(one).Inject(
+          {.operations = Operations::kWrite, .path = ".pin", .times = Fault::kForever});
+    }
+    s.Bring({kA, kB, kC});
+    EXPECT_TRUE(HasCode(s.replica(kA)->ReadFresh(5s), Code::kUnavailable));
+  });
+}
+
+TEST(PinnedReads, EveryNodeSoonHearsOfAnIdleLedgersLastAcknowledgement) {
+  Scenario::Run([](Scenario& s) {
+    s.BringAll();
+    s.Sleep(2s);
+    const Version paid = s.Pay(kA, 3);
+    s.Sleep(30ms);
+    for (const NodeId node : s.replicas()) EXPECT_EQ(s.replica(node)->pinned(), paid);
+  });
+}
+
+}  // namespace
+}  // namespace tallyfold::sim
