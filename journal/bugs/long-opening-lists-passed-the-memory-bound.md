@@ -6,8 +6,8 @@
 
 **Cause.** A long list is parsed in slices, but was known only by its header's exact bytes. A reload read and copied the lists, which it never uses.
 
-**Fix.** A header may be spaced or quoted as TOML allows. A reload passes over the long lists line by line.
+**First fix.** It matched more forms of the header. Dotted keys, inline tables and lists with triple quotes were still parsed whole, at twenty times their size.
 
-A list that is written as dotted keys, as an inline table or with triple quotes is still parsed whole. Refusing it would stop ledgers that run today, so that is a known issue.
+**Fix.** One pass over the file follows TOML's keys and strings, and takes out each entry after the first 256 KiB, however it is written. A reload drops them there. That replaces both of the earlier searches for headers.
 
-**Tests.** In `tests/e2e/test_opening_lists.py`, `test_a_header_may_be_spaced_and_quoted` and `test_a_reload_holds_no_long_list_again`. `test_a_list_of_dotted_keys_stays_within_the_bound` is expected to fail.
+**Tests.** `tests/e2e/test_opening_lists.py`, and `ListScanner`, which compares the parts with the whole for 4,000 mutated documents.

@@ -6,7 +6,6 @@ import signal
 
 import pytest
 from harness import EXISTS, INVALID, PRUNED, block_lines, json_lines, tallyfold, transfer, wait_for
-from known_issues import known_issue, promised
 from tallyfold import Client, Transfer
 from test_readers import SANITIZED, Connection
 from test_sync import status_of, wipe
@@ -63,18 +62,28 @@ def test_a_reload_holds_no_long_list_again(make_cluster):
 
 
 @pytest.mark.skipif(SANITIZED, reason="a sanitizer takes memory of its own")
-@known_issue("A long opening list outside a table of its own passes the memory bound")
-def test_a_list_of_dotted_keys_stays_within_the_bound(make_cluster):
+@pytest.mark.parametrize(
+    ("whole", "entry", "between"),
+    [("{}", "accounts.{} = 1", "\n"), ("accounts = {{{}}}", "{} = '''1'''", ", ")],
+    ids=["dotted", "inline"],
+)
+def test_a_list_outside_a_table_of_its_own_stays_within_the_bound(
+    make_cluster, whole, entry, between
+):
     cluster = make_cluster("--memory", "192MiB", validators=1)
     cluster.down()
     genesis = cluster.directory / "genesis.toml"
-    listed = "".join(f"accounts.{name(i)} = 1\n" for i in range(700_000))
+    listed = whole.format(between.join(entry.format(name(i)) for i in range(700_000))) + "\n"
     genesis.write_text(genesis.read_text().replace("[opening]\n", "[opening]\n" + listed))
-    cluster.start("stub0")
-    wait_for(lambda: cluster.log("stub0").count("listens on") == 2, "the stub to read its files")
-    peak = peak_bytes(cluster, "stub0")
-    with promised():
-        assert peak <= 192 << 20
+    wipe(cluster, "v0")
+    tallyfold("permit", "--config", cluster.directory / "v0/node.toml", "--version", 0)
+    cluster.up()
+    assert [cluster.get("account", name(i))["found"] for i in (0, 699_999, 700_000)] == [
+        True,
+        True,
+        False,
+    ]
+    assert max(peak_bytes(cluster, member) for member in ("stub0", "v0")) <= 192 << 20
 
 
 def with_opening(make_cluster, text):

@@ -170,8 +170,7 @@ Status Network::CheckOpeningState(OpeningFile::Holds holds) const {
 Result<Network> LoadNetwork(const Path& genesis, const Path& followers, ListReading lists) {
   Network network;
   MemberReader reader(network.entries);
-  TF_ASSIGN(std::string text, ReadGenesisText(genesis, lists));
-  network.long_lists = LongLists(genesis, text);
+  TF_ASSIGN(const std::string text, network.long_lists.Read(genesis, lists));
   TF_ASSIGN(TomlTable genesis_file, TomlTable::Parse(text, genesis));
   genesis_file.Read("ledger", network.ledger_id);
   genesis_file.Check("ledger", CheckName("ledger", network.ledger_id));

@@ -1,18 +1,17 @@
 #include "node/config/opening_lists.h"
 
 #include <algorithm>
-#include <array>
 #include <fstream>
 #include <map>
 #include <mutex>
 #include <optional>
-#include <ranges>
 #include <utility>
 
 #include "base/check.h"
 #include "base/text.h"
 #include "merkle/sha256.h"
 #include "merkle/sparse_tree.h"
+#include "node/config/list_scanner.h"
 #include "settlement/state_keys.h"
 #include "settlement/transaction.h"
 
@@ -29,46 +28,33 @@ constexpr std::size_t kTextBytesPerEntry = 160;
 // What a node needs beside the lists to build version 0.
 constexpr std::uint64_t kBuildingBytes = 96 << 20;
 
-constexpr std::array<std::string_view, 3> kListHeaders = {"[opening.accounts]", "[opening.records]",
-                                                          "[opening.clients]"};
+// Some entries of one list, as a document of their own in which they keep their distances in lines.
+struct Slice {
+  explicit Slice(const ListEntry& first)
+      : is_inline(first.is_inline),
+        lines_before(first.lines_before - (is_inline || first.lines_before == 0 ? 0 : 1)),
+        last_line(first.lines_before),
+        text(is_inline ? fmt::format("opening.{} = {{", first.list)
+                       : fmt::format("[opening.{}]\n", first.list)) {}
 
-// The end of the line that `position` is in, past its line feed.
-std::size_t EndOfLine(std::string_view text, std::size_t position) {
-  return std::min(text.find('\n', position), text.size() - 1) + 1;
-}
-
-// The start of the first line from `position` on that opens a table, after any byte order mark.
-std::size_t NextHeader(std::string_view text, std::size_t position) {
-  for (; position < text.size(); position = EndOfLine(text, position)) {
-    const std::size_t first = text.find_first_not_of(" \t\xef\xbb\xbf", position);
-    if (first != std::string_view::npos && text[first] == '[') break;
+  void Add(const ListEntry& entry) {
+    if (!is_inline) text.append(entry.lines_before - last_line, '\n');
+    text.append(entry.text).append(is_inline ? "," : "");
+    last_line = entry.lines_before + std::ranges::count(entry.text, '\n');
   }
-  return position;
-}
 
-// The plain form of a list's header, however the line spaces and quotes it. Empty for other lines.
-std::string_view ListHeaderIn(std::string_view line) {
-  const std::size_t open = line.find('[');
-  std::string header;
-  for (const auto part : std::views::split(line.substr(open + 1, line.find(']') - open - 1), '.')) {
-    std::string_view key(part.begin(), part.end());
-    key = key.substr(0, key.find_last_not_of(" \t") + 1);
-    key.remove_prefix(std::min(key.find_first_not_of(" \t"), key.size()));
-    if (key.size() > 1 && key.front() == key.back() &&
-        (key.front() == '"' || key.front() == '\'')) {
-      key = key.substr(1, key.size() - 2);
-    }
-    header.append(header.empty() ? "[" : ".").append(key);
+  Slice Finished() && {
+    if (is_inline) text.back() = '}';
+    text += '\n';
+    text.shrink_to_fit();
+    return std::move(*this);
   }
-  const auto found = std::ranges::find(kListHeaders, header + "]");
-  return found == kListHeaders.end() ? "" : *found;
-}
 
-// A string of several lines could be cut in two, or hold what looks like a header.
-bool MayHoldLongString(std::string_view text) {
-  return text.find(R"(""")") != std::string_view::npos ||
-         text.find("'''") != std::string_view::npos;
-}
+  bool is_inline;
+  std::size_t lines_before;
+  std::size_t last_line;
+  std::string text;
+};
 
 Status ReadSlice(const std::string& text, const Path& path, OpeningState& opening) {
   TF_ASSIGN(TomlTable file, TomlTable::Parse(text, path));
@@ -106,33 +92,6 @@ void ReadOpeningLists(TomlTable& table, OpeningState& opening) {
   }
 }
 
-Result<std::string> ReadGenesisText(const Path& path, ListReading lists) {
-  const auto read_whole = [&] { return ReadLocalFile(path, Secrecy::kPublic, kMostFileBytes); };
-  std::error_code unknown;
-  if (lists == ListReading::kWhole || std::filesystem::file_size(path, unknown) > kMostFileBytes) {
-    return read_whole();
-  }
-  std::ifstream file(path, std::ios::binary);
-  std::string text;
-  std::optional<std::size_t> list_start;  // In the text, while it reads a list.
-  std::size_t list_bytes = 0;
-  for (std::string line; std::getline(file, line);) {
-    text.append(line).push_back('\n');
-    if (NextHeader(line, 0) < line.size()) {
-      list_start = ListHeaderIn(line).empty() ? std::nullopt : std::optional(text.size());
-      list_bytes = 0;
-    } else if (list_start) {
-      if (MayHoldLongString(line)) return read_whole();
-      list_bytes += line.size() + (file.eof() ? 0 : 1);
-      if (list_bytes <= kSliceBytes) continue;
-      const std::size_t lines =
-          std::ranges::count(std::string_view(text).substr(*list_start), '\n');
-      list_start = text.erase(*list_start).append(lines, '\n').size();
-    }
-  }
-  return file.eof() ? text : read_whole();
-}
-
 // Each slice's text is freed as it is packed.
 struct LongLists::Contents {
   std::vector<Slice> slices;
@@ -140,40 +99,51 @@ struct LongLists::Contents {
   std::optional<Result<PackedLists>> packed;
 };
 
-LongLists::LongLists(Path path, std::string& text) : path_(std::move(path)) {
-  std::vector<Slice> slices;
-  for (std::size_t at = NextHeader(text, 0); at < text.size();) {
-    const std::size_t body = EndOfLine(text, at);
-    const std::string_view header = ListHeaderIn(std::string_view(text).substr(at, body - at));
-    if (!header.empty()) Take(header, body, text, slices);
-    at = NextHeader(text, body);
+Result<std::string> LongLists::Read(const Path& path, ListReading reading) {
+  // ReadLocalFile also says what is wrong with a file.
+  std::error_code unknown;
+  const std::uintmax_t file_bytes = std::filesystem::file_size(path, unknown);
+  std::filebuf file;
+  if (file_bytes <= kSliceBytes || file_bytes > kMostFileBytes ||
+      file.open(path, std::ios::in | std::ios::binary) == nullptr) {
+    return ReadLocalFile(path, Secrecy::kPublic, kMostFileBytes);
   }
-  if (slices.empty()) return;
+  path_ = path;
+  std::vector<Slice> slices;
+  std::map<std::string_view, Slice> filling;  // By list.
+  std::size_t listed_bytes = 0;
+  const auto take = [&](const ListEntry& entry) {
+    // The first entry always stays, so the parser sees that something is listed.
+    if (std::exchange(listed_bytes, listed_bytes + entry.text.size()) <= kSliceBytes) return false;
+    if (reading == ListReading::kSkippingLong) return true;
+    Slice& slice = filling.try_emplace(entry.list, entry).first->second;
+    slice.Add(entry);
+    if (slice.text.size() > kSliceBytes) {
+      slices.push_back(std::move(slice).Finished());
+      filling.erase(entry.list);
+    }
+    ++entry_count_;
+    return true;
+  };
+  std::string text;
+  try {
+    text = TakeListEntries(file, take);
+  } catch (const std::ios::failure& failure) {
+    return Error(Code::kIo, "cannot read {}: {}", path.string(), failure.code().message());
+  }
+  for (auto& [list, slice] : filling) slices.push_back(std::move(slice).Finished());
+  if (slices.empty()) return text;
+  for (const Slice& slice : slices) text_bytes_ += slice.text.size();
   contents_ = std::make_shared<Contents>();
   contents_->slices = std::move(slices);
-}
-
-void LongLists::Take(std::string_view header, std::size_t begin, std::string& text,
-                     std::vector<Slice>& slices) {
-  const auto list = std::string_view(text).substr(begin, NextHeader(text, begin) - begin);
-  if (list.size() <= kSliceBytes || MayHoldLongString(list)) return;
-  const std::size_t before = std::ranges::count(std::string_view(text).substr(0, begin), '\n');
-  std::size_t lines = 0;
-  for (std::size_t at = 0; at < list.size(); at += slices.back().text.size()) {
-    const std::string_view slice = list.substr(at, EndOfLine(list, at + kSliceBytes) - at);
-    slices.push_back({header, before + lines, std::string(slice)});
-    lines += std::ranges::count(slice, '\n');
-  }
-  line_count_ += lines;
-  text_bytes_ += list.size();
-  text.replace(begin, list.size(), lines, '\n');
+  return text;
 }
 
 Result<PackedLists> LongLists::Pack(const OpeningState& opening) const {
   const auto lists = std::make_shared<std::vector<PackedList>>();
   lists->reserve(contents_->slices.size());
   // The first bits of each key's hash, in a table that is at most half full.
-  std::vector<std::uint64_t> seen(2 * (line_count_ + contents_->slices.size()));
+  std::vector<std::uint64_t> seen(2 * (entry_count_ + contents_->slices.size()));
   const auto is_repeated = [&](const std::string& key) {
     const Hash hash = Sha256(key);
     const std::uint64_t mark = hash.top() | 1;
@@ -185,23 +155,25 @@ Result<PackedLists> LongLists::Pack(const OpeningState& opening) const {
     return !found.empty();
   };
   for (Slice& slice : contents_->slices) {
-    const std::string text = fmt::format("{}\n{}", slice.header, slice.text);
-    std::string().swap(slice.text);
+    const std::string text = std::move(slice.text);
     OpeningState part;
     const Status read = ReadSlice(text, path_, part);
     OpeningState repeated;
     for (const auto& account : part.accounts) {
-      if (is_repeated(AccountKey(account.first))) repeated.accounts.insert(account);
+      if (opening.accounts.contains(account.first) || is_repeated(AccountKey(account.first)))
+        repeated.accounts.insert(account);
     }
     for (const auto& record : part.records) {
-      if (is_repeated(RecordKey(record.first))) repeated.records.insert(record);
+      if (opening.records.contains(record.first) || is_repeated(RecordKey(record.first)))
+        repeated.records.insert(record);
     }
     for (const auto& client : part.clients) {
-      if (is_repeated(ClientKey(client.first))) repeated.clients.insert(client);
+      if (opening.clients.contains(client.first) || is_repeated(ClientKey(client.first)))
+        repeated.clients.insert(client);
     }
     if (!read.ok() || repeated != OpeningState{}) {
       // Read in its place, the slice names the mistake's line.
-      TF_TRY(ReadSlice(std::string(slice.lines_before - 1, '\n') + text, path_, repeated));
+      TF_TRY(ReadSlice(std::string(slice.lines_before, '\n') + text, path_, repeated));
     }
     TF_TRY(CheckLists(part, opening).During("the opening state"));
     lists->emplace_back(part);
@@ -228,7 +200,7 @@ Result<GenesisState> LongLists::MakeState(std::string_view ledger_id,
     TF_TRY(lists.Check(opening));
     return MakeGenesisState(id, opening, **lists.contents_->packed);
   };
-  state.prefix_length = PrefixLengthOf(opening, line_count_ + text_bytes_ / kTextBytesPerEntry);
+  state.prefix_length = PrefixLengthOf(opening, entry_count_ + text_bytes_ / kTextBytesPerEntry);
   state.read = [make,
                 whole = std::make_shared<Whole>()](const Prefix& prefix) -> Result<EntryList> {
     std::call_once(whole->made, [&] { whole->state = make(); });
@@ -239,13 +211,13 @@ Result<GenesisState> LongLists::MakeState(std::string_view ledger_id,
 }
 
 std::uint64_t LongLists::held_bytes() const {
-  return text_bytes_ + kHeldBytesPerLine * line_count_;
+  return text_bytes_ + kHeldBytesPerLine * entry_count_;
 }
 
-// The text is held twice while the file is read, and beside a table while it is packed.
+// The text is held beside a table while it is packed, and what is freed may not be used again.
 std::uint64_t LongLists::least_memory_bytes() const {
   if (contents_ == nullptr) return 0;
-  const std::uint64_t table_bytes = 2 * sizeof(std::uint64_t) * line_count_;
+  const std::uint64_t table_bytes = 2 * sizeof(std::uint64_t) * entry_count_;
   return kBuildingBytes + std::max<std::uint64_t>(2 * text_bytes_, held_bytes() + table_bytes);
 }
 

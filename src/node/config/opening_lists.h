@@ -1,8 +1,8 @@
 #pragma once
 
 // The accounts, records and clients that a genesis file lists. There may be millions, and few
-// commands need them, so a long list is taken out of the file's text and parsed only when the state
-// is first read.
+// commands need them, so all but the first few thousand are taken out of the file's text and parsed
+// only when the state is first read.
 
 #include <cstddef>
 #include <cstdint>
@@ -21,14 +21,12 @@ void ReadOpeningLists(TomlTable& table, OpeningState& opening);
 
 // A reader that needs no opening state may skip the long lists, and then never holds one.
 enum class ListReading : std::uint8_t { kWhole, kSkippingLong };
-Result<std::string> ReadGenesisText(const Path& path, ListReading lists);
 
 // Any thread may call it.
 class LongLists {
  public:
-  LongLists() = default;
-  // Leaves blank lines in `text` in place of each long list.
-  LongLists(Path path, std::string& text);
+  // Takes the lists of a genesis file, and gives the rest of its text. It must be the first call.
+  Result<std::string> Read(const Path& path, ListReading reading);
 
   // As MakeGenesisState, with these lists added. A mistake in them is an error of the first read.
   Result<GenesisState> MakeState(std::string_view ledger_id, const OpeningState& opening) const;
@@ -41,21 +39,12 @@ class LongLists {
   std::uint64_t least_memory_bytes() const;
 
  private:
-  // Some whole lines of one list.
-  struct Slice {
-    std::string_view header;
-    std::size_t lines_before = 0;
-    std::string text;
-  };
-
   struct Contents;
 
-  void Take(std::string_view header, std::size_t begin, std::string& text,
-            std::vector<Slice>& slices);
   Result<PackedLists> Pack(const OpeningState& opening) const;
 
   Path path_;
-  std::size_t line_count_ = 0;
+  std::size_t entry_count_ = 0;
   std::size_t text_bytes_ = 0;
   std::shared_ptr<Contents> contents_;  // Null if no list is long.
 };
