@@ -13,7 +13,7 @@ Its stubs find the hold in the opening file, keep the list in `NAME.holds`, and 
 
 **Why not in execution.** A ledger of 0.4.0 may have committed the very block that mints, and must replay to the same root. Nor can execution tell: once the accounts are open, the state equals that of a ledger whose hold was sound. A new number of rules would protect only those who switch it on, and would need the same list.
 
-**What remains** is a known issue: a stub whose opening file was deleted before the upgrade has no list, and warns. Where version 0 is pruned too, no member has anything to make one from.
+**What remains** is a known issue: a stub whose opening file was deleted before the upgrade has no list, and warns. Where version 0 is pruned too, no member has anything to make one from. Such a stub could only refuse to start, or refuse every hold, and either would stop sound ledgers whose operators deleted the file as the manual allowed.
 
 **Tests.** `tests/e2e/test_opening_holds.py`, with a ledger that 0.4.0 founded. An older test founded a ledger with such a hold, and now expects the refusal. `OrphanHold` shows that execution is unchanged.
 

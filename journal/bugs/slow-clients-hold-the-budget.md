@@ -16,7 +16,10 @@ that is not enough. Work that fits passes work that waits for a client. Reading 
 
 **Test.** `tests/e2e/test_thin_links.py`, and the last two tests in `src/rpc/memory/read_room_test.cc`.
 
-**Not built.** A finished reply cannot be dropped and made again, so work near the limit still cancels one. Not counting it
-would pass the bound.
+**What remains** is a known issue: work near the limit still cancels a finished reply.
+
+**A failed attempt.** Blocks were allowed to overdraw the budget beside a reply, instead of cancelling it. An idle node of 256 MiB then kept a 60 MiB reply through 24 MiB blocks, and peaked at 222 MiB.
+With 20,000 transfers a second as well it reached 254 MiB, against 202 with a small reply, which leaves nothing for streams or peers. With 192 MiB the reply was still lost. A cancelled read can be made again,
+while a node that passes a hard limit is killed, so that was undone. Waiting for the client would let one reader stop commits for half a minute. Writing such replies to disk would end the issue, and was not built.
 
 **Cost.** Another 32nd of the memory for reads. A contended stream may read its version once for each part.
