@@ -111,7 +111,9 @@ def create(world: World, node: str | None, *options: object) -> Result:
     """It may fail only over damage, or over versions that the node no longer has."""
     shelf, known = world.shelf, world.witness.acknowledged
     result = world.program.insist(*_creating(world, node), *options)
-    if result.code == Exit.PRUNED:
+    # No gap may span two eras.
+    is_of_old_era = shelf.folders[-1:] == [shelf.before_permits]
+    if result.code == (Exit.MISMATCH if is_of_old_era else Exit.PRUNED):
         floors = [world.floor(each) for each in ([node] if node else world.well())]
         require(max(floors) > shelf.unbroken, "backup", f"the floors are {floors}: {result}")
         shelf.clear()

@@ -73,6 +73,7 @@ def restore_network(world: World, random: Random) -> None:
     advance(world, random, 3)
     cluster, newest = world.cluster, world.shelf.newest
     saved = _lose_every_disk(world, newest)
+    world.shelf.before_permits = world.shelf.folders[-1]
 
     # One operator restores it all, and the others begin without waiting for that one.
     careful, *others = random.sample(world.cluster.validators, len(world.cluster.validators))

@@ -21,6 +21,7 @@ class Shelf:
     def __init__(self, directory: Path) -> None:
         self.directory = directory
         self.folders: list[Folder] = []  # Oldest first.
+        self.before_permits: Folder | None = None  # The newest when the present era began.
 
     @property
     def newest(self) -> int:

@@ -127,7 +127,6 @@ HISTORY_KINDS = [kind for kind, step in STEPS.items() if step.take.__module__ in
 LEFT_OUT = {
     "lose_markers": "Versions that are set aside before damage cannot be restored",
     "lose_sealed_file": "A resync or a restore beside a lost sealed file leaves a hole",
-    "replace_validator": "A leaver takes along the last copy of what it has set aside",
     "lose_markers_before_sealing": (
         "A resync or a restore deletes the unsealed versions of stores that cannot open"
     ),

@@ -60,9 +60,11 @@ void HistoryWatch::Look(NodeId id) {
   if (replaced || held->first > seen.held->first) {
     const VersionRange lost{seen.held->first, replaced ? seen.held->last : Previous(held->first)};
     const std::optional<std::uint64_t> window = options.retained_versions;
+    // A small size can pass all that was held at the last look.
+    const bool has_only_pruned = held && replica->status().counters.snapshot_syncs == 0;
     const bool expired =
         (window && Number(lost.last) + *window <= Number(cluster_.oracle().certified())) ||
-        (options.retained_bytes && !replaced);
+        (options.retained_bytes && (!replaced || has_only_pruned));
     if (!expired && seen.discards_due > 0) {
       --seen.discards_due;
     } else if (!expired && !Keeps(now, {lost.first, lost.last})) {

@@ -1,6 +1,7 @@
 #include "sim/inventory.h"
 
 #include <algorithm>
+#include <ranges>
 #include <vector>
 
 #include "disk/files.h"
@@ -65,7 +66,12 @@ void Inventory::Take() {
       return cluster_.oracle().Report("H1: {} cannot be read: {}", name, found.status().ToString());
     }
     Expire(id, ListedIn(*found));
-    const Failures left = Read(id, *copy, *found, owed);
+    Failures left = Read(id, *copy, *found, owed);
+    std::erase_if(left, [&](const auto& failure) {
+      const auto& [version, error] = failure;
+      return version <= AccountOf(id).damaged_through &&
+             error.message().ends_with(".sealed does not exist");
+    });
     tallies_["held versions read back"] += owed.size();
     if (found->held.size() > 1) ++tallies_["inventories beside a gap"];
     if (left.empty()) continue;
@@ -86,7 +92,9 @@ void Inventory::GiveUp(NodeId id, VersionSpan versions) {
 }
 
 void Inventory::Spare(NodeId id, const std::string& path) {
-  AccountOf(id).spared.try_emplace(path, *ReadRawFile(cluster_.files(id), path));
+  Account& account = AccountOf(id);
+  account.spared.try_emplace(path, *ReadRawFile(cluster_.files(id), path));
+  if (path.ends_with(".sealed")) account.damaged_through = cluster_.oracle().certified();
 }
 
 Status Inventory::Verify(NodeId id) {

@@ -50,6 +50,9 @@ class Inventory {
     bool came_whole = true;
     Versions came_unreadable;
     std::map<std::string, std::string> spared;
+    // Until it is mended, a lost file may be listed by another name, which the copies cannot
+    // supply.
+    CommitPoint damaged_through;
   };
 
   Account& AccountOf(NodeId replica);
