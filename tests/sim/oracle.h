@@ -82,6 +82,7 @@ class Oracle {
   }
   Status verdict() const;
 
+  const KeyValues& opening_state() const { return opening_state_; }
   Version certified() const;
   Version acknowledged() const;
   Header HeaderAt(Version version) const;
