@@ -8,4 +8,6 @@
 
 **Fix.** What the leaver has set aside counts too. With no word from those who stay, `members submit` exits as `unavailable`. `members propose` still works then, since a proposal may be written away from the network. Refusing that too broke existing tests.
 
+The first fix had also taken the word of a member that stays, though nobody knows of damage until it is read. One that would be left with the only copy now reads its stores back before the change is submitted, as for a resync. That can take hours.
+
 **Tests.** `tests/e2e/test_unseen_last_copies.py`.

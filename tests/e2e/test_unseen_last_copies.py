@@ -2,7 +2,11 @@
 
 from harness import DENIED, PRUNED, UNAVAILABLE, open_account, wait_for
 from revival import open_one, restore, start
+from test_history import edit
 from test_members import members
+from test_mending import segments
+from test_read_back import spoil_in_place
+from test_sync import open_accounts, pay_bob
 
 
 def test_no_change_is_submitted_while_nobody_who_stays_answers(make_cluster, tmp_path):
@@ -39,3 +43,21 @@ def test_what_a_leaver_has_set_aside_counts(make_cluster, tmp_path):
     proposal = "--remove", "v0", tmp_path / "change.toml"
     refusal = members(cluster, "v1", "propose", *proposal, code=DENIED)
     assert "last copy of version 1" in refusal.stderr
+
+
+def test_the_only_member_left_with_a_copy_reads_it_back(make_cluster, tmp_path):
+    cluster = make_cluster("--allow-faults", "--segment-size", "64KiB", validators=2)
+    config, change = cluster.directory / "v1/node.toml", tmp_path / "change.toml"
+    cluster.stop("v1")
+    edit(config, r"^scrub_per_second.*", 'scrub_per_second = "0"')
+    edit(config, r"^(data_dir.*)", r'\1\nseal_interval = "1h"')
+    cluster.start("v1")
+    open_accounts(cluster)
+    pay_bob(cluster, 80)
+    cluster.converge()
+    members(cluster, "v0", "propose", "--remove", "v0", change)
+    for name in ("v0", "v1"):
+        members(cluster, name, "sign", "--yes", change)
+
+    spoil_in_place(segments(cluster, "v1", "transactions")[0])
+    assert "last copy" in members(cluster, "v0", "submit", change, code=DENIED).stderr

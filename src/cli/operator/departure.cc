@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "cli/operator/outlook.h"
 
 namespace tallyfold {
@@ -57,7 +58,7 @@ Ranges Stranded(const v1::NodeStatus& status, std::span<const Holding> staying) 
 
 }  // namespace
 
-Status CheckHistoryStays(const Target& target, const Proposal& proposal) {
+Status CheckHistoryStays(const Target& target, const Proposal& proposal, Assurance assurance) {
   const auto leaves = [&](const Member& member) {
     return member.key &&
            std::ranges::count(proposal.removed, *member.key, &Proposal::Party::key) > 0 &&
@@ -68,23 +69,39 @@ Status CheckHistoryStays(const Target& target, const Proposal& proposal) {
     return {};
   const std::vector<Sighting> members = SurveyNetwork(target);
   std::vector<Holding> staying;
+  std::vector<const Member*> stayers;
   for (const Sighting& sighting : members) {
     const Holding holding = HoldingOf(sighting.status);
-    if (!leaves(*sighting.member) && holding.versions) staying.push_back(holding);
+    if (leaves(*sighting.member) || !holding.versions) continue;
+    staying.push_back(holding);
+    stayers.push_back(sighting.member);
   }
   if (staying.empty()) {
     return Error(Code::kUnavailable,
                  "no member that stays says what it holds, so one that leaves may hold a last "
                  "copy. Start one, or give --last-copy");
   }
-  for (const Sighting& sighting : members) {
-    if (!leaves(*sighting.member)) continue;
-    const Ranges stranded = Stranded(sighting.status, staying);
-    if (stranded.empty()) continue;
-    return Error(Code::kDenied,
-                 "{0} may hold the last copy of {1}, which no member that stays is sure to keep. "
-                 "Wait until one has copied that, or back {0} up and give --last-copy",
-                 sighting.member->endpoint.name, RangeText(stranded.front()));
+  const auto judge = [&]() -> Status {
+    for (const Sighting& sighting : members) {
+      if (!leaves(*sighting.member)) continue;
+      const Ranges stranded = Stranded(sighting.status, staying);
+      if (stranded.empty()) continue;
+      return Error(Code::kDenied,
+                   "{0} may hold the last copy of {1}, which no member that stays is sure to keep. "
+                   "Wait until one has copied that, or back {0} up and give --last-copy",
+                   sighting.member->endpoint.name, RangeText(stranded.front()));
+    }
+    return {};
+  };
+  TF_TRY(judge());
+  // Nobody knows of damage until it is read.
+  for (std::size_t i = 0; assurance == Assurance::kReadBack && i < staying.size(); ++i) {
+    const Custody said = std::exchange(staying[i].custody, Custody::kDamaged);
+    const Status without = judge();
+    if (!without.ok() && ReadBackOn(target, *stayers[i]) != ReadBackProgress::Stage::kWhole)
+      return without.During(
+          fmt::format("{} did not read its stores back whole", stayers[i]->endpoint.name));
+    staying[i].custody = said;
   }
   return {};
 }

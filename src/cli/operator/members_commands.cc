@@ -93,7 +93,8 @@ Status Propose(const MembersArguments& arguments) {
   }
   TF_TRY(proposal.ToNextChange(network).status());
   // A proposal may be written out of the network's reach, since submitting it checks again.
-  const Status stays = arguments.last_copy ? Status() : CheckHistoryStays(target, proposal);
+  const Status stays =
+      arguments.last_copy ? Status() : CheckHistoryStays(target, proposal, Assurance::kWord);
   if (stays.code() != Code::kUnavailable) TF_TRY(stays);
   TF_TRY(WriteNewFile(arguments.file, proposal.Format()));
   PrintLine(proposal.Describe(network));

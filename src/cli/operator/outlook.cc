@@ -36,12 +36,13 @@ Result<Header> HeaderOf(const Member& member, Version version, const TlsIdentity
   return FromMessage(reply.confirmation().header());
 }
 
-// Waits for as long as the member gets further.
-ReadBackProgress::Stage ReadBackOn(const Member& member, const TlsIdentity& asker) {
+}  // namespace
+
+ReadBackProgress::Stage ReadBackOn(const Target& target, const Member& member) {
   constexpr Duration kPatience = std::chrono::seconds(10);
   constexpr Duration kPause = std::chrono::milliseconds(50);
   const std::unique_ptr<Runtime> runtime = NewRealRuntime();
-  const RemoteCall call = NewReadBackCall(member.endpoint, asker);
+  const RemoteCall call = NewReadBackCall(member.endpoint, SurveyorOf(target));
   ReadBackProgress known;
   for (Time moved_at = runtime->Now(); runtime->Now() < moved_at + kPatience;) {
     if (const Result<ReadBackProgress> progress = AskToReadBack(call, known.ticket, kPatience);
@@ -54,8 +55,6 @@ ReadBackProgress::Stage ReadBackOn(const Member& member, const TlsIdentity& aske
   }
   return known.stage;
 }
-
-}  // namespace
 
 Holding HoldingOf(const v1::NodeStatus& status) {
   Holding holding{.custody = static_cast<Custody>(status.history().custody())};
@@ -113,7 +112,7 @@ Status CheckPeersHold(const Target& target, const Stake& stake) {
       if (header.ok()) peer.header = *header;
     }
     if (!AwaitsReadBack(stake, peers, peer)) continue;
-    peer.read_back = ReadBackOn(*members[i], asker);
+    peer.read_back = ReadBackOn(target, *members[i]);
     if (peer.read_back != ReadBackProgress::Stage::kWhole) continue;
     // Read-backs may have taken hours, in which it may have come to hold less.
     const Sighting now = Survey({}, std::span(&members[i], 1), &asker).front();

@@ -26,4 +26,7 @@ std::optional<std::string> WhyCommitsStop(std::span<const Sighting> members, con
 // CheckHeldElsewhere.
 Status CheckPeersHold(const Target& target, const Stake& stake);
 
+// Has a member read its stores back, and waits for as long as it gets further.
+ReadBackProgress::Stage ReadBackOn(const Target& target, const Member& member);
+
 }  // namespace tallyfold
