@@ -29,5 +29,5 @@ A restore that must execute one can be refused twice: first for its file, and th
 **Test.** `test_a_command_that_cannot_prove_a_version_names_the_memory_for_it`, `test_a_large_file_is_checked_for_damage_in_any_memory` and
 `test_a_backup_that_cannot_hold_a_version_names_the_memory_for_it` in `tests/e2e/test_backup_bounds.py`.
 
-**What remains.** Opening a stopped node's data replays each shard's frames since its checkpoint, and holds each whole. That is a sixteenth of a version unless its values crowd one shard.
-`test_a_backup_of_a_version_that_crowds_one_shard_fits_any_memory` is expected to fail.
+**A later fix.** Opening a stopped node's data replays each shard's frames since its checkpoint, and held each whole, which passed the bound if large values crowded one shard. Both commands now refuse such a frame by its header, and ask for more memory.
+`test_a_backup_of_a_version_that_crowds_one_shard_fits_any_memory` shows it.

@@ -75,6 +75,8 @@ struct StateOptions {
   std::function<Horizon(std::string_view store_name)> horizon_of = [](auto) { return Horizon{}; };
   std::uint64_t memory_bytes = 0;
   bool read_only = false;
+  // Opening is kInvalid if it must replay a version that has more than this in one shard.
+  std::uint64_t most_replayed_bytes = UINT64_MAX;
   Tuning tuning;
   // Visits the keys under a prefix at a sealed version above the base, in order of hash.
   std::function<Status(const BaseScan&, const Prefix&, Version, const SealedVisitor&)> scan_sealed;

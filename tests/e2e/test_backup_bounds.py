@@ -13,7 +13,6 @@ from hashlib import sha256
 import harness
 import pytest
 from harness import INVALID, MISMATCH, open_account, tallyfold, wait_for
-from known_issues import known_issue, promised
 from machine import SANITIZED, mount_until
 
 CORRUPT = 10
@@ -137,9 +136,10 @@ def test_a_large_file_is_checked_for_damage_in_any_memory(dear, tmp_path):
     assert peak_mib_of("backup", "verify", snapshot, "--memory", "64MiB", code=CORRUPT) <= 64
 
 
-@known_issue("Opening a stopped node's data with less memory than it had can pass the bound")
 def test_a_backup_of_a_version_that_crowds_one_shard_fits_any_memory(make_cluster, tmp_path):
     cluster = make_cluster(validators=1)
+    cluster.submit([[open_account("alice", 1)]])
+    cluster.run("backup", "create", "--to", tmp_path / "early")
     names = (str(n) for n in itertools.count() if sha256(b"r/%d" % n).digest()[0] < 16)
     cluster.submit([large_writes(itertools.islice(names, 12))], "--as-blocks")
     cluster.down()
@@ -147,9 +147,18 @@ def test_a_backup_of_a_version_that_crowds_one_shard_fits_any_memory(make_cluste
     for checkpoint in cluster.directory.glob("v0/data/merkle/tree_00_*"):
         checkpoint.unlink()
     create = ("backup", "create", "--data", cluster.directory / "v0/data", "--to", tmp_path / "to")
-    peak_mib = peak_mib_of(*create, "--memory", "64MiB", code=INVALID)
-    with promised():
-        assert peak_mib <= 64
+    assert peak_mib_of(*create, "--memory", "64MiB", code=INVALID) <= 64
+    assert peak_mib_of(*create, "--memory", "512MiB") <= 512
+    over = (
+        "restore",
+        "--from",
+        tmp_path / "early",
+        "--data",
+        cluster.directory / "v0/data",
+        "--yes",
+    )
+    assert peak_mib_of(*over, "--memory", "64MiB", code=INVALID) <= 64
+    assert "needs more memory" in tallyfold(*over, "--memory", "64MiB", code=INVALID).stderr
 
 
 def test_a_restore_stops_at_a_block_that_its_memory_cannot_hold(dear, tmp_path):

@@ -35,6 +35,7 @@
 #include "rpc/messages.h"
 #include "settlement/block_limit.h"
 #include "settlement/block_run.h"
+#include "stores/built_in_state.h"
 #include "sync/backup/backup.h"
 #include "sync/engine_source.h"
 #include "tallyfold/v1/ledger.grpc.pb.h"
@@ -429,7 +430,12 @@ class BackupCommand {
     options.memory_bytes = usable_bytes_ / 4 * 3;
     options.threads = DefaultThreads(arguments_.memory_bytes);
     options.scrub_bytes_per_second = 0;
-    options.open_state = program_.open_state;
+    // What it only reads was written with a node's memory. A frame is held once, unlike a reply.
+    options.open_state = [open = program_.open_state ? program_.open_state : OpenBuiltInState,
+                          room = ReplyRoom(arguments_.memory_bytes)](StateOptions state) {
+      if (state.read_only) state.most_replayed_bytes = 2 * room.most_bytes();
+      return open(state);
+    };
     return options;
   }
 

@@ -46,11 +46,15 @@ Result<std::vector<Unsaved>> FindUnsaved(const BackupContext& context, std::span
     TF_TRY(AddUnsaved(context, folders, first, std::min(last, Previous(replacement.snapshot)),
                       unsaved));
   }
-  const auto own_header = [&](Version version) {
-    const Result<Header> header = replacement.header_at(version);
-    return header.ok() ? *header : replacement.newest;
+  const auto own_header = [&](Version version) -> Result<Header> {
+    Result<Header> header = replacement.header_at(version);
+    // A lack of memory is no damage, and no reason to give anything up.
+    if (header.ok() || header.status().code() == Code::kInvalid) return header;
+    return replacement.newest;
   };
-  for (Unsaved& range : unsaved) range.header = own_header(range.last);
+  for (Unsaved& range : unsaved) {
+    TF_ASSIGN(range.header, own_header(range.last));
+  }
 
   // After a ledger has gone back, equal versions need not be the same history. A header stands for
   // all before it, so it is enough to compare the newest of each stretch that both hold.
@@ -58,7 +62,7 @@ Result<std::vector<Unsaved>> FindUnsaved(const BackupContext& context, std::span
     const Version shared = std::min(range.last, last);
     if (shared < std::max(range.first, first)) continue;
     // Damaged stores still have the newest header, in their marker.
-    const Header own = own_header(shared);
+    TF_ASSIGN(const Header own, own_header(shared));
     const Result<Route> route = FindRoute(folders, own.version);
     if (own.version <= range.last && route.ok()) {
       TF_ASSIGN(const Header backed_up, BackedUpHeader(context, route->end(), own.version));

@@ -156,7 +156,8 @@ Status Shard::Build(std::string& outline, Version version) {
       }
       return {};
     };
-    TF_TRY(ScanFrames(log(), origin, version, ReplayBatchBytes(), learn));
+    TF_TRY(ScanFrames(log(), origin, version, ReplayBatchBytes(), learn,
+                      options_.most_replayed_bytes));
     shape.Finish();
   }
   outline.clear();
@@ -248,7 +249,8 @@ Status Shard::Replay(Version version) {
     }
     return {};
   };
-  return ScanFrames(log(), tree().summary().tip, version, ReplayBatchBytes(), replay);
+  return ScanFrames(log(), tree().summary().tip, version, ReplayBatchBytes(), replay,
+                    options_.most_replayed_bytes);
 }
 
 // Only a rebuild, a start with less memory, or a very wide block has more dirty buckets than fit.

@@ -39,12 +39,20 @@ void AddInHashOrder(const std::vector<Update>& updates, const std::vector<Logged
 }  // namespace
 
 Status ScanFrames(const Log& log, Tip from, Version last, std::size_t batch_bytes,
-                  const std::function<Status(std::span<const Frame>)>& visit) {
+                  const std::function<Status(std::span<const Frame>)>& visit,
+                  std::uint64_t most_frame_bytes) {
   LogScanner scanner(log, from.log_position);
   std::vector<Frame> frames;
   std::size_t held_bytes = 0;
+  std::uint64_t position = from.log_position;
   for (Version at = from.version; at < last;) {
-    TF_ASSIGN(std::optional<Frame> frame, scanner.Next());
+    TF_ASSIGN(std::optional<Frame> frame, scanner.Next(most_frame_bytes));
+    if (!frame && most_frame_bytes != UINT64_MAX && log.tip() &&
+        position < log.tip()->end_position) {
+      return Error(Code::kInvalid,
+                   "a large version needs more memory: allow as much as the node had");
+    }
+    if (frame) position = frame->info.progress.end_position;
     if (frame && frames.empty() && frame->info.version() == at) continue;
     if (!frame || frame->info.version() != Next(at)) {
       return Error(Code::kCorrupt, "its log lacks version {}", Number(Next(at)));

@@ -16,9 +16,11 @@
 namespace tallyfold::paged {
 
 // Visits the frames after `from` and up to `last`, about `batch_bytes` of them at a time. `from`
-// may also be a base's, whose position is the start of its own frame.
+// may also be a base's, whose position is the start of its own frame. A frame that is too large is
+// kInvalid, and is not read.
 Status ScanFrames(const Log& log, Tip from, Version last, std::size_t batch_bytes,
-                  const std::function<Status(std::span<const Frame>)>& visit);
+                  const std::function<Status(std::span<const Frame>)>& visit,
+                  std::uint64_t most_frame_bytes = UINT64_MAX);
 
 // It points into its frames.
 struct ReplayBatch {
