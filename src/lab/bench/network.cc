@@ -133,6 +133,8 @@ void Network::Announce(const std::optional<Certificate>& certificate) {
   ++bulletin_->serial;
   if (certificate)
     bulletin_->certified = std::max(bulletin_->certified, certificate->header.version);
+  // The others commit at once, so a version shows as soon as the replica's own marker is durable.
+  bulletin_->acknowledged = bulletin_->certified;
   wire::Bulletin bulletin = *bulletin_;
   bulletin.certificate = certificate;
   replica_->OnMessage(bulletin.stub, wire::SignBulletin(bulletin, stub_key_));
