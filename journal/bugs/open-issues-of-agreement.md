@@ -11,3 +11,9 @@
 | [Returning validators end several terms](returning-validators-ended-several-terms.md) | Every healing must end a term, and a healer waits only 3 s for others | `SharedTerm.ThoughTheyStartFiveSecondsApart` |
 
 No fix was tried for these. None loses acknowledged data.
+
+Three were looked at again, by reading only:
+
+- Seats of dead processes carry nothing that a live successor's lack, so a fix needs a new field and a new search of the model.
+- A lower bar for a starved stub would also depose one that is only busy, since its standby is idle.
+- A healer that waited longer for others would leave the ledger on a bare quorum for as long, whenever they are down for good.

@@ -1,12 +1,13 @@
 """Where a pin is kept, and what a validator does when that place fails it."""
 
+import fcntl
 import resource
 import shutil
 import signal
 import subprocess
 
 import pytest
-from harness import BINARY, INVALID, tallyfold, wait_for
+from harness import BINARY, INVALID, block_lines, open_account, tallyfold, wait_for
 from revival import open_one, wait_for_reason
 from test_pins import set_pin
 
@@ -76,3 +77,19 @@ def test_a_write_that_hangs_is_reported(cluster):
     wait_for(lambda: "cannot write its pin" in cluster.log("v3"), "v3 to say so")
     cluster.fault("v3", "clear")
     wait_for(lambda: "can write its pin again" in cluster.log("v3"), "v3 to go on")
+
+
+def test_a_write_that_hangs_holds_up_no_stop(make_cluster, cleanup):
+    cluster = make_cluster(validators=1)
+    open_one(cluster, "early")
+    # A lease holds up whoever else opens the file, for 45 s. Its signal is ignored.
+    leased = cluster.directory / "v0/leased"
+    draft = cleanup.enter_context(leased.open("w"))
+    fcntl.fcntl(draft, fcntl.F_SETSIG, signal.SIGURG)
+    fcntl.fcntl(draft, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+    leased.rename(leased.with_name("signing.key.pin.new"))
+    lines = block_lines([[open_account("late", 1)]])
+    cluster.run("submit", "-", "--timeout", "3s", input=lines, code=None)
+    wait_for(lambda: "cannot write its pin" in cluster.log("v0"), "v0 to say so")
+    cluster.stop("v0")
+    assert "leaving a write of the pin that hangs" in cluster.log("v0")

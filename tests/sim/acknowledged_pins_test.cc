@@ -68,6 +68,22 @@ TEST(Pins, AWriteThatHangsIsLeftBehind) {
   });
 }
 
+TEST(Pins, AWriteBesideThemThatHangsHoldsItsCallerUpOnlyOnce) {
+  Scenario::Run([](Scenario& s) {
+    const Time began = s.runtime().Now();
+    replica::PinWriter writer(s.disk(kA), s.runtime());
+    const auto hang = [&](Disk& /*disk*/) {
+      s.Sleep(60s);
+      return Status();
+    };
+    for (int write = 0; write < 3; ++write)
+      EXPECT_TRUE(HasCode(writer.Await(hang), Code::kUnavailable));
+    EXPECT_LT(s.runtime().Now() - began, 6s);
+    s.Sleep(60s);
+    EXPECT_OK(writer.Await([](Disk& /*disk*/) { return Status(); }));
+  });
+}
+
 TEST(Pins, OneThatFailsHoldsUpNoQuorumOfOthers) {
   Scenario::Run([](Scenario& s) {
     s.BringAll();

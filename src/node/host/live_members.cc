@@ -250,8 +250,9 @@ void LiveMembers::SaveCardsIfNew() {
   if (std::ranges::equal(cards, saved_, {}, &Card::signature) &&
       Number(chain.epoch()) == saved_handovers_)
     return;
-  const Status status =
-      ReplaceFile(SavedCardsOf(setup_.config), FormatNews({chain.EncodedAfter(), cards}));
+  const Status status = writer_.Await(
+      [path = SavedCardsOf(setup_.config), text = FormatNews({chain.EncodedAfter(), cards})](
+          Disk& /*disk*/) { return ReplaceFile(path, text); });
   NoteProblem(save_problem_, status.During("it cannot save the members' cards"));
   if (!status.ok()) return;
   saved_handovers_ = Number(chain.epoch());

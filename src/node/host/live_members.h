@@ -14,6 +14,7 @@
 
 #include "node/config/member_setup.h"
 #include "node/host/member_table.h"
+#include "replica/voting/pin_writer.h"
 #include "tallyfold/v1/status.pb.h"
 
 namespace tallyfold {
@@ -42,6 +43,9 @@ class LiveMembers {
 
   // Of its own card, when this member last ran.
   std::uint64_t own_serial_saved() const { return own_serial_saved_; }
+
+  // Destroying it would wait for that.
+  bool IsSaving() { return !writer_.idle(); }
 
   // Reads the files again. If it fails, nothing has changed.
   Status Reload();
@@ -74,6 +78,8 @@ class LiveMembers {
   CardBook& book_;
   std::uint64_t own_serial_saved_ = 0;
   Protocol protocol_;
+  const std::unique_ptr<Disk> disk_ = NewRealDisk();
+  replica::PinWriter writer_{*disk_, runtime_};
 
   std::mutex changing_;           // Held through each change, and guards the next group.
   ServerOptions files_;           // As they were last taken.

@@ -19,6 +19,15 @@ void PinWriter::Post(std::function<Status(Disk&)> write, std::function<void(cons
   });
 }
 
+Status PinWriter::Await(std::function<Status(Disk&)> write) {
+  const auto outcome = std::make_shared<Status>(Code::kUnavailable, "the volume does not answer");
+  if (!idle()) return *outcome;
+  Post(std::move(write), [outcome](const Status& status) { *outcome = status; });
+  std::unique_lock lock(mutex_);
+  ended_->WaitUntil(lock, runtime_.Now() + kLongestPinWrite, [this] { return unfinished_ == 0; });
+  return *outcome;
+}
+
 void PinWriter::Finish() {
   std::unique_lock lock(mutex_);
   ended_->WaitUntil(lock, runtime_.Now() + kLongestPinWrite, [this] { return unfinished_ == 0; });

@@ -1,7 +1,7 @@
 #pragma once
 
-// The thread that writes a validator's pin. The pin's volume may hang, so a write owns all that it
-// uses, and the replica can stop without it.
+// The thread that writes a validator's pin, or a file beside it. The pin's volume may hang, so a
+// write owns all that it uses, and the replica can stop without it.
 
 #include <cstddef>
 #include <functional>
@@ -24,6 +24,8 @@ class PinWriter {
 
   // Both run on its thread, and `done` must not wait.
   void Post(std::function<Status(Disk&)> write, std::function<void(const Status&)> done);
+  // Waits a few seconds for this write, and begins none while an earlier one hangs.
+  Status Await(std::function<Status(Disk&)> write);
   // Waits a few seconds for the writes. No `done` runs afterwards.
   void Finish();
   bool idle();
