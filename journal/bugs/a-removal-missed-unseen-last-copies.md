@@ -10,4 +10,6 @@
 
 The first fix had also taken the word of a member that stays, though nobody knows of damage until it is read. One that would be left with the only copy now reads its stores back before the change is submitted, as for a resync. That can take hours.
 
+An independent model tester of this fix showed that a follower which was stuck at version 1 vouched for all later versions. A member now does so only if it serves, is close behind the others, and can still fetch its next version.
+
 **Tests.** `tests/e2e/test_unseen_last_copies.py`.

@@ -1,5 +1,6 @@
 """A validator's removal is refused for last copies that its peers do not hear of."""
 
+import pytest
 from harness import DENIED, PRUNED, UNAVAILABLE, open_account, wait_for
 from revival import open_one, restore, start
 from test_history import edit
@@ -7,6 +8,20 @@ from test_members import members
 from test_mending import segments
 from test_read_back import spoil_in_place
 from test_sync import open_accounts, pay_bob
+
+
+def stop_and_drop_window(cluster, name):
+    cluster.stop(name)
+    edit(cluster.directory / name / "node.toml", r"^retain_versions", "# retain_versions")
+
+
+def pass_the_windows(cluster):
+    def has_pruned(name):
+        read = "get", "account", "early", "--version", 20, "--node", name
+        return cluster.run(*read, code=None).returncode == PRUNED
+
+    cluster.submit([[open_account(f"a{n}", 1)] for n in range(100)], "--as-blocks", "--node", "v1")
+    wait_for(lambda: all(map(has_pruned, ("v1", "v2", "v3"))), "the others to prune")
 
 
 def test_no_change_is_submitted_while_nobody_who_stays_answers(make_cluster, tmp_path):
@@ -19,24 +34,13 @@ def test_no_change_is_submitted_while_nobody_who_stays_answers(make_cluster, tmp
 
 def test_what_a_leaver_has_set_aside_counts(make_cluster, tmp_path):
     cluster, backups = make_cluster("--retain", 5), tmp_path / "backups"
-
-    def stop_and_drop_window(name):
-        cluster.stop(name)
-        config = cluster.directory / name / "node.toml"
-        config.write_text(config.read_text().replace("\nretain_versions", "\n# retain_versions"))
-
-    def has_pruned(name):
-        read = "get", "account", "early", "--version", 5, "--node", name
-        return cluster.run(*read, code=None).returncode == PRUNED
-
     open_one(cluster, "early")
     cluster.converge()
-    stop_and_drop_window("v0")
-    cluster.submit([[open_account(f"a{n}", 1)] for n in range(100)], "--as-blocks")
-    wait_for(lambda: all(map(has_pruned, ("v1", "v2", "v3"))), "the others to prune")
+    stop_and_drop_window(cluster, "v0")
+    pass_the_windows(cluster)
     cluster.run("backup", "create", "--to", backups)
     restore(cluster, backups, "v0", "--last-copy")
-    stop_and_drop_window("v1")
+    stop_and_drop_window(cluster, "v1")
     start(cluster, "v0", "v1")
     cluster.converge()
 
@@ -61,3 +65,16 @@ def test_the_only_member_left_with_a_copy_reads_it_back(make_cluster, tmp_path):
 
     spoil_in_place(segments(cluster, "v1", "transactions")[0])
     assert "last copy" in members(cluster, "v0", "submit", change, code=DENIED).stderr
+
+
+@pytest.mark.parametrize("fault", ["fail error=full times=forever", "partition peers=all"])
+def test_a_keeper_that_is_stuck_vouches_for_no_later_version(make_cluster, tmp_path, fault):
+    cluster = make_cluster("--retain", 5, "--allow-faults", followers=1)
+    for name in ("v0", "f0"):
+        stop_and_drop_window(cluster, name)
+        cluster.start(name)
+    open_one(cluster, "early")
+    cluster.converge()
+    cluster.fault("f0", fault)
+    pass_the_windows(cluster)
+    members(cluster, "v1", "propose", "--remove", "v0", tmp_path / "change.toml", code=DENIED)

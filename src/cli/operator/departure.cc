@@ -4,11 +4,14 @@
 
 #include "base/check.h"
 #include "cli/operator/outlook.h"
+#include "protocol/status.h"
 
 namespace tallyfold {
 namespace {
 
 using Ranges = std::vector<VersionRange>;
+
+constexpr std::uint64_t kMostSkewVersions = 1000;  // A few seconds of a busy ledger.
 
 Ranges RangesOf(const Holding& holding) {
   Ranges ranges = holding.older;
@@ -39,6 +42,14 @@ Ranges AtStake(const Holding& leaver, std::span<const Holding> staying) {
   return lacked;
 }
 
+// Members answer at different moments. One that is cut off still says that it serves.
+bool KeepsUp(const Holding& member, std::span<const Holding> staying) {
+  const Holding& foremost =
+      *std::ranges::max_element(staying, {}, [](const Holding& one) { return one.versions->last; });
+  return member.serving && Next(member.versions->last) >= foremost.versions->first &&
+         Number(member.versions->last) + kMostSkewVersions >= Number(foremost.versions->last);
+}
+
 Ranges Stranded(const v1::NodeStatus& status, std::span<const Holding> staying) {
   const Holding leaver = HoldingOf(status);
   Ranges ranges = AtStake(leaver, staying);
@@ -51,7 +62,8 @@ Ranges Stranded(const v1::NodeStatus& status, std::span<const Holding> staying) 
         member.custody == Custody::kPrunes && leaver.custody == Custody::kPrunes;
     if (member.custody != Custody::kKeeps && !is_as_good) continue;
     for (const VersionRange& held : member.older) Subtract(ranges, held);
-    Subtract(ranges, {member.versions->first, Version{UINT64_MAX}});
+    Subtract(ranges, {member.versions->first,
+                      KeepsUp(member, staying) ? Version{UINT64_MAX} : member.versions->last});
   }
   return ranges;
 }
@@ -71,7 +83,8 @@ Status CheckHistoryStays(const Target& target, const Proposal& proposal, Assuran
   std::vector<Holding> staying;
   std::vector<const Member*> stayers;
   for (const Sighting& sighting : members) {
-    const Holding holding = HoldingOf(sighting.status);
+    Holding holding = HoldingOf(sighting.status);
+    holding.serving = sighting.status.state() == StateName(ReplicaState::kServing);
     if (leaves(*sighting.member) || !holding.versions) continue;
     staying.push_back(holding);
     stayers.push_back(sighting.member);
