@@ -33,6 +33,7 @@ struct MarksRequest;
 }  // namespace sealed
 
 class ColdVolume;
+class Annexes;
 class Intake;
 class State;
 struct StateOptions;
@@ -51,6 +52,12 @@ struct MemoryNeed {
   bool to_commit = false;          // Otherwise it is to read.
   std::function<bool()> given_up;  // If set, it ends the wait with kCancelled once it is true.
   bool to_send = false;  // A copy will wait on a link, so it may be refused as kOverloaded.
+};
+
+// A committed version, with the caller's evidence that it may be committed.
+struct Committed {
+  Header header;
+  std::string certificate;
 };
 
 struct EngineOptions {
@@ -100,6 +107,9 @@ struct EngineOptions {
   // Only for OpenReadOnly, which then shows nothing but the history that is set aside up to this
   // version, with the certificate that it had there.
   CommitPoint set_aside_through;
+  // If it had none, this may make one from the version's path in a later one that had.
+  std::function<Result<std::string>(const Committed& later, const Header&, std::span<const Hash>)>
+      confirm_earlier;
 
   bool prunes() const { return retained_versions || retained_bytes; }
 };
@@ -109,12 +119,6 @@ struct EngineOptions {
 EngineOptions ArchiveOptions(const EngineOptions& options);
 
 inline constexpr std::size_t kMaxCertificateBytes = std::size_t{256} << 10;
-
-// A committed version, with the caller's evidence that it may be committed.
-struct Committed {
-  Header header;
-  std::string certificate;
-};
 
 // Version 0's header, with its inclusion proof in the accumulator of a later one.
 struct OpeningProof {
@@ -299,6 +303,8 @@ class Engine {
   // Every version that can be read, oldest first. The last span starts at the floor. A version in a
   // gap between two is kPruned, and no answer about the versions above a gap reaches below it.
   virtual std::vector<VersionSpan> held() const = 0;
+  // The same, with the versions that it serves from an archive or from what is set aside.
+  std::vector<VersionSpan> served() const;
   // Where the span that holds this version starts, or else the next one.
   CommitPoint FloorAt(Version version) const;
   // The `validators` of version 0.
@@ -384,8 +390,8 @@ class Engine {
   Status Discard() { return Discard(Keeping::kOlderHistory); }
   // Does that now. Any thread may call it.
   virtual Status JoinSetAside() = 0;
-  // Otherwise this proves it, by the inclusion proof of its last header in one that the engine
-  // holds. It is kMismatch for history that is no ancestor. Any thread may call it.
+  // Otherwise this proves it, by the inclusion proof of its last header, or an earlier one, in one
+  // that the engine holds. It is kMismatch for history that is no ancestor. Any thread may call it.
   virtual Status BridgeSetAside(const Header& last, const Header& anchor,
                                 std::span<const Hash> path) = 0;
 
@@ -405,6 +411,8 @@ class Engine {
   // Durably gives up an archive that an earlier release attached, and then deletes it in the
   // background. Any thread may call it.
   virtual Status DropArchive() = 0;
+  // For the node and the importer of archives, which have it serve versions that are not in held().
+  virtual Annexes& annexes() const = 0;
 
   // Restoring. WriteChunk may run on several threads, for prefixes that do not overlap.
 

@@ -8,8 +8,8 @@
 
 **Fix.** Each later run of whole versions is sealed as a range of its own, and set aside.
 
-**Still open.** Stores that cannot open at all, as with no marker or without a shard, seal nothing, since sealing needs every shard's roots. Their unsealed records go, and so does the state of a shard whose base is lost.
+Stores that cannot open at all were [mended later](a-discard-deleted-the-logs-of-stores-that-could-not-open.md).
 
-**Test.** `Discard.WholeVersionsThatFollowDamageInTheLogsAreKept`. `Discard.WholeLogsOutlastTheMarker` is expected to fail.
+**Test.** `Discard.WholeVersionsThatFollowDamageInTheLogsAreKept`.
 
 **Cost.** A snapshot of the state for each run.

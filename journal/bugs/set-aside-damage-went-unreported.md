@@ -8,4 +8,4 @@
 
 **Fix.** Both report them, and lost tables are made again. Such damage does not hold back a snapshot or change the node's custody. Records are fetched only once the range is served again, since until then peers may hold another history.
 
-**Test.** `Ranges.DamageToWhatIsSetAsideIsReportedAndItsTablesAreMadeAgain`.
+**Test.** `Ranges.DamageToWhatIsSetAsideIsReportedAndItsTablesAreMadeAgain`, and `SetAside.DamagedRecordsGiveWayToThoseOfAPeer`.

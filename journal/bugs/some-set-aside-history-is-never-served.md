@@ -4,8 +4,11 @@
 
 **How it shows.** The only keeper falls behind every peer's window. Its old versions are then `pruned` on every node, and can only be backed up.
 
-**Cause.** The peers have pruned the accumulator's nodes that would prove those versions ancestors. A range whose first records are damaged is not served either, since only a whole range is adopted.
+**Cause.** The peers have pruned the accumulator's nodes that would prove those versions ancestors.
 
-**Still open.** Peers would have to keep that proof for each member that is away. That has not been tried.
+**Fix.** If the node set them aside by itself, and their certificate has the era and the validators of its newest, they are served as an [annex](../decisions/annexes.md), and proved against that certificate.
 
-**Test.** `SetAside.ItIsServedAgainThoughEveryPeerHasPrunedItsLastVersion` is expected to fail.
+**Test.** `SetAside.ItIsServedAgainThoughEveryPeerHasPrunedItsLastVersion`, `SetAside.NotIfItMayBeOfAnotherHistory`, and `test_a_keeper_that_fell_behind_every_window_serves_what_it_held`.
+
+**Still open.** An operator's resync or restore may follow a fork within one era, and 0.4.0 did not note why it set history aside. Those ranges, and any from before a permit or a change of validators, can still only be backed up.
+`SetAside.NorDoesAnOperatorsResyncKeepItFromBeingServed` is expected to fail.

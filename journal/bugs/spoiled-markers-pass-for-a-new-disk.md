@@ -6,6 +6,6 @@
 
 **Cause.** No valid marker is taken for an empty directory. This came with the fix by which a new disk ends the halt.
 
-**Fix.** None has been tried. It is a known issue.
+**Fix.** A disk is new only if no store in the data directory has a file either.
 
-**Test.** `test_spoiled_markers.py`, which is expected to fail.
+**Test.** `test_spoiled_markers.py`.

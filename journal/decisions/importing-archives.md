@@ -16,7 +16,7 @@ that an earlier release wrote may be the network's last copy of its versions.
 | Link its sealed files into the catalog | Only archives of 400 versions or more, written by unreleased builds, have any. It would also be a second way to publish files, with its own crash cases |
 | Open it read-only as the filler's only source | Chosen. It is proved like a peer, resumes like any filling, and the importer keeps no state |
 
-The price is that its versions are `unavailable` until they are imported. The marker's old
+The price was that its versions were `unavailable` until they were imported, which [annexes](annexes.md) have ended. The marker's old
 "attached" byte now means just that, so no client or backup takes them for pruned.
 
 ## What decides a deletion
@@ -43,5 +43,5 @@ peaked at 108 MiB. After a resync, when no memory is reserved for the reader, it
 
 An unfinished archive shares no version with the node, and only the versions between can prove it an
 ancestor. It is kept and reported until a peer gives those. Meanwhile its versions are refused
-as `pruned`, as release 0.3.2 refused them and as any gap's are. Records that nobody can mend leave a gap,
+as `unavailable`. Records that nobody can mend leave a gap,
 and the archive stays until a peer has filled that.

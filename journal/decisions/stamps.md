@@ -27,7 +27,7 @@ marker does, costs two. So the copy in doubt is written and synced, and the othe
 So recovery cuts the store to the marker and deletes a stamp that it cannot raise, since a folder with none admits only a marker that it ends at. The first round then waits for a stamp, because a tail with none would lock the owner out.
 
 **The migration keeps one inode.** A crashed 0.3.2 node has a tail, and must upgrade by itself, so its `claim` is read as a stamp. But after a downgrade 0.3.1 committed without raising that claim.
-The inner stores cannot tell the two apart: one round may cover 64 versions, and reach one store alone. So the claim counts only for the directory with the inode in `owner`. That leaves a downgrade followed by a copy into the very same directory, which is among the README's limits.
+The inner stores cannot tell the two apart: one round may cover 64 versions, and reach one store alone. So the claim counts only for the directory with the inode in `owner`. That left a downgrade followed by a copy into the very same directory, so [now no claim admits a tail](../bugs/a-downgrade-leaves-a-stale-claim.md).
 
 **`owner` stays, as a fence.** Format 4 stops an earlier release only in the directory that has it. On an older copy 0.3.2 would have found no `owner`, and taken the store. It now finds one of a newer format.
 

@@ -18,6 +18,11 @@ Status Pruned(Version version, Version floor) {
 
 }  // namespace
 
+Status NotImported(Version version) {
+  return Error(Code::kUnavailable, "version {} is in an archive that has not been imported yet",
+               Number(version));
+}
+
 std::vector<Part> PartsOf(const OverallMarker& marker) {
   std::vector<Part> parts = {{sealed::kLiveRange, marker.floor, marker.version()}};
   for (const OlderRange& range : marker.older | std::views::reverse) {
@@ -94,10 +99,7 @@ Result<Gate::Pass> Gate::EnterAt(Version version, std::optional<std::uint64_t> h
                  Number(version), Number(pass->marker->version()));
   }
   if (pass->Holds(version)) return pass;
-  if (pass->LacksArchive()) {
-    return Error(Code::kUnavailable, "version {} is in an archive that has not been imported yet",
-                 Number(version));
-  }
+  if (pass->LacksArchive()) return NotImported(version);
   if (version < pass->marker->oldest()) return Pruned(version, pass->marker->oldest());
   return Error(Code::kPruned,
                "version {} is in a gap in this node's history, which goes on at version {}",

@@ -28,6 +28,9 @@ struct Part {
 // Of a live marker, the newest first.
 std::vector<Part> PartsOf(const OverallMarker& marker);
 
+// The refusal of a version that an archive may have.
+Status NotImported(Version version);
+
 // What readers may see at one moment.
 struct View {
   std::shared_ptr<const OverallMarker> marker;

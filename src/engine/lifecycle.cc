@@ -58,6 +58,7 @@ Status Lifecycle::Open() {
   TF_ASSIGN(directory_lock_, site_->disk.Hold(options.directory));
   TF_TRY(CheckNoUnfinishedRestore(options, site_->disk));
   const std::lock_guard restart_lock(restart_mutex_);
+  std::ignore = annexes_.LookForArchives();  // An archive never stops its engine.
   const Status status = Restart({});
   return phase() == Phase::kDamaged && options.await_repair ? Status() : status;
 }
@@ -73,6 +74,7 @@ Status Lifecycle::OpenReadOnly(const OverallMarker& marker, bool marker_copy_los
   report_.marker_copy_lost = marker_copy_lost;
   TF_ASSIGN(OverallMarker shown, aside ? MarkerOfSetAside(*session_->stores, *aside) : marker);
   gate_->Publish(std::move(shown));
+  if (!aside) std::ignore = annexes_.LookForArchives();
   gate_->Open(*session_->stores);
   return {};
 }
@@ -116,7 +118,11 @@ Status Lifecycle::Discard(Keeping keeping) {
   TF_TRY(CheckWritable());
   const std::lock_guard restart_lock(restart_mutex_);
   TF_TRY(SealToKeep(keeping));
-  return Restart({.discard = true, .keeping = keeping});
+  annexes_.Close();
+  Status discarded =
+      Restart({.discard = true, .keeping = keeping, .was_sealed = session_ != nullptr});
+  std::ignore = annexes_.LookForArchives();
+  return discarded;
 }
 
 Status Lifecycle::DiscardUnopened(Keeping keeping) {
@@ -126,9 +132,10 @@ Status Lifecycle::DiscardUnopened(Keeping keeping) {
   if (files.found() && files.found()->identity == site_->identity()) {
     gate_->Publish(*files.found());
     TF_TRY(SealToKeep(keeping));
-    EndSession();
   }
-  const RecoveryRequest request{.discard = true, .keeping = keeping};
+  const RecoveryRequest request{
+      .discard = true, .keeping = keeping, .was_sealed = session_ != nullptr};
+  EndSession();
   return RecoverAndClose(*site_, request);
 }
 
@@ -226,6 +233,7 @@ Status Lifecycle::DropOlder(Version below) {
     std::erase_if(marker.older, is_below);
     marker.set_aside.clear();
   }));
+  annexes_.Close();
   // An operator's drop, unlike retention, waits for no lease.
   gate_->EndLeasesBelow(gate_->marker()->oldest());
   if (session->upkeep != nullptr) session->upkeep->Wake();
@@ -341,6 +349,7 @@ Status Lifecycle::DropArchive() {
     if (marker.archive == ArchiveState::kAttached)
       marker.archive = is_there ? ArchiveState::kDropped : ArchiveState::kNone;
   }));
+  std::ignore = annexes_.LookForArchives();
   const std::lock_guard lock(mutex_);
   if (session->upkeep != nullptr) session->upkeep->Wake();
   return {};
@@ -359,6 +368,7 @@ Status Lifecycle::TakeReserve() {
 }
 
 Status Lifecycle::KeepReserves(StoreSet& stores, bool is_pruning) {
+  annexes_.CloseExpired();
   const bool was_lent = shard_reserves_.lent();
   TF_TRY(shard_reserves_.Keep(stores, is_pruning && site_->options.prunes()));
   if (was_lent) TF_TRY(TakeReserve());
@@ -471,7 +481,7 @@ EngineStatistics Lifecycle::statistics() const {
   for (const OlderRange& range : marker->set_aside)
     statistics.set_aside.push_back({range.first, range.last});
   if (seen.committed) statistics.own_floor = gate_->marker()->floor;
-  statistics.archive_unopened = seen.archive_unopened;
+  statistics.archive_unopened = seen.archive_unopened || annexes_.HasUnheldArchive();
 
   const std::lock_guard lock(mutex_);
   statistics.recoveries = recoveries_;

@@ -8,6 +8,7 @@
 #include "engine/directory/reserve.h"
 #include "engine/directory/shard_reserves.h"
 #include "engine/directory/visit.h"
+#include "engine/history/annexes.h"
 #include "engine/loader.h"
 #include "engine/recovery.h"
 #include "engine/sealing/sealer.h"
@@ -64,6 +65,7 @@ class Lifecycle {
   // Any thread may call these.
   const Site& site() const { return *site_; }
   const std::shared_ptr<Gate>& gate() const { return gate_; }
+  Annexes& annexes() const { return annexes_; }
   Phase phase() const;
   Status CheckWritable() const;
   RecoveryReport recovery_report() const;
@@ -93,6 +95,7 @@ class Lifecycle {
   const std::unique_ptr<Site> site_;
   const Access access_;
   const std::shared_ptr<Gate> gate_;
+  mutable Annexes annexes_{*site_, *gate_};
   std::unique_ptr<DirectoryLock> directory_lock_;
   Reserve reserve_;
   ShardReserves shard_reserves_;

@@ -1,4 +1,5 @@
 #include "disk/files.h"
+#include "engine/history/archive.h"
 #include "engine/history/at_stake.h"
 #include "support/test_ledger.h"
 
@@ -39,6 +40,7 @@ class Restore : public testing::Test {
   void BuildArchive(Version last) {
     const auto archive = *Engine::Open(ArchiveOptions(options), *ledger.disk, *ledger.runtime);
     ledger.CatchUp(*archive, last);
+    ASSERT_OK(NoteAsArchive(*ledger.disk, ArchiveOptions(options).directory));
   }
 
   void Attach() {
@@ -153,7 +155,7 @@ TEST_F(Restore, AWrongRootLeavesTheEngineEmpty) {
 }
 
 TEST_F(Restore, ADirectoryWithNoVersionKeepsAnArchiveThatNobodyDiscarded) {
-  ledger.CatchUp(**Engine::Open(ArchiveOptions(options), *ledger.disk, *ledger.runtime), kTarget);
+  BuildArchive(kTarget);
   Reopen();
   EXPECT_EQ(UnattachedUpTo(), kTarget);
   ledger.RestoreInto(*node, kTarget);
@@ -161,7 +163,7 @@ TEST_F(Restore, ADirectoryWithNoVersionKeepsAnArchiveThatNobodyDiscarded) {
 }
 
 TEST_F(Restore, ItKeepsThatArchiveThroughAKillWhileItBuildsVersionZero) {
-  ledger.CatchUp(**Engine::Open(ArchiveOptions(options), *ledger.disk, *ledger.runtime), kTarget);
+  BuildArchive(kTarget);
   Reopen();
   ASSERT_EQ(UnattachedUpTo(), kTarget);
   ledger.disk->Inject({.kind = Fault::Kind::kKill,
@@ -179,7 +181,7 @@ TEST_F(Restore, ItKeepsThatArchiveThroughAKillWhileItBuildsVersionZero) {
 }
 
 TEST_F(Restore, ItKeepsThatArchiveWhenItClearsADamagedSnapshot) {
-  ledger.CatchUp(**Engine::Open(ArchiveOptions(options), *ledger.disk, *ledger.runtime), kTarget);
+  BuildArchive(kTarget);
   ASSERT_OK(node->BeginRestore(Target(Version{20})));
   for (std::size_t shard = 0; shard < kShardCount; ++shard) {
     ASSERT_OK(WriteChunk(Prefix::Nth(shard, kShardBits)));
@@ -222,7 +224,7 @@ TEST_F(Restore, ADropThatFailsOnTheArchivesVolumeStopsNoCommit) {
 }
 
 TEST_F(Restore, AWindowDeletesAnUnattachedArchiveOnlyOnceItHasPassedIt) {
-  ledger.CatchUp(**Engine::Open(ArchiveOptions(options), *ledger.disk, *ledger.runtime), kTarget);
+  BuildArchive(kTarget);
   ASSERT_OK(ExpireUnattachedArchives(options, *ledger.disk, Version{1000}));
   options.retained_versions = 5;
   for (const Version newest : {Version{3}, kTarget, Version{16}}) {
@@ -234,7 +236,7 @@ TEST_F(Restore, AWindowDeletesAnUnattachedArchiveOnlyOnceItHasPassedIt) {
 }
 
 TEST_F(Restore, AWindowSparesTheArchiveOfAnotherValidatorSet) {
-  ledger.CatchUp(**Engine::Open(ArchiveOptions(options), *ledger.disk, *ledger.runtime), kTarget);
+  BuildArchive(kTarget);
   options.retained_versions = 5;
   options.validators.bytes[0] ^= 1;
   ASSERT_OK(ExpireUnattachedArchives(options, *ledger.disk, Version{1000}));

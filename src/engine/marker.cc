@@ -210,6 +210,7 @@ Result<MarkerCopy> DecodeMarkerCopy(std::string_view bytes) {
   }
   MarkerCopy copy{.format = format, .sequence = contents.ReadFixed64()};
   TF_ASSIGN(const std::uint64_t features, ReadFeatures(format, contents));
+  copy.features = features;
   TF_ASSIGN(copy.marker, DecodeBody(contents.ReadBytes()));
   if ((features & kCatalogFeature) != 0) copy.marker.catalog = contents.ReadHash();
   if ((features & kHorizonFeature) != 0) {
@@ -263,6 +264,7 @@ Result<MarkerFiles> MarkerFiles::Read(Disk& disk, const std::string& directory) 
       files.found_ = std::move(copy->marker);
       files.sequence_ = copy->sequence;
       files.format_ = copy->format;
+      files.features_ = copy->features;
       files.first_copy_ = index;
     }
   }

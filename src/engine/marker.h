@@ -152,6 +152,7 @@ struct OverallMarker {
 struct MarkerCopy {
   std::uint32_t format = kDataFormat;
   std::uint64_t sequence = 0;
+  std::uint64_t features = 0;
   OverallMarker marker;
 };
 
@@ -173,6 +174,7 @@ class MarkerFiles {
   // The higher valid copy at the time of Read.
   const std::optional<OverallMarker>& found() const { return found_; }
   std::uint32_t format() const { return format_; }  // Of the copy that was found.
+  std::uint64_t features() const { return features_; }
   std::uint64_t sequence() const { return sequence_; }
   bool copy_lost() const { return copy_lost_; }
   // Whether Read found this marker in both copies, and in this release's format. It is then
@@ -196,6 +198,7 @@ class MarkerFiles {
   std::string directory_;
   std::optional<OverallMarker> found_;
   std::uint32_t format_ = 0;
+  std::uint64_t features_ = 0;
   bool copy_lost_ = false;
   bool has_earlier_format_ = false;
   std::size_t first_copy_ = 0;

@@ -8,10 +8,12 @@
 #include "disk/files.h"
 #include "engine/directory/folders.h"
 #include "engine/directory/reserve.h"
+#include "engine/history/at_stake.h"
 #include "engine/history/certificates.h"
 #include "engine/history/lost_marker.h"
 #include "engine/history/opening_proof.h"
 #include "engine/history/range_starts.h"
+#include "engine/history/salvage.h"
 #include "engine/history/set_aside.h"
 #include "engine/repair/repair.h"
 #include "engine/sealing/catalog_files.h"
@@ -56,7 +58,7 @@ class Recovery {
       if (code != Code::kCorrupt) TF_TRY(chosen.status());
       marker() = judged.value_or(EmptyMarker(site_));
       if (!judged) TF_TRY(FindUnmarkedHistory(site_, marker()));
-      TF_TRY(DiscardEverything());
+      TF_TRY(DiscardEverything(!request_.was_sealed && (!judged || judged->commit_point())));
     } else {
       TF_ASSIGN(marker(), chosen);
     }
@@ -321,18 +323,35 @@ class Recovery {
   }
 
   Status StartOver() {
-    TF_TRY(DiscardEverything());
+    TF_TRY(DiscardEverything(/*has_unsealed=*/false));
     return RecoverUncommitted();
   }
 
-  // The bases are about to go, and no sealer may have been able to run. The marker is given a new
-  // catalog that lists the snapshots which take their place.
-  Result<std::vector<sealed::Address>> KeepStarts(sealed::Catalog& catalog) {
-    std::vector<sealed::Address> addresses;
-    if (request_.keeping == Keeping::kOlderHistory) return addresses;
+  // Drafts that a try leaves would take the room of the next.
+  Result<std::vector<sealed::ListedFile>> SalvageIfItFits(const OverallMarker* unsealed,
+                                                          sealed::Catalog& catalog) {
+    const std::vector<OlderRange> ranges = marker().set_aside;
+    Result<std::vector<sealed::ListedFile>> drafts = Salvage(unsealed, catalog);
+    if (drafts.ok()) return drafts;
+    marker().set_aside = ranges;
+    TF_TRY(RemoveUnlistedDrafts(site_, catalog));
+    if (drafts.status().code() != Code::kDiskFull || request_.keeping != Keeping::kWhatCanBeSealed)
+      return drafts.status().During("setting history aside");
+    if (unsealed != nullptr) return SalvageIfItFits(nullptr, catalog);
+    return std::vector<sealed::ListedFile>();
+  }
+
+  // The logs and the bases are about to go, and no sealer may have been able to run. The marker is
+  // given a new catalog that lists the drafts which take their place.
+  Result<std::vector<sealed::ListedFile>> Salvage(const OverallMarker* unsealed,
+                                                  sealed::Catalog& catalog) {
     sealed::CatalogChange change;
+    if (unsealed != nullptr) {
+      TF_ASSIGN(change.added, SalvageLogs(site_, *unsealed, catalog, marker()));
+    }
+    TF_ASSIGN(sealed::Catalog next, catalog.With(change));
     for (OlderRange& range : marker().set_aside) {
-      const auto starts = SalvageStarts(site_, catalog, range);
+      const auto starts = SalvageStarts(site_, next, range);
       const bool has_other_source =
           std::ranges::count(marker().set_aside, range.first, &OlderRange::last) > 0;
       if (starts.status().code() == Code::kDiskFull &&
@@ -341,28 +360,22 @@ class Recovery {
       TF_TRY(starts.status());
       for (const sealed::ListedFile& start : *starts) {
         change.added.push_back(start);
-        addresses.push_back(
-            {site_.DirectoryOf(StoreNames()[kStoreCount - kShardCount + start.description.shard]),
-             start.identity});
         // A lost marker took the floor with it, but the tables end where pruning had got to.
-        if (sealed::FirstGap(catalog.Part(range.id), range.first).first == Next(range.first))
+        if (sealed::FirstGap(next.Part(range.id), range.first).first == Next(range.first))
           range.first = start.description.last;
       }
     }
-    if (addresses.empty()) return addresses;
-    TF_ASSIGN(sealed::Catalog next, catalog.With(change));
-    const Result<Hash> hash = WriteCatalog(site_.disk, site_.options.directory, next);
-    if (hash.status().code() == Code::kDiskFull && request_.keeping == Keeping::kWhatCanBeSealed)
-      return std::vector<sealed::Address>();
-    TF_TRY(hash.status());
-    marker().SetCatalog(*hash);
+    if (change.added.empty()) return change.added;
+    TF_ASSIGN(next, catalog.With(change));
+    TF_ASSIGN(const Hash hash, WriteCatalog(site_.disk, site_.options.directory, next));
+    marker().SetCatalog(hash);
     catalog = std::move(next);
-    return addresses;
+    return change.added;
   }
 
   // The files go under an Empty marker of the ledger that they belong to, so that a recovery after
   // a crash here still knows them for its own.
-  Status DiscardEverything() {
+  Status DiscardEverything(bool has_unsealed) {
     result_.stores.reset();
     const OverallMarker before = std::exchange(marker(), EmptyMarker(site_));
     const bool is_own = before.identity == site_.identity();
@@ -371,21 +384,37 @@ class Recovery {
     TF_ASSIGN(sealed::Catalog catalog, Corrected(found, marker()));
     marker().identity = before.identity;
     if (!is_own) marker().set_aside.clear();
-    TF_ASSIGN(const std::vector<sealed::Address> starts, KeepStarts(catalog));
+    std::vector<sealed::ListedFile> drafts;
+    if (is_own && request_.keeping != Keeping::kOlderHistory) {
+      TF_ASSIGN(drafts, SalvageIfItFits(has_unsealed ? &before : nullptr, catalog));
+    }
+    const std::map<Hash, LaterCertificate> later = ProveEnds(site_, before, catalog, marker());
     const auto keep_certificates = [&]() -> Status {
+      for (const auto& [end, proof] : later) TF_TRY(KeepLaterCertificate(site_, end, proof));
       const Hash last = HeaderHash(before.committed.header);
       if (std::ranges::count(marker().set_aside, last, &OlderRange::last_header) > 0)
         TF_TRY(KeepCertificate(site_, last, before.committed.certificate));
+      if (request_.keeping == Keeping::kEveryVersion && before.commit_point())
+        TF_TRY(NoteLeftBehind(site_, last));
       return KeepCertificates(site_, marker(), catalog);
     };
+    // This is how an operator ends the halt of a node that is contradicted.
+    if (request_.keeping == Keeping::kWhatIsWhole) {
+      for (const OlderRange& range : before.set_aside)
+        TF_TRY(ForgetLeftBehind(site_, range.last_header));
+    }
     const Status kept = keep_certificates();
     TF_TRY(UnlessFull(kept));
+    // An archive never stops its engine, and one with no note is only left alone.
+    if (before.archive == ArchiveState::kAttached)
+      std::ignore = NoteArchives(site_.disk, site_.options.directory);
     TF_TRY(MakeFolders());
     TF_TRY(result_.stamper->Release(request_.keeping != Keeping::kEveryVersion));
     TF_TRY(WriteMarker());
-    for (const sealed::Address& start : starts) {
-      TF_TRY(sealed::GiveFinalName(site_.disk, start));
-      TF_TRY(site_.disk.SyncDirectory(start.folder));
+    for (SealedFiles files(site_); const sealed::ListedFile& draft : drafts) {
+      const sealed::Address address = files.WorkshopOn(site_.disk).AddressOf(draft);
+      TF_TRY(sealed::GiveFinalName(site_.disk, address));
+      TF_TRY(site_.disk.SyncDirectory(address.folder));
     }
     TF_TRY(RemoveGivenUp(site_, marker(), catalog));
     TF_TRY(RemoveUnsealedFiles(site_.options, site_.watched_disk));

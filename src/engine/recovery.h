@@ -63,6 +63,7 @@ Result<OverallMarker> AdoptMarker(const Site& site, const MarkerFiles& files);
 struct RecoveryRequest {
   bool discard = false;  // Empty the stores first, even with no valid marker.
   Keeping keeping = Keeping::kOlderHistory;
+  bool was_sealed = false;  // A sealer has just done what it could for that discard.
   GiveUp give_up;
   bool repair = false;  // Also mend the damage that the site has noted.
   RepairSource* peers = nullptr;

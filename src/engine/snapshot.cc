@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "engine/accumulator_nodes.h"
+#include "engine/history/annexes.h"
 #include "engine/key_writes.h"
 #include "engine/sealing/sealed_ledger.h"
 #include "engine/sealing/sealed_reads.h"
@@ -43,8 +44,9 @@ std::unique_lock<BlockingMutex> TakeTurn(const View& view, Version version,
 
 class GatedSnapshot final : public Snapshot {
  public:
-  GatedSnapshot(std::shared_ptr<Gate> gate, std::uint64_t history, const VersionSummary& summary)
-      : gate_(std::move(gate)), history_(history), summary_(summary) {}
+  GatedSnapshot(std::shared_ptr<Gate> gate, const Annexes& annexes, std::uint64_t history,
+                const VersionSummary& summary)
+      : gate_(std::move(gate)), annexes_(annexes), history_(history), summary_(summary) {}
 
   const Header& header() const override { return summary_.header; }
   std::size_t transaction_count() const override { return summary_.transaction_count; }
@@ -180,12 +182,12 @@ class GatedSnapshot final : public Snapshot {
     return ReadLeaves(
         leaf_indexes, [&](const View& view) -> Result<std::vector<std::vector<Hash>>> {
           AccumulatorNodes nodes(view, header());
-          const NodeSource source = std::bind_front(&AccumulatorNodes::Node, &nodes);
+          const NodeSource source = WithArchives(nodes);
           std::vector<std::vector<Hash>> proofs;
           for (const std::uint64_t index : leaf_indexes) {
             if (index < head().size) TF_TRY(nodes.StartAt(index));
             TF_ASSIGN(proofs.emplace_back(), tallyfold::ProveInclusion(index, head().size, source));
-            TF_ASSIGN(const Hash leaf, nodes.Node({.level = 0, .index = index}));
+            TF_ASSIGN(const Hash leaf, source({.level = 0, .index = index}));
             if (!VerifyInclusion(head(), index, leaf, proofs.back()).ok()) return WrongNodes(view);
           }
           return proofs;
@@ -195,7 +197,7 @@ class GatedSnapshot final : public Snapshot {
   Result<std::vector<Hash>> ProveConsistency(std::uint64_t older_size) const override {
     return ReadLeaves({&older_size, 1}, [&](const View& view) -> Result<std::vector<Hash>> {
       AccumulatorNodes nodes(view, header());
-      const NodeSource source = std::bind_front(&AccumulatorNodes::Node, &nodes);
+      const NodeSource source = WithArchives(nodes);
       if (older_size > 0 && older_size < head().size) TF_TRY(nodes.StartAt(older_size));
       TF_ASSIGN(std::vector<Hash> proof,
                 tallyfold::ProveConsistency(older_size, head().size, source));
@@ -282,22 +284,33 @@ class GatedSnapshot final : public Snapshot {
     });
   }
 
+  NodeSource WithArchives(AccumulatorNodes& nodes) const {
+    return [this, &nodes](AccumulatorNode node) {
+      Result<Hash> own = nodes.Node(node);
+      if (own.status().code() != Code::kPruned) return own;
+      Result<Hash> archived = annexes_.Node(node);
+      return archived.status().code() == Code::kPruned ? own : archived;
+    };
+  }
+
   Status WrongNodes(const View& view) const {
     return Disagreement(view, version(), "the accumulator's nodes do not give its root");
   }
 
   const std::shared_ptr<Gate> gate_;
+  const Annexes& annexes_;  // Valid under a pass.
   const std::uint64_t history_;
   const VersionSummary summary_;
 };
 
 }  // namespace
 
-Result<std::shared_ptr<const Snapshot>> OpenSnapshot(std::shared_ptr<Gate> gate, Version version) {
+Result<std::shared_ptr<const Snapshot>> OpenSnapshot(std::shared_ptr<Gate> gate,
+                                                     const Annexes& annexes, Version version) {
   TF_ASSIGN(const Gate::Pass pass, gate->EnterAt(version));
   const auto turn = TakeTurn(*pass, version);
   TF_ASSIGN(const VersionSummary summary, SummaryAt(*pass, version));
-  return std::make_shared<const GatedSnapshot>(std::move(gate), pass->history, summary);
+  return std::make_shared<const GatedSnapshot>(std::move(gate), annexes, pass->history, summary);
 }
 
 }  // namespace tallyfold

@@ -116,6 +116,9 @@ class Log {
   // The next frame that starts past the one at which FindEnd stopped. Only its header is known to
   // be whole. FindEnd goes on from it if it is given the frame's previous().
   Result<std::optional<FrameInfo>> FramePastEnd();
+  // For a log that cannot be recovered. Writes nothing, and makes it readable from its first whole
+  // frame, which becomes its horizon, to its last, whose end it returns. Another's log has none.
+  Result<std::optional<Progress>> FindWholeFrames();
 
   // Durably drops everything after `keep`, or everything, staged frames included. It creates the
   // directory if need be, and otherwise needs no free space (C6).

@@ -147,6 +147,22 @@ Result<std::optional<FrameInfo>> Log::FramePastEnd() {
   return reader.NextHeader(parts_->FlushedSector() + 1, extent.stored_end);
 }
 
+Result<std::optional<Progress>> Log::FindWholeFrames() {
+  Segments& segments = parts_->segments;
+  parts_->Reset(std::nullopt);
+  TF_ASSIGN(const std::vector<std::uint64_t> indexes, segments.Load());
+  TF_ASSIGN(const bool foreign, IsForeign(segments, indexes));
+  if (foreign || indexes.empty()) return std::nullopt;
+  TF_ASSIGN(const Extent extent, Measure(segments, indexes, segments.StartOf(indexes.back() + 1)));
+  FrameReader reader(segments, extent.stored_end);
+  TF_ASSIGN(const std::optional<FrameInfo> first, reader.FirstWholeFrom(segments.begin()));
+  if (!first) return std::nullopt;
+  TF_ASSIGN(const std::optional<Progress> last, reader.LastWholeBefore(extent.stored_end));
+  parts_->Reset(last);
+  SetHorizon({first->version(), first->position, first->previous_checksum});
+  return last;
+}
+
 void Log::StartWith(Version version) {
   Horizon start = options().horizon;
   SetHorizon(start);

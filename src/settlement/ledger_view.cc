@@ -50,7 +50,8 @@ Result<Version> VersionAtTime(const Engine& engine, Version newest, std::uint64_
   const auto time_at = std::bind_front(TimeAtVersion, std::cref(engine));
   TF_ASSIGN(const std::uint64_t latest, time_at(newest));
   if (latest <= time) return newest;
-  TF_ASSIGN(const Rise rise, FindRise(time + 1, {Number(newest), latest}, engine.held(), time_at));
+  TF_ASSIGN(const Rise rise,
+            FindRise(time + 1, {Number(newest), latest}, engine.served(), time_at));
   TF_TRY(rise.doubt.During(
       fmt::format("the time {} is before version {}", time, Number(rise.reached))));
   if (rise.reached > Version{0}) return Previous(rise.reached);
@@ -75,7 +76,7 @@ Result<std::optional<Receipt>> ReceiptFinder::Find(const Sender& sender,
     return NumberBy(&Snapshot::Peek, *snapshot, ClientKey(sender.client));
   };
   TF_ASSIGN(const Rise rise,
-            FindRise(sender.sequence, {Number(newest_), last}, engine_.held(), peek));
+            FindRise(sender.sequence, {Number(newest_), last}, engine_.served(), peek));
   TF_ASSIGN(const std::optional<Receipt> receipt, Scan(rise.reached, sender, visit));
   if (receipt) return receipt;
   // The search only peeked. A receipt proves it right, and otherwise the root must.

@@ -8,6 +8,7 @@
 #include "engine/directory/folders.h"
 #include "engine/directory/placed_folders.h"
 #include "engine/directory/reserve.h"
+#include "engine/history/annexes.h"
 #include "engine/history/archive.h"
 #include "engine/history/at_stake.h"
 #include "engine/history/space_margin.h"
@@ -120,6 +121,7 @@ class Importer {
     options.retained_versions = Number(archive.marker->version()) - Number(retained_from_) + 1;
     // An engine that lacks its reserve prunes at once, and as far as it may.
     TF_TRY(CheckIsOwn(archive));
+    engine_.annexes().Close();
     TF_TRY(RemoveFile(disk_, JoinPath(archive.directory, kReserveName)));
     const std::shared_ptr<SyncSession> session = new_session_({});
     TF_ASSIGN(const auto pruning, Engine::Open(std::move(options), disk_, runtime_));
@@ -193,7 +195,7 @@ class Importer {
     const EngineOptions options = OptionsOf(archive);
     TF_ASSIGN(const Header shared, engine_.HeaderAt(above->first));
     Status copied = [&]() -> Status {
-      TF_ASSIGN(const auto source, Engine::OpenReadOnly(options, disk_, runtime_));
+      TF_ASSIGN(const auto source, engine_.annexes().OpenArchive(options));
       return Fill(*source, shared);
     }();
     if (copied.code() == Code::kCorrupt) copied = MendAndFill(options, shared);
@@ -227,6 +229,8 @@ class Importer {
   Status MendAndFill(EngineOptions options, const Header& shared) {
     const EngineStatistics own = engine_.statistics();
     TF_TRY(CheckMargin(disk_, options.directory, MarginBytes(own.disk_bytes, own.stores)));
+    engine_.annexes().Close();
+    TF_TRY(NoteAsArchive(disk_, options.directory));
     std::shared_ptr<SyncSession> session = new_session_({});
     options.should_stop = [&session] { return session->pool().cancelled(); };
     TF_ASSIGN(const auto source, Engine::Open(std::move(options), disk_, runtime_));
@@ -238,7 +242,7 @@ class Importer {
 
   // Records that cannot be mended cost only their own versions, which stay a gap.
   Status FillAroundDamage(const EngineOptions& options) {
-    TF_ASSIGN(const auto source, Engine::OpenReadOnly(options, disk_, runtime_));
+    TF_ASSIGN(const auto source, engine_.annexes().OpenArchive(options));
     Version first = std::max(*source->floor(), retained_from_);
     for (const VersionSpan& held : engine_.held()) {
       const VersionSpan gap{first, std::min(held.first, source->committed()->header.version)};
@@ -261,10 +265,8 @@ class Importer {
   CommitPoint joined_from_;  // Where the last range that it has completed began.
 };
 
-}  // namespace
-
-Status ImportArchives(Engine& engine, const EngineOptions& options, Disk& disk, Runtime& runtime,
-                      const SessionMaker& new_session) {
+Status ImportAndRemove(Engine& engine, const EngineOptions& options, Disk& disk, Runtime& runtime,
+                       const SessionMaker& new_session) {
   TF_ASSIGN(const std::vector<FoundArchive> archives, FindArchives(disk, options.directory));
   if (archives.empty()) return {};
   const Identity identity{options.ledger, options.validators};
@@ -301,6 +303,17 @@ Status ImportArchives(Engine& engine, const EngineOptions& options, Disk& disk, 
   runtime.Log(Severity::kInfo,
               fmt::format("sync: {} is no longer needed", archives.front().directory));
   return {};
+}
+
+}  // namespace
+
+Status ImportArchives(Engine& engine, const EngineOptions& options, Disk& disk, Runtime& runtime,
+                      const SessionMaker& new_session) {
+  // The import meets the same errors, and reports them.
+  std::ignore = engine.annexes().ServeArchives();
+  Status imported = ImportAndRemove(engine, options, disk, runtime, new_session);
+  if (imported.code() != Code::kCancelled) std::ignore = engine.annexes().ServeArchives();
+  return imported;
 }
 
 }  // namespace tallyfold

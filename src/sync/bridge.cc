@@ -7,7 +7,8 @@
 
 namespace tallyfold {
 
-Status FetchBridges(SyncSession& session, Engine& engine) {
+Status FetchBridges(SyncSession& session, Engine& engine, const AncestorTest& is_ancestor) {
+  constexpr std::uint64_t kMostUncommitted = 64;
   const auto fetch = [&](Version last) -> Status {
     const std::vector<VersionSpan> held = engine.held();
     const auto above = std::ranges::lower_bound(held, last, {}, &VersionSpan::last);
@@ -21,7 +22,15 @@ Status FetchBridges(SyncSession& session, Engine& engine) {
   // The filler comes next, and must not fetch what is already here.
   Status obstacle = engine.JoinSetAside();
   for (const VersionSpan& range : engine.statistics().set_aside) {
-    const Status status = fetch(range.last);
+    Status status = fetch(range.last);
+    if (status.code() == Code::kPruned && is_ancestor)
+      status = engine.annexes().ServeSetAside(range.last, is_ancestor);
+    // With its markers lost, a node may have set aside versions that were never committed.
+    for (Version last = range.last; status.code() == Code::kMismatch && last > Next(range.first) &&
+                                    Number(range.last) - Number(last) < kMostUncommitted;) {
+      last = Previous(last);
+      status = fetch(last);
+    }
     session.pool().Reconsider();
     const Code code = status.code();
     if (!status.ok() && code != Code::kPruned && code != Code::kMismatch) obstacle = status;

@@ -16,11 +16,14 @@ import re
 import shutil
 
 import pytest
-from harness import DENIED, LOCKED, NOT_FOUND, UNAVAILABLE, tallyfold, wait_for
+from harness import DENIED, LOCKED, NOT_FOUND, UNAVAILABLE, json_lines, tallyfold, wait_for
 from machine import mount_until
 from saved_data import inspect, install, network_of, unpack
 from test_sync import data_of, floor_of, status_of
-from test_volumes import add_below
+from test_volumes import (
+    add_below,
+    mount,  # noqa: F401
+)
 
 AGREED = ("--node", "f0", "--yes", "--last-copy")
 
@@ -64,6 +67,27 @@ def test_the_last_copy_is_imported_and_then_passed_on(saved, network, archive, s
     wait_for(lambda: floor_of(network, "v0") == first, "v0 to fill in")
     network.down()
     assert tallyfold("verify", "--data", data).stdout == whole
+
+
+def test_one_that_cannot_be_imported_is_served(network, archive, mount, tmp_path):  # noqa: F811
+    """Its records have no room on their volume."""
+    folder = data_of(network, "f0") / "transactions"
+    folder.rename(tmp_path / "transactions")
+    folder.mkdir()
+    mount("-t", "tmpfs", "-o", "size=16m", "tmpfs", folder)
+    shutil.copytree(tmp_path / "transactions", folder, dirs_exist_ok=True)
+    (folder / "other").write_bytes(bytes(shutil.disk_usage(folder).free))
+    network.up()
+    wait_for(lambda: "cannot import it now" in network.log("f0"), "the import to fail")
+    assert network.balance("bob", "--node", "f0", "--version", 2, "--prove") == 1
+    network.run("transaction", 2, 0, "--prove", "--node", "f0")
+    for kind in ((),):
+        listed = network.run(
+            "statement", "--json", *kind, "--node", "f0", "--limit", 500, "account", "bob"
+        )
+        assert [line["version"] for line in json_lines(listed.stdout)] == [*range(420, 0, -1)]
+    network.down()
+    assert archive.exists()
 
 
 def test_an_unfinished_one_is_kept_and_reported_until_a_window_passes_it(saved, network, archive):

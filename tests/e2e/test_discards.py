@@ -51,6 +51,7 @@ def test_an_unfinished_archive_outlasts_a_resync_and_a_restore(make_cluster, tmp
     # As if it had filled in this far when the only holder of the rest was lost.
     archive = cluster.directory / "f0/data/archive"
     tallyfold("restore", "--from", tmp_path / "old", "--data", archive)
+    (archive / "is-archive").touch()
     cluster.up()
 
     cluster.run("resync", "--node", "f0", "--yes", "--last-copy")
@@ -85,6 +86,7 @@ def test_an_archive_of_another_history_is_kept_and_never_served(make_cluster, tm
     # As if its volume had been away meanwhile.
     archive = cluster.directory / "f0/data/archive"
     tallyfold("restore", "--from", tmp_path / "given-up", "--data", archive)
+    (archive / "is-archive").touch()
 
     cluster.run(*restore)
     cluster.start("f0")
@@ -111,6 +113,7 @@ def test_an_unfinished_archive_goes_once_its_versions_are_held(make_cluster, tmp
     tallyfold(
         "restore", "--from", tmp_path / "old", "--data", cluster.directory / "f0/data/archive"
     )
+    (cluster.directory / "f0/data/archive/is-archive").touch()
     later = [[open_account(f"more{number}", 1)] for number in range(80)]
     cluster.submit(later, "--as-blocks", "--node", "v0")
     cluster.run(*restore)

@@ -28,14 +28,14 @@ def with_outside_store(make_cluster, tmp_path):
     return cluster
 
 
-def adopt_as_told(cluster):
-    """Runs the command that the refusal of f0 names, and returns what that said."""
-    refused = tallyfold("node", "--config", cluster.directory / "f0/node.toml", code=LOCKED)
+def adopt_as_told(cluster, name="f0"):
+    """Runs the command that the refusal of that node names, and returns what that said."""
+    refused = tallyfold("node", "--config", cluster.directory / name / "node.toml", code=LOCKED)
     command = refused.stderr.split("run: tallyfold ")[1].split()
     assert command[0] == "adopt"
     asked = tallyfold(*command, code=None)
     assert asked.returncode != 0
-    tallyfold("config", "check", cluster.directory / "f0/node.toml", code=LOCKED)
+    tallyfold("config", "check", cluster.directory / name / "node.toml", code=LOCKED)
     tallyfold(*command, "--yes")
     return asked.stdout + asked.stderr
 

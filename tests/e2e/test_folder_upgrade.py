@@ -39,11 +39,12 @@ def put_in_place(saved, state, network, name):
     return data, volume
 
 
-def test_a_network_goes_on_with_no_adoption(saved, make_cluster):
+def test_a_network_goes_on_and_only_its_crashed_node_adopts(saved, make_cluster):
     ledger = json.loads((saved / "ledger.json").read_text())
     network = network_of(saved, make_cluster, followers=2)
     members = {"v0": "validator", "f0": "archived", "f1": "crashed"}
     places = [put_in_place(saved, state, network, name) for name, state in members.items()]
+    adopt_as_told(network, "f1")
     network.up()
     assert network.converge()["state_root"] == ledger["state_root"]
     assert network.submit([[transfer("alice", "bob", 1)]])[0]["version"] == 76
@@ -69,7 +70,7 @@ def test_the_backup_restores(saved):
     assert inspect(saved / "new")["version"] == 74
 
 
-@pytest.mark.parametrize("doubt", ["no claim", "a copy"])
+@pytest.mark.parametrize("doubt", ["no claim", "a copy", "a claim that may be old"])
 def test_a_tail_that_0_3_1_may_have_committed_is_not_cut(saved, make_cluster, tmp_path, doubt):
     """That release wrote no claim, and after a downgrade it raised none."""
     network = network_of(saved, make_cluster, followers=1)
@@ -78,7 +79,7 @@ def test_a_tail_that_0_3_1_may_have_committed_is_not_cut(saved, make_cluster, tm
     if doubt == "no claim":
         for claim in volume.glob("*/claim"):
             claim.unlink()
-    else:
+    elif doubt == "a copy":
         data.rename(tmp_path / "aside")
         shutil.copytree(tmp_path / "aside", data)
     before = files_in(volume)

@@ -1,13 +1,10 @@
 """Whatever else lies at `archive` in a data directory is neither imported nor deleted."""
 
-import time
-
 import pytest
-from harness import PATIENCE_SECONDS, tallyfold, wait_for
-from known_issues import known_issue, promised
+from harness import tallyfold, wait_for
 from test_history import edit
 from test_sync import data_of, floor_of, open_accounts, pay_bob
-from test_volumes import add_below
+from test_volumes import add_below, files_in
 
 
 def drop_history(cluster):
@@ -58,22 +55,25 @@ def test_a_store_under_the_archive_folder_is_no_archive(make_cluster, owner):
     tallyfold("verify", "--data", data)
 
 
-@known_issue("A stopped engine's directory named archive is taken for an archive and deleted")
-def test_an_engines_directory_that_no_node_has_used_is_left_alone(make_cluster, tmp_path):
+@pytest.mark.parametrize("retention", [(), ("--retain", 10)])
+def test_an_engines_directory_that_no_node_has_used_is_left_alone(
+    make_cluster, tmp_path, retention
+):
     """A restore leaves what an embedded engine does: the stores, and none of a node's files."""
-    cluster, backups = make_cluster(validators=1), tmp_path / "backups"
+    cluster, backups = make_cluster(*retention, validators=1), tmp_path / "backups"
     open_accounts(cluster)
     cluster.run("backup", "create", "--to", backups, "--since", 0)
     cluster.stop("v0")
     data = data_of(cluster, "v0") / "archive"
     cluster.run("restore", "--from", backups, "--data", data)
     tallyfold("verify", "--data", data)
+    before = files_in(data)
     cluster.start("v0")
-    # Nothing signals that a node has left a folder alone.
-    deadline = time.monotonic() + PATIENCE_SECONDS
-    while (data / "marker.0").exists() and time.monotonic() < deadline:
-        time.sleep(0.1)
+    pay_bob(cluster, 30)
+    if retention:
+        wait_for(lambda: floor_of(cluster, "v0") > 10, "v0 to prune")
+    cluster.stop("v0")
+    cluster.start("v0")
+    drop_history(cluster)
     cluster.down()
-    with promised():
-        assert (data / "marker.0").exists()
-    tallyfold("verify", "--data", data)
+    assert files_in(data) == before

@@ -1,7 +1,6 @@
 """The whole versions that a resync sets aside around damage can be backed up."""
 
 from harness import tallyfold, wait_for
-from known_issues import known_issue, promised
 from test_freeing_space import rewrite_records
 from test_keeping_history import set_aside
 from test_mending import segments
@@ -9,7 +8,6 @@ from test_sync import data_of, floor_of
 from test_volumes import add_below
 
 
-@known_issue("Versions that are set aside before damage cannot be restored")
 def test_what_is_set_aside_around_damage_can_be_backed_up(make_cluster, tmp_path):
     cluster = make_cluster(validators=1, followers=1)
     data = data_of(cluster, "f0")
@@ -52,5 +50,4 @@ def test_what_is_set_aside_around_damage_can_be_backed_up(make_cluster, tmp_path
             words = ("--from", tmp_path / str(last), "--data", tmp_path / f"restored{last}")
             made = tallyfold("restore", *words, code=None)
         refusals += [made.stderr] * (made.returncode != 0)
-    with promised():
-        assert not refusals
+    assert not refusals

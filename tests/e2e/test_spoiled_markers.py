@@ -1,11 +1,9 @@
 """A halt and its evidence outlast restarts, unless the disk is new."""
 
 from harness import wait_for
-from known_issues import known_issue, promised
 from revival import open_one
 
 
-@known_issue("A faulty disk that spoils both markers is taken for a new one")
 def test_a_disk_with_spoiled_markers_is_not_new(make_cluster):
     cluster = make_cluster("--allow-faults", validators=1, followers=1)
     cluster.fault("f0", "fail path=f0/data times=forever")
@@ -17,5 +15,4 @@ def test_a_disk_with_spoiled_markers_is_not_new(make_cluster):
         marker.write_bytes(bytes(marker.stat().st_size))
     cluster.manage("start", "f0", code=None)
     wait_for(lambda: cluster.nodes()["f0"]["state"] in ("halted", "serving"), "f0 to settle")
-    with promised():
-        assert "recurring_fault" in cluster.run("halt", "show", "--node", "f0", code=None).stdout
+    assert "recurring_fault" in cluster.run("halt", "show", "--node", "f0", code=None).stdout

@@ -4,6 +4,7 @@
 
 #include "disk/files.h"
 #include "engine/directory/folders.h"
+#include "engine/history/archive.h"
 #include "faults/scenarios.h"
 
 namespace tallyfold {
@@ -40,6 +41,7 @@ Status BeginArchive(CrashRig& rig, const Hash& ledger) {
   EngineOptions options = ArchiveOptions(rig.engine_options());
   options.ledger = ledger;
   TF_ASSIGN(const auto archive, Engine::Open(options, rig.files(), rig.runtime()));
+  TF_TRY(NoteAsArchive(rig.files(), options.directory));
   return archive->Initialize(GenesisOf({{"key", "value"}})).status();
 }
 

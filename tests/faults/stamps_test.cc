@@ -1,14 +1,15 @@
 // A stamp never locks its owner out, and never admits a copy that would cut a committed version.
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <algorithm>
 
 #include "base/coding.h"
 #include "disk/files.h"
+#include "engine/directory/placed_folders.h"
 #include "engine/marker.h"
 #include "faults/scenarios.h"
+#include "log/log.h"
 #include "support/marker_formats.h"
 
 namespace tallyfold {
@@ -43,6 +44,19 @@ Status RemoveStamps(CrashRig& rig) {
     for (const char* name : {"stamp.0", "stamp.1", "owner"}) {
       TF_TRY(RemoveFile(rig.files(), JoinPath(folder, name)));
     }
+  }
+  return {};
+}
+
+// An upgrade cuts those only after `adopt`.
+Status CutOutsideTails(CrashRig& rig) {
+  TF_ASSIGN(const MarkerFiles markers, MarkerFiles::Read(rig.files(), CrashRig::kDirectory));
+  TF_ASSIGN(const auto folders, ListStoreFolders(rig.engine_options(), rig.files()));
+  for (const Folder& folder : folders) {
+    if (!folder.placed) continue;
+    Log log(rig.files(), {folder.path, rig.engine_options().ledger, folder.store});
+    TF_TRY(log.Examine(folder.ProgressIn(&*markers.found())).status());
+    TF_TRY(log.Cut(log.tip()));
   }
   return {};
 }
@@ -109,6 +123,7 @@ struct Stamps : SweepTest {
                 TF_TRY(outside ? BootOutside(rig, 1) : Booted(1)(rig));
                 TF_TRY(RunAhead(rig, 1));
                 rig.CutPower();
+                if (outside) TF_TRY(CutOutsideTails(rig));
                 return Downgrade(rig, format);
               },
               .during = &CrashRig::Recover});
@@ -162,7 +177,6 @@ TEST_P(Stamps, PowerCutInASealingLocksNobodyOut) {
        .during = [](CrashRig& rig) { return rig.engine().Compact(); }});
 }
 
-// Known issue: An upgrade after a downgrade to an earlier patch release can cut an outside store
 TEST(Stamp, ACopyThatIsWrittenOverADowngradedDirectoryIsRefused) {
   CrashRig::Run({.history = kSmall.history, .damages_files = true}, [](CrashRig& rig) {
     ASSERT_OK(BootOutside(rig, 2));
@@ -179,9 +193,9 @@ TEST(Stamp, ACopyThatIsWrittenOverADowngradedDirectoryIsRefused) {
     rig.Stop();
     ASSERT_OK(RemoveStamps(rig));
     for (const auto& [path, bytes] : copy) ASSERT_OK(WriteRawFile(rig.files(), path, bytes));
-    const Status opened = rig.Open();
-    ASSERT_TRUE(opened.ok() || opened.code() == Code::kLocked);
-    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(opened.ok()) << "the store is cut", "the store is cut");
+    const DiskImage volume = rig.Image("/a");
+    ExpectHalt(rig, Code::kLocked, "tallyfold adopt /a/");
+    EXPECT_TRUE(rig.Image("/a") == volume);
   });
 }
 

@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "disk/files.h"
+#include "engine/history/archive.h"
 #include "engine/marker.h"
 #include "sim/revival.h"
 #include "sim/scenario.h"
@@ -107,12 +108,13 @@ TEST(History, ANodeWhosePeersHavePrunedTakesASnapshotBesideWhatItHas) {
     const auto expect_kept = [&] {
       s.Sleep(seconds(60));
       EXPECT_THAT(SetAsideBy(s, kD), ElementsAre(VersionSpan{Version{0}, Version{3}}));
-      EXPECT_TRUE(HasCode(s.replica(kD)->engine()->ReadAt(Version{2}), Code::kPruned));
     };
     expect_kept();
+    ExpectOldVersionReadable(s, kD, Version{2});
     ASSERT_OK(s.replica(kD)->Resync(kLastCopy));
     s.AwaitServing({kD}, s.Pay(kA, 1));
     expect_kept();
+    EXPECT_TRUE(HasCode(s.replica(kD)->engine()->ReadAt(Version{2}), Code::kPruned));
     EXPECT_FALSE(s.StatusOf(kD).history.gaps.empty());
   });
 }
@@ -680,6 +682,7 @@ void ExpectASnapshotBesideAnArchive(bool has_markers) {
     // With these it would be another node's directory, and no archive.
     ASSERT_OK(RemoveAll(disk, "/image/archive/votes"));
     ASSERT_OK(RemoveFile(disk, "/image/archive/halt.spare"));
+    ASSERT_OK(NoteAsArchive(disk, "/image/archive"));
     if (!has_markers) {
       ASSERT_OK(RemoveFile(disk, "/image/archive/marker.0"));
       ASSERT_OK(RemoveFile(disk, "/image/archive/marker.1"));

@@ -3,6 +3,7 @@
 
 #include "base/check.h"
 #include "disk/files.h"
+#include "engine/history/archive.h"
 #include "engine/marker.h"
 #include "support/sampling.h"
 #include "support/sweep.h"
@@ -19,6 +20,8 @@ using testing::HasSubstr;
 Status Build(TestNode& node, const EngineOptions& options, ServingLedger& ledger, Version first,
              Version last) {
   TF_ASSIGN(const auto engine, Engine::Open(options, node.disk(), node.runtime()));
+  if (options.directory != node.options().directory)
+    TF_TRY(NoteAsArchive(node.disk(), options.directory));
   if (first == Version{0}) {
     TF_TRY(engine->Initialize(ledger.genesis()).status());
   } else {
@@ -73,6 +76,18 @@ void SpoilTransactions(TestNode& node, const std::string& directory) {
   ASSERT_OK(WriteRawFile(node.disk(), path, bytes));
 }
 
+void ExpectServesAll(TestNode& node, ServingLedger& ledger) {
+  const Model& model = ledger.model();
+  EXPECT_EQ(node.engine().served(), (std::vector<VersionSpan>{{Version{0}, model.tip()}}));
+  const auto newest = *node.engine().ReadAt(model.tip());
+  for (Version version{0}; version <= model.tip(); version = Next(version))
+    EXPECT_TRUE(MatchesAt(node.engine(), model, version));
+  for (std::uint64_t leaf = 0; leaf < newest->header().accumulator_size; ++leaf) {
+    EXPECT_OK(newest->ProveInclusion(leaf));
+    EXPECT_OK(newest->ProveConsistency(leaf));
+  }
+}
+
 class ImportSweep : public FaultSweep {};
 INSTANTIATE_SWEEPS(ImportSweep);
 
@@ -114,6 +129,21 @@ TEST(ArchiveImport, NestedAndPrunedOnesNeedNoPeer) {
   });
 }
 
+TEST(ArchiveImport, OneWhoseMarkerWasRewrittenIsStillKnownAfterADiscard) {
+  Simulate(1, [&](Runtime& runtime) {
+    ServingLedger ledger(runtime, {.accounts = 20, .versions = 8});
+    TestNode node(runtime, 1);
+    ASSERT_OK(OpenArchived(node, ledger, {Version{6}, Version{0}}));
+    ASSERT_OK(RemoveFile(node.disk(), JoinPath(ArchiveOf(node), kArchiveNoteName)));
+    ASSERT_OK(node.engine().Discard());
+    node.Close();
+    ASSERT_OK(OpenArchived(node, ledger, {Version{6}}));
+    ASSERT_OK(Import(node));
+    EXPECT_TRUE(ArchiveGoes(node));
+    EXPECT_TRUE(HoldsFrom(node, ledger.model(), Version{0}));
+  });
+}
+
 TEST(ArchiveImport, AFullDiskOnlyDelaysIt) {
   Simulate(1, [&](Runtime& runtime) {
     ServingLedger ledger(runtime, {.accounts = 20, .versions = 8});
@@ -121,7 +151,7 @@ TEST(ArchiveImport, AFullDiskOnlyDelaysIt) {
     ASSERT_OK(OpenArchived(node, ledger, {Version{6}, Version{0}}));
     ASSERT_OK(node.disk().SetQuota(*node.disk().Usage()));
     EXPECT_TRUE(HasCode(Import(node), Code::kDiskFull));
-    EXPECT_TRUE(HasCode(node.engine().ReadAt(Version{5}), Code::kUnavailable));
+    EXPECT_OK(node.engine().ReadAt(Version{5}));
     ASSERT_OK(node.disk().SetQuota({}));
     ASSERT_OK(Import(node));
     EXPECT_TRUE(HoldsFrom(node, ledger.model(), Version{0}));
@@ -177,17 +207,31 @@ TEST(ArchiveImport, BeforeItSuchAWindowFreesAFullDiskToo) {
   });
 }
 
-// Known issue: An earlier release's archive is not served until it is imported
 TEST(ArchiveImport, OneThatDoesNotFitIsStillServed) {
+  Simulate(1, [&](Runtime& runtime) {
+    ServingLedger ledger(runtime, {.accounts = 20, .versions = 8});
+    TestNode node(runtime, 1);
+    ASSERT_OK(OpenArchived(node, ledger, {Version{6}, Version{3}, Version{0}}));
+    ASSERT_OK(node.disk().SetQuota(*node.disk().Usage()));
+    ASSERT_TRUE(HasCode(Import(node), Code::kDiskFull));
+    EXPECT_EQ(LastArchived(node), Version{6});
+    ExpectServesAll(node, ledger);
+  });
+}
+
+// Known issue: An earlier release's archive is not passed on until it is imported
+TEST(ArchiveImport, OneThatDoesNotFitCanStillBeCopied) {
   Simulate(1, [&](Runtime& runtime) {
     ServingLedger ledger(runtime, {.accounts = 20, .versions = 8});
     TestNode node(runtime, 1);
     ASSERT_OK(OpenArchived(node, ledger, {Version{6}, Version{0}}));
     ASSERT_OK(node.disk().SetQuota(*node.disk().Usage()));
     ASSERT_TRUE(HasCode(Import(node), Code::kDiskFull));
-    EXPECT_EQ(LastArchived(node), Version{6});
-    const bool is_served = node.engine().ReadAt(Version{5}).ok();
-    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_served), "is_served");
+    TestNode peer(runtime, 2);
+    ASSERT_OK(OpenArchived(peer, ledger, {Version{6}}));
+    std::ignore = CopyHistory(peer.engine(), node.engine(), runtime);
+    const bool is_copied = peer.engine().floor() == Version{0};
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_copied), "is_copied");
   });
 }
 
@@ -269,7 +313,9 @@ TEST(ArchiveImport, RecordsThatNobodyCanMendCostOnlyTheirOwnVersions) {
     for (int attempt = 0; attempt < 2; ++attempt) {
       EXPECT_TRUE(HasCode(Import(node), Code::kCorrupt));
       EXPECT_EQ(node.engine().held(), rest);
-      EXPECT_TRUE(HasCode(node.engine().ReadAt(lost.front()), Code::kUnavailable));
+      const auto damaged = node.engine().ReadAt(lost.front());
+      ASSERT_OK(damaged);
+      EXPECT_TRUE(HasCode((*damaged)->Records(), Code::kCorrupt));
     }
     ASSERT_OK(CopyHistory(node.engine(), ledger.node().engine(), runtime));
     ASSERT_OK(Import(node));
@@ -299,7 +345,11 @@ TEST(ArchiveImport, AnUnfinishedOneIsImportedOnceTheGapAboveItIsFilled) {
     ASSERT_OK(Build(node, ArchiveOptions(node.options()), ledger, Version{0}, Version{5}));
     EXPECT_THAT(Import(node).message(), HasSubstr("below a gap"));
     EXPECT_EQ(LastArchived(node), Version{5});
-    EXPECT_TRUE(HasCode(node.engine().ReadAt(Version{3}), Code::kPruned));  // As in release 0.3.2.
+    EXPECT_TRUE(HasCode(node.engine().ReadAt(Version{3}), Code::kUnavailable));
+    ASSERT_OK(node.Open());
+    EXPECT_TRUE(HasCode(node.engine().ReadAt(Version{3}), Code::kUnavailable));
+    EXPECT_TRUE(HasCode(node.engine().ReadAt(Version{7}), Code::kPruned));
+    EXPECT_TRUE(node.engine().statistics().archive_unopened);
 
     TestNode peer(runtime, 2);
     ASSERT_OK(OpenArchived(peer, ledger, {Version{5}}));

@@ -1,7 +1,5 @@
 // A resync or a restore keeps every version that it can, or deletes nothing.
 
-#include <gtest/gtest-spi.h>
-
 #include "sync/backup_rig.h"
 #include "sync/range_rig.h"
 
@@ -27,6 +25,26 @@ void ExpectServedAgain(RangeRig& rig, VersionSpan span) {
 
 void LeaveFree(RangeRig& rig, std::uint64_t bytes) {
   ASSERT_OK(rig.node.disk().SetQuota({.bytes = *rig.node.disk().Usage()->bytes + bytes}));
+}
+
+bool HasColdFiles(RangeRig& rig) {
+  return std::ranges::any_of(*ListFiles(rig.node.disk(), "/cold"),
+                             [](const std::string& path) { return path.ends_with(".sealed"); });
+}
+
+// Of some of versions 0 to 9.
+void HoldColdFiles(RangeRig& rig) {
+  ASSERT_OK(rig.node.disk().CreateDirectory("/cold"));
+  rig.node.options().cold_directory = "/cold";
+  rig.node.options().hot_versions = 0;
+  rig.node.options().tuning.logged_versions = 0;
+  ASSERT_OK(rig.node.Open());
+  ASSERT_OK(rig.Hold(0, 0));
+  for (const std::uint64_t last : {3, 6, 9}) {
+    ASSERT_OK(rig.ledger->Feed(rig.engine(), Version{last}));
+    ASSERT_OK(rig.engine().Compact());
+  }
+  ASSERT_TRUE(rig.Await([&] { return HasColdFiles(rig); }));
 }
 
 TEST(Discard, AnErrorThatPassesCostsNoVersion) {
@@ -177,23 +195,9 @@ TEST(Discard, ARetiredFileStaysInTheRangeOfItsCover) {
 
 TEST(Discard, ColdFilesThatItGivesUpAreDeleted) {
   WithRig([](RangeRig& rig) {
-    ASSERT_OK(rig.node.disk().CreateDirectory("/cold"));
-    rig.node.options().cold_directory = "/cold";
-    rig.node.options().hot_versions = 0;
-    rig.node.options().tuning.logged_versions = 0;
-    ASSERT_OK(rig.node.Open());
-    ASSERT_OK(rig.Hold(0, 0));
-    for (const std::uint64_t last : {3, 6, 9}) {
-      ASSERT_OK(rig.ledger->Feed(rig.engine(), Version{last}));
-      ASSERT_OK(rig.engine().Compact());
-    }
-    const auto has_cold_files = [&] {
-      return std::ranges::any_of(*ListFiles(rig.node.disk(), "/cold"),
-                                 [](const std::string& path) { return path.ends_with(".sealed"); });
-    };
-    ASSERT_TRUE(rig.Await(has_cold_files));
+    ASSERT_NO_FATAL_FAILURE(HoldColdFiles(rig));
     ASSERT_OK(rig.Hold(14, 14));
-    EXPECT_TRUE(rig.Await([&] { return !has_cold_files(); }));
+    EXPECT_TRUE(rig.Await([&] { return !HasColdFiles(rig); }));
   });
 }
 
@@ -305,16 +309,90 @@ TEST(Discard, WholeVersionsThatFollowDamageInTheLogsAreKept) {
   });
 }
 
-// Known issue: A resync or a restore deletes the unsealed versions of stores that cannot open
-TEST(Discard, WholeLogsOutlastTheMarker) {
+TEST(Discard, WholeLogsOutlastTheMarkerAndAnyStoreButThoseOfRecords) {
+  using Parts = std::vector<std::string_view>;
+  for (const Parts& lost : {Parts{"marker"}, Parts{"marker", "/merkle/", "/metadata/"},
+                            Parts{"/state_03/"}, Parts{"marker", "/state_"}}) {
+    for (const auto& [first, sealed] : {Span(0, 0), Span(2, 2), Span(2, 4)}) {
+      SCOPED_TRACE(testing::PrintToString(std::tuple(lost, Number(first), Number(sealed))));
+      WithRig([&](RangeRig& rig) {
+        rig.node.options().tuning.logged_versions = 0;
+        ASSERT_OK(rig.node.Open());
+        ASSERT_OK(rig.Hold(Number(first), Number(sealed)));
+        ASSERT_OK(sealed > first ? rig.engine().Compact() : Status());
+        ASSERT_OK(rig.ledger->Feed(rig.engine(), Version{7}));
+        rig.node.Close();
+        for (const std::string_view part : lost) rig.Remove(part);
+        ASSERT_OK(DiscardClosed(rig));
+        ExpectServedAgain(rig, {first, Version{7}});
+      });
+    }
+  }
+}
+
+TEST(Discard, AShortLogOfRecordsCostsOnlyTheVersionsThatItLacks) {
   WithRig([](RangeRig& rig) {
-    ASSERT_OK(rig.Hold(0, 3));
+    const std::string events = rig.node.options().directory + "/events";
+    ASSERT_OK(rig.Hold(0, 5));
+    ASSERT_OK(CopyAll(rig.node.disk(), events, rig.node.disk(), "/short"));
+    ASSERT_OK(rig.ledger->Feed(rig.engine(), Version{7}));
+    rig.node.Close();
+    rig.Remove("/events/");
+    ASSERT_OK(CopyAll(rig.node.disk(), "/short", rig.node.disk(), events));
+    ASSERT_OK(DiscardClosed(rig));
+    ExpectServedAgain(rig, Span(0, 5));
+  });
+}
+
+TEST(Discard, WithNoMarkerAVersionThatWasNeverCommittedIsNotServed) {
+  WithRig([](RangeRig& rig) {
+    ASSERT_OK(rig.Hold(0, 5));
+    const ByteList none;
+    ASSERT_OK(rig.engine().Prepare(
+        {.transactions = &none, .outcomes = &none, .events = &none, .write_sets = &none}));
+    ASSERT_OK(rig.engine().WaitSynced(Version{6}));
     rig.node.Close();
     rig.Remove("marker");
     ASSERT_OK(DiscardClosed(rig));
-    ASSERT_OK(rig.node.Open());
-    const bool is_kept = !rig.statistics().set_aside.empty();
-    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_kept), "is_kept");
+    ExpectServedAgain(rig, Span(0, 5));
+    EXPECT_EQ(rig.statistics().set_aside, Spans{Span(5, 6)});
+  });
+}
+
+TEST(Discard, AFaultWhileLogsWithNoMarkerAreSealedCostsNoVersion) {
+  for (const Fault::Kind kind : {Fault::Kind::kPowerCut, Fault::Kind::kFail}) {
+    bool has_struck = true;
+    for (std::uint64_t after = ExtraSeed() % 23; has_struck; after += 23) {
+      SCOPED_TRACE(after);
+      WithRig([&](RangeRig& rig) {
+        has_struck = false;
+        ASSERT_OK(rig.Hold(2, 4));
+        rig.node.Close();
+        rig.Remove("marker");
+        rig.node.disk().Inject({.kind = kind, .after = after});
+        has_struck = !DiscardClosed(rig).ok();
+        rig.node.disk().ClearFaults();
+        rig.node.disk().Restart();
+        ASSERT_OK(DiscardClosed(rig));
+        ExpectServedAgain(rig, Span(2, 4));
+      });
+    }
+  }
+}
+
+TEST(Discard, TheColdFolderOutlastsTheMarkerAndTheCatalog) {
+  WithRig([](RangeRig& rig) {
+    ASSERT_NO_FATAL_FAILURE(HoldColdFiles(rig));
+    rig.node.runtime().Sleep(std::chrono::seconds(30));
+    rig.node.Close();
+    rig.Remove("marker");
+    rig.Remove("catalog");
+    ASSERT_OK(rig.node.disk().CreateDirectory("/unmounted"));
+    rig.node.options().cold_directory = "/unmounted";
+    EXPECT_THAT(DiscardClosed(rig).message(), HasSubstr("mount its volume"));
+    rig.node.options().cold_directory = "/cold";
+    ASSERT_OK(DiscardClosed(rig));
+    ExpectServedAgain(rig, Span(0, 9));
   });
 }
 

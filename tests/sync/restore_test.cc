@@ -7,6 +7,7 @@
 #include "base/coding.h"
 #include "disk/files.h"
 #include "engine/directory/restore_record.h"
+#include "engine/history/archive.h"
 #include "sync/backup_rig.h"
 #include "sync/sweep.h"
 #include "tallyfold/directory.h"
@@ -160,6 +161,7 @@ bool KeepsAnUnsavedArchive(std::optional<Version> earlier_target) {
     ASSERT_OK(node.Open());
     node.Close();
     ASSERT_OK(CopyAll(ledger.node().disk(), "/data", node.disk(), "/data/archive"));
+    ASSERT_OK(NoteAsArchive(node.disk(), "/data/archive"));
     if (earlier_target) {
       const Header& snapshot = ledger.model().header(Version{1});
       ASSERT_OK(WriteRestoreRecord(node.disk(), "/data", snapshot, *earlier_target));

@@ -183,22 +183,97 @@ TEST(SetAside, ALostCatalogFindsAStartThatRetentionHasPassed) {
   });
 }
 
-// Known issue: Some history that is set aside can only be backed up
+// The node has set versions aside, and its only peer has pruned beyond them.
+void BridgeWithPrunedPeer(RangeRig& rig, bool is_ancestor) {
+  RangeRig peer(rig.node.runtime(), *rig.ledger, 2);
+  peer.node.options().retained_versions = 4;
+  ASSERT_OK(peer.node.Open());
+  ASSERT_OK(peer.Hold(0, 14));
+  ASSERT_TRUE(peer.Await([&] { return peer.engine().floor() > Version{8}; }));
+  SyncSession session(rig.node.runtime(),
+                      OneSource(std::make_unique<EngineSource>("peer", peer.engine())), {});
+  ASSERT_OK(
+      FetchBridges(session, rig.engine(), [&](const auto&, const auto&) { return is_ancestor; }));
+}
+
 TEST(SetAside, ItIsServedAgainThoughEveryPeerHasPrunedItsLastVersion) {
   WithRig([](RangeRig& rig) {
-    ASSERT_OK(rig.Hold(0, 3));
+    ASSERT_OK(rig.Hold(2, 4));
+    ASSERT_OK(rig.Fill());
+    ASSERT_OK(rig.Rejoin(6, 7));
     ASSERT_OK(rig.Rejoin(14, 14));
-    RangeRig peer(rig.node.runtime(), *rig.ledger, 2);
-    peer.node.options().retained_versions = 4;
-    ASSERT_OK(peer.node.Open());
-    ASSERT_OK(peer.Hold(0, 14));
-    ASSERT_TRUE(peer.Await([&] { return peer.engine().floor() > Version{8}; }));
-    SyncSession session(rig.node.runtime(),
-                        OneSource(std::make_unique<EngineSource>("peer", peer.engine())), {});
-    ASSERT_OK(FetchBridges(session, rig.engine()));
+    ASSERT_NO_FATAL_FAILURE(BridgeWithPrunedPeer(rig, true));
+    ASSERT_EQ(rig.engine().served(), (Spans{Span(0, 4), Span(6, 7), Span(14, 14)}));
+    for (const std::uint64_t version : {0, 1, 2, 3, 4, 6, 7})
+      EXPECT_TRUE(MatchesAt(rig.engine(), rig.ledger->model(), Version{version}));
+    EXPECT_TRUE(HasCode(rig.engine().ReadAt(Version{5}), Code::kPruned));
+    ASSERT_OK(rig.engine().DropOlder());
+    EXPECT_TRUE(HasCode(rig.engine().ReadAt(Version{2}), Code::kPruned));
+  });
+}
+
+// Known issue: Some history that is set aside can only be backed up
+TEST(SetAside, NorDoesAnOperatorsResyncKeepItFromBeingServed) {
+  WithRig([](RangeRig& rig) {
+    ASSERT_OK(rig.Hold(0, 3));
+    ASSERT_OK(rig.engine().Discard(Keeping::kWhatIsWhole));
+    ASSERT_OK(rig.Hold(14, 14));
+    ASSERT_NO_FATAL_FAILURE(BridgeWithPrunedPeer(rig, true));
     const bool is_served = rig.engine().ReadAt(Version{2}).ok();
     EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_served), "is_served");
   });
+}
+
+// Known issue: History that is set aside without its starting state cannot be backed up
+TEST(SetAside, TheNewestStateOfAShardOutlastsItsBase) {
+  WithRig(
+      [](RangeRig& rig) {
+        ASSERT_OK(rig.Hold(2, 5));
+        rig.node.Close();
+        rig.Remove("/state_03/base");
+        rig.Remove("marker");
+        EngineOptions options = rig.node.options();
+        ASSERT_OK(
+            DiscardDirectory(options, rig.node.disk(), rig.node.runtime(), Keeping::kWhatIsWhole));
+        options.set_aside_through = Version{5};
+        const auto reader = Engine::OpenReadOnly(options, rig.node.disk(), rig.node.runtime());
+        ASSERT_OK(reader);
+        const auto last = (*reader)->ReadAt(Version{5});
+        ASSERT_OK(last);
+        ASSERT_OK((*last)->Export(Prefix::Nth(2, kShardBits), 1 << 20));
+        const bool has_state = (*last)->Export(Prefix::Nth(3, kShardBits), 1 << 20).ok();
+        EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_state), "has_state");
+      },
+      {.accounts = 100, .versions = 5});
+}
+
+TEST(SetAside, DamagedRecordsGiveWayToThoseOfAPeer) {
+  WithRig([](RangeRig& rig) {
+    ASSERT_OK(rig.Hold(0, 3));
+    ASSERT_OK(rig.engine().Compact());
+    const sealed::Identity lost = rig.Catalog().Series(sealed::Kind::kRecords).front().identity;
+    ASSERT_OK(rig.ledger->Feed(rig.engine(), Version{6}));
+    ASSERT_OK(rig.Rejoin(14, 14));
+    rig.Remove(NameOf(lost));
+    ASSERT_OK(rig.Bridge());
+    ASSERT_TRUE(rig.Await([&] { return !rig.statistics().is_whole(); }));
+    ASSERT_TRUE(rig.Mend());
+    rig.ExpectHolds({Span(0, 6), Span(14, 14)});
+  });
+}
+
+TEST(SetAside, NotIfItMayBeOfAnotherHistory) {
+  for (const bool was_resynced : {false, true}) {
+    WithRig([&](RangeRig& rig) {
+      ASSERT_OK(rig.Hold(0, 3));
+      ASSERT_OK(rig.Rejoin(6, 7));
+      ASSERT_OK(
+          rig.engine().Discard(was_resynced ? Keeping::kWhatIsWhole : Keeping::kEveryVersion));
+      ASSERT_OK(rig.Hold(14, 14));
+      ASSERT_NO_FATAL_FAILURE(BridgeWithPrunedPeer(rig, was_resynced));
+      EXPECT_EQ(rig.engine().served(), Spans{Span(14, 14)});
+    });
+  }
 }
 
 }  // namespace

@@ -192,6 +192,7 @@ class BackupCommand {
     TF_TRY(lock.status());
     EngineOptions data = ForThisProcess({.directory = arguments_.data});
     if (arguments_.set_aside) data.set_aside_through = Version{*arguments_.set_aside};
+    data.confirm_earlier = ConfirmEarlier;
     TF_ASSIGN(const auto engine, Engine::OpenReadOnly(data, *disk_, *runtime_));
     if (data.set_aside_through > Version{0} && engine->committed()->certificate.empty()) {
       runtime_->Log(Severity::kWarning,

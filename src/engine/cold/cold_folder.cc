@@ -201,6 +201,28 @@ Result<sealed::ColdFolder> FindColdFolder(Disk& disk, const EngineOptions& optio
   return noted;
 }
 
+Result<std::vector<sealed::ColdFolder>> ListOwnColdFolders(Disk& disk, Disk& cold_disk,
+                                                           const EngineOptions& options) {
+  std::vector<sealed::ColdFolder> folders;
+  if (options.cold_directory.empty()) return folders;
+  TF_ASSIGN(const ColdOwner owner, ColdOwnerAt(disk, options.directory));
+  Result<std::vector<std::string>> names = cold_disk.List(options.cold_directory);
+  if (names.status().code() == Code::kNotFound) names = std::vector<std::string>();
+  TF_TRY(names.status());
+  for (const std::string& name : *names) {
+    if (!IsNamedFor(options, name)) continue;
+    const std::string path = JoinPath(options.cold_directory, name);
+    TF_ASSIGN(const StampCopy plain, ReadCopy(cold_disk, path, kColdStampName));
+    TF_ASSIGN(const StampCopy full, ReadCopy(cold_disk, path, kColdOwnerName));
+    folders.push_back(std::ranges::max({plain.folder, full.folder, sealed::ColdFolder{path, 1}}, {},
+                                       &sealed::ColdFolder::moves));
+  }
+  if (!folders.empty() || owner == ColdOwner::kUnknown) return folders;
+  return Error(Code::kUnavailable,
+               "{} has no folder of this node's: mount its volume, or remove {} if that is lost",
+               options.cold_directory, JoinPath(options.directory, kColdTokenName));
+}
+
 Status TidyColdFolder(Disk& disk, const sealed::Catalog& catalog, ColdOwner owner,
                       const std::set<sealed::Identity>& deletable) {
   const std::string& folder = catalog.cold().path;

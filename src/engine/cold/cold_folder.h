@@ -53,6 +53,10 @@ Status CheckColdStamp(Disk& disk, const sealed::ColdFolder& folder, ColdOwner ow
 // For a node that has lost its catalog: the marker's folder, if any, wherever it now is.
 Result<sealed::ColdFolder> FindColdFolder(Disk& disk, const EngineOptions& options,
                                           sealed::ColdFolder noted);
+// For one that has lost its marker too: the folders that it may have been using, as their stamps
+// describe them. kUnavailable if it has had one, and their volume seems to be away.
+Result<std::vector<sealed::ColdFolder>> ListOwnColdFolders(Disk& disk, Disk& cold_disk,
+                                                           const EngineOptions& options);
 
 // Makes the catalog's folder agree with it, durably: raises the stamp, gives listed files their
 // final names, and deletes other drafts and the retired files that are given. No draft is being

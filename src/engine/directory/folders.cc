@@ -204,6 +204,8 @@ Status RemoveArchive(const EngineOptions& options, Disk& disk, const Identity& o
   if (!archived) {
     // An earlier run may have died before its last removal was durable.
     TF_ASSIGN(const bool exists, IsDirectory(disk, archive.directory));
+    const std::string note = JoinPath(archive.directory, kArchiveNoteName);
+    if (disk.Stat(note).ok()) TF_TRY(RemoveFile(disk, note));
     return exists ? disk.SyncDirectory(archive.directory) : Status();
   }
   TF_ASSIGN(const MarkerFiles files, MarkerFiles::Read(disk, archive.directory));
@@ -220,6 +222,7 @@ Status RemoveArchive(const EngineOptions& options, Disk& disk, const Identity& o
   TF_TRY(RemoveFile(disk, JoinPath(archive.directory, kReserveName)));
   TF_TRY(RemoveFile(disk, JoinPath(archive.directory, kOpeningProofName)));
   TF_TRY(RemoveOwnFiles(disk, archive.directory, IsMarkerFileName));
+  TF_TRY(RemoveFile(disk, JoinPath(archive.directory, kArchiveNoteName)));
   lock.reset();
   return RemoveIfEmpty(disk, archive.directory);
 }

@@ -97,7 +97,8 @@ Result<bool> CutsNothingCommitted(Disk& disk, const Folder& folder,
           {.directory = folder.path, .ledger = found->identity.ledger, .store = folder.store});
   TF_ASSIGN(const Log::Found store, log.Examine(marked));
   return store.standing == Log::Standing::kAtMarker ||
-         (store.standing == Log::Standing::kAhead && kind == Stamp::Kind::kCommitted);
+         (store.standing == Log::Standing::kAhead && kind == Stamp::Kind::kCommitted) ||
+         (store.standing == Log::Standing::kBehind && stamp && stamp->progress == marked);
 }
 
 // Gathers the refused folders of one directory, so that one command settles them all.

@@ -18,9 +18,10 @@
 //
 // The marker must also know of the last sealing or pruning that the stamp does.
 //
-// A folder with no stamp must end exactly at the marker. All else is kLocked, until the operator
-// has the directory adopt the folder (adoption.cc). An archive's own marker lies beside its stores,
-// so of a placed archive only the path is compared.
+// A folder with no stamp must end exactly at the marker, or before it if 0.3.2 has claimed the
+// marker's progress. All else is kLocked, until the operator has the directory adopt the folder
+// (adoption.cc). An archive's own marker lies beside its stores, so of a placed archive only the
+// path is compared.
 
 #include <cstdint>
 #include <memory>

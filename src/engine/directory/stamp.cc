@@ -98,14 +98,11 @@ Result<std::optional<Stamp>> ReadEarlierSigns(Disk& disk, const std::string& fol
   Reader reader(*owner);
   if (reader.ReadFixed32() != kEarlierOwnerFormat) return std::nullopt;
   Stamp stamp{.kind = Stamp::Kind::kUnknown, .directory = std::string(reader.ReadBytes())};
-  const std::uint64_t inode = reader.ReadFixed64();
+  reader.ReadFixed64();  // The directory's inode.
   stamp.mounted = reader.ReadBool();
   if (!reader.ok()) return std::nullopt;
 
-  // After a downgrade 0.3.1 committed without raising the claim, which is then no guard against a
-  // copy. So it counts only for the very directory that wrote it.
-  const Result<PathFacts> directory = disk.Stat(stamp.directory);
-  if (!directory.ok() || directory->id.inode != inode) return stamp;
+  // After a downgrade 0.3.1 committed without raising the claim, so that is only a lower bound.
   const Result<std::string> claim = ReadRawFile(disk, ClaimPathOf(folder));
   if (IsMissingOrDamaged(claim.status())) return stamp;
   TF_TRY(claim.status());
@@ -115,7 +112,6 @@ Result<std::optional<Stamp>> ReadEarlierSigns(Disk& disk, const std::string& fol
   const std::string_view body = file.ReadRaw(kClaimBytes);
   if (file.ReadFixed64() != Checksum(body) || !file.ok()) return stamp;
   Reader fields(body.substr(kFormatAndTokenBytes));
-  stamp.kind = Stamp::Kind::kCommitted;
   stamp.progress = ReadProgress(fields);
   return stamp;
 }

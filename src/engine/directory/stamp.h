@@ -26,7 +26,7 @@ struct Stamp {
   enum class Kind : std::uint8_t {
     kCommitted,
     kReleased,  // A discard has begun, so nothing in the folder is needed.
-    kUnknown,   // Never written. An earlier release named the directory, but not its progress.
+    kUnknown,   // Never written. An earlier release may have committed beyond its progress.
   };
 
   Kind kind = Kind::kCommitted;

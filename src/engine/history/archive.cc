@@ -1,6 +1,7 @@
 #include "engine/history/archive.h"
 
 #include "base/check.h"
+#include "disk/files.h"
 #include "engine/directory/folders.h"
 #include "engine/directory/placed_folders.h"
 
@@ -33,6 +34,17 @@ bool ArchiveMayBeAway(const EngineOptions& archive_options, Disk& disk) {
   return !(files.ok() && files->found()) && !ArchiveHoldsData(archive_options, disk);
 }
 
+Status NoteAsArchive(Disk& disk, const std::string& archive_directory) {
+  TF_TRY(disk.Open(JoinPath(archive_directory, kArchiveNoteName), OpenMode::kCreate).status());
+  return disk.SyncDirectory(archive_directory);
+}
+
+Result<bool> NeedsArchiveNote(Disk& disk, const std::string& archive_directory) {
+  if (disk.Stat(JoinPath(archive_directory, kArchiveNoteName)).ok()) return false;
+  TF_ASSIGN(const MarkerFiles files, MarkerFiles::Read(disk, archive_directory));
+  return (files.features() & kRangesFeature) != 0;
+}
+
 Status CheckArchiveIsUnused(const EngineOptions& archive_options, Disk& disk) {
   const std::string& directory = archive_options.directory;
   TF_ASSIGN(const std::vector<std::string> names, disk.List(directory));
@@ -40,6 +52,12 @@ Status CheckArchiveIsUnused(const EngineOptions& archive_options, Disk& disk) {
     // Only a node writes these, and no release has put them in an archive.
     if (name == "votes" || name == "halt.spare" || name == "halted")
       return Error(Code::kLocked, "{} is the data directory of a node", directory);
+  }
+  TF_ASSIGN(const bool must_be_attached, NeedsArchiveNote(disk, directory));
+  if (must_be_attached) {
+    TF_ASSIGN(const MarkerFiles holder, MarkerFiles::Read(disk, ParentOf(directory)));
+    if (!holder.found() || holder.found()->archive == ArchiveState::kNone)
+      return Error(Code::kLocked, "{} is the data directory of an engine", directory);
   }
   Status own = CheckFoldersAreOwn(archive_options, disk, std::nullopt, FolderUse::kReading);
   if (own.code() != Code::kLocked) return own.code() == Code::kNotFound ? Status() : own;

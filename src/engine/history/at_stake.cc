@@ -114,6 +114,15 @@ Status CheckArchivesArePresent(Disk& disk, const std::string& directory, EmptyVo
                last.directory);
 }
 
+Status NoteArchives(Disk& disk, const std::string& directory) {
+  TF_ASSIGN(const std::vector<FoundArchive> archives, FindArchives(disk, directory));
+  for (const FoundArchive& archive : archives) {
+    TF_ASSIGN(const bool needs_note, NeedsArchiveNote(disk, archive.directory));
+    if (needs_note && archive.attached) TF_TRY(NoteAsArchive(disk, archive.directory));
+  }
+  return {};
+}
+
 Status ExpireUnattachedArchives(const EngineOptions& options, Disk& disk, Version newest) {
   if (!options.retained_versions) return {};
   TF_ASSIGN(const auto archives, FindUnattachedArchives(disk, options.directory));

@@ -41,6 +41,9 @@ Status CheckArchivesAreOwn(std::span<const FoundArchive> archives, const Identit
 enum class EmptyVolume : std::uint8_t { kMayBeAway, kIsNew };
 Status CheckArchivesArePresent(Disk& disk, const std::string& directory, EmptyVolume empty_volume);
 
+// Keeps them known as archives once a discard has ended their attachment.
+Status NoteArchives(Disk& disk, const std::string& directory);
+
 // Deletes the unattached archives once the options' retention window, which ends at `newest`, has
 // passed all their versions. The caller holds the directory, and builds no archive meanwhile.
 Status ExpireUnattachedArchives(const EngineOptions& options, Disk& disk, Version newest);

@@ -5,6 +5,9 @@
 #include "base/check.h"
 #include "base/text.h"
 #include "disk/files.h"
+#include "engine/accumulator_nodes.h"
+#include "engine/repair/frame_source.h"
+#include "merkle/sha256.h"
 
 namespace tallyfold {
 namespace {
@@ -14,6 +17,21 @@ constexpr std::size_t kDigits = 16;
 
 std::string FileNameOf(const Hash& header) {
   return std::string(kPrefix) + ToHex(header).substr(0, kDigits);
+}
+
+Hash KeyOfLater(const Hash& header) {
+  std::string bytes;
+  PutHash(bytes, header);
+  return Sha256(bytes);
+}
+
+Hash KeyOfNote(const Hash& header) { return KeyOfLater(KeyOfLater(header)); }
+
+Result<std::string> ReadIfWhole(const Site& site, const Hash& key) {
+  Result<std::string> kept =
+      ReadCheckedFile(site.disk, JoinPath(site.options.directory, FileNameOf(key)));
+  const Code code = kept.status().code();
+  return code == Code::kNotFound || code == Code::kCorrupt ? std::string() : kept;
 }
 
 std::string NotedCertificate(const sealed::Catalog& catalog, const OlderRange& range) {
@@ -51,16 +69,84 @@ Status KeepCertificates(const Site& site, const OverallMarker& marker,
 Result<std::string> FindCertificate(const Site& site, const sealed::Catalog& catalog,
                                     const OlderRange& range) {
   if (std::string noted = NotedCertificate(catalog, range); !noted.empty()) return noted;
-  Result<std::string> kept =
-      ReadCheckedFile(site.disk, JoinPath(site.options.directory, FileNameOf(range.last_header)));
-  const Code code = kept.status().code();
-  return code == Code::kNotFound || code == Code::kCorrupt ? std::string() : kept;
+  return ReadIfWhole(site, range.last_header);
+}
+
+std::map<Hash, LaterCertificate> ProveEnds(const Site& site, const OverallMarker& before,
+                                           const sealed::Catalog& catalog,
+                                           const OverallMarker& after) {
+  const Header& anchor = before.committed.header;
+  std::unique_ptr<StoreSet> stores;
+  const auto prove = [&](const OlderRange& range) -> Result<std::vector<Hash>> {
+    if (stores == nullptr) {
+      TF_ASSIGN(stores, StoreSet::Open(site, before, Access::kReadOnly));
+      TF_TRY(stores->Examine().status());
+    }
+    const View view = ViewForRepair(*stores);
+    AccumulatorNodes nodes(view, anchor);
+    TF_TRY(nodes.StartAt(range.end_leaf));
+    return ProveInclusion(range.end_leaf, anchor.accumulator_size,
+                          std::bind_front(&AccumulatorNodes::Node, &nodes));
+  };
+  std::map<Hash, LaterCertificate> proofs;
+  for (const OlderRange& range : after.set_aside) {
+    // One that was set aside already may be of another history.
+    if (range.last >= before.commit_point() || before.committed.certificate.empty() ||
+        std::ranges::count(before.set_aside, range) > 0)
+      continue;
+    if (const auto own = FindCertificate(site, catalog, range); own.ok() && !own->empty()) continue;
+    const Result<std::vector<Hash>> path = prove(range);
+    if (path.ok()) {
+      proofs[range.last_header] = {before.committed, *path};
+    } else {
+      site.runtime.Log(Severity::kWarning,
+                       fmt::format("version {} is set aside with no certificate: {}",
+                                   Number(range.last), path.status().message()));
+    }
+  }
+  return proofs;
+}
+
+Status KeepLaterCertificate(const Site& site, const Hash& header, const LaterCertificate& proof) {
+  std::string bytes = EncodeHeader(proof.later.header);
+  PutBytes(bytes, proof.later.certificate);
+  PutVarint(bytes, proof.path.size());
+  for (const Hash& node : proof.path) PutHash(bytes, node);
+  return KeepCertificate(site, KeyOfLater(header), bytes);
+}
+
+Result<std::optional<LaterCertificate>> FindLaterCertificate(const Site& site, const Hash& header) {
+  TF_ASSIGN(const std::string bytes, ReadIfWhole(site, KeyOfLater(header)));
+  if (bytes.empty()) return std::nullopt;
+  Reader reader(bytes);
+  LaterCertificate proof;
+  TF_ASSIGN(proof.later.header, DecodeHeader(reader.ReadRaw(kHeaderBytes)));
+  proof.later.certificate = reader.ReadBytes();
+  proof.path.resize(reader.ReadCount(sizeof(Hash)));
+  for (Hash& node : proof.path) node = reader.ReadHash();
+  TF_TRY(reader.Finish("a later version's certificate"));
+  return std::optional(std::move(proof));
+}
+
+Status NoteLeftBehind(const Site& site, const Hash& header) {
+  return KeepCertificate(site, KeyOfNote(header), "behind");
+}
+
+Status ForgetLeftBehind(const Site& site, const Hash& header) {
+  return RemoveFile(site.disk, JoinPath(site.options.directory, FileNameOf(KeyOfNote(header))));
+}
+
+bool WasLeftBehind(const Site& site, const Hash& header) {
+  const Result<std::string> note = ReadIfWhole(site, KeyOfNote(header));
+  return note.ok() && !note->empty();
 }
 
 Status RemoveOtherCertificates(const Site& site, const OverallMarker& marker) {
   std::set<std::string, std::less<>> kept;
   for (const std::vector<OlderRange>* ranges : {&marker.older, &marker.set_aside}) {
-    for (const OlderRange& range : *ranges) kept.insert(FileNameOf(range.last_header));
+    for (const OlderRange& range : *ranges)
+      kept.insert({FileNameOf(range.last_header), FileNameOf(KeyOfLater(range.last_header)),
+                   FileNameOf(KeyOfNote(range.last_header))});
   }
   const NameTest is_other = [&](std::string_view name) {
     return IsCertificateFileName(name) && !kept.contains(name);

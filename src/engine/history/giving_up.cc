@@ -34,6 +34,28 @@ std::set<sealed::Identity> NeededFiles(const OverallMarker& marker,
   return needed;
 }
 
+// With no `needed`, all that the catalog names is.
+Status RemoveFiles(const Site& site, const OverallMarker& marker, const sealed::Catalog& catalog,
+                   const std::set<sealed::Identity>* needed) {
+  std::set<sealed::Identity> named;
+  for (const std::span<const ListedFile> files : {catalog.listed(), catalog.retired()}) {
+    for (const ListedFile& file : files) named.insert(file.identity);
+  }
+  const NameTest goes = [&](std::string_view name) {
+    const std::optional<sealed::Identity> identity = sealed::IdentityOf(name);
+    return identity && !(needed != nullptr ? *needed : named).contains(*identity) &&
+           (named.contains(*identity) || name != NameOf(*identity));
+  };
+  for (const std::string& store : StoreNames()) {
+    const std::string folder = site.DirectoryOf(store);
+    TF_ASSIGN(const std::vector<std::string> paths, ListOwnFiles(site.disk, folder, goes));
+    for (const std::string& path : paths)
+      TF_TRY(DeleteSealedFile(site.disk, marker, catalog, path));
+    if (!paths.empty()) TF_TRY(site.disk.SyncDirectory(folder));
+  }
+  return {};
+}
+
 }  // namespace
 
 Status GiveUpAll(const Site& /*site*/, OverallMarker& marker) {
@@ -83,23 +105,12 @@ Status GiveUpCopied(const Site& site, const ProvedCopy& copy, OverallMarker& mar
 Status RemoveGivenUp(const Site& site, const OverallMarker& marker,
                      const sealed::Catalog& catalog) {
   const std::set<sealed::Identity> needed = NeededFiles(marker, catalog);
-  std::set<sealed::Identity> named;
-  for (const std::span<const ListedFile> files : {catalog.listed(), catalog.retired()}) {
-    for (const ListedFile& file : files) named.insert(file.identity);
-  }
-  const NameTest goes = [&](std::string_view name) {
-    const std::optional<sealed::Identity> identity = sealed::IdentityOf(name);
-    return identity && !needed.contains(*identity) &&
-           (named.contains(*identity) || name != NameOf(*identity));
-  };
-  for (const std::string& store : StoreNames()) {
-    const std::string folder = site.DirectoryOf(store);
-    TF_ASSIGN(const std::vector<std::string> paths, ListOwnFiles(site.disk, folder, goes));
-    for (const std::string& path : paths)
-      TF_TRY(DeleteSealedFile(site.disk, marker, catalog, path));
-    if (!paths.empty()) TF_TRY(site.disk.SyncDirectory(folder));
-  }
+  TF_TRY(RemoveFiles(site, marker, catalog, &needed));
   return RemoveOtherCertificates(site, marker);
+}
+
+Status RemoveUnlistedDrafts(const Site& site, const sealed::Catalog& catalog) {
+  return RemoveFiles(site, {}, catalog, nullptr);
 }
 
 }  // namespace tallyfold

@@ -29,5 +29,7 @@ Status GiveUpCopied(const Site& site, const ProvedCopy& copy, OverallMarker& mar
 // them, and no range of the durable marker needs them. Drafts that it does not name go too. Cold
 // files wait for the mover of the next live engine.
 Status RemoveGivenUp(const Site& site, const OverallMarker& marker, const sealed::Catalog& catalog);
+// Only those drafts.
+Status RemoveUnlistedDrafts(const Site& site, const sealed::Catalog& catalog);
 
 }  // namespace tallyfold

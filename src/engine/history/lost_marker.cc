@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/check.h"
+#include "engine/cold/cold_folder.h"
 #include "engine/history/set_aside.h"
 #include "engine/sealing/catalog_files.h"
 #include "engine/sealing/lost_catalog.h"
@@ -80,12 +81,32 @@ void AddRuns(const Site& site, std::vector<ListedFile> files, OverallMarker& mar
   if (!marker.set_aside.empty()) marker.catalog = Sha256("lost");
 }
 
+// An earlier data directory at this path may have left a folder too, with older versions.
+Status AddColdFiles(const Site& site, std::vector<ListedFile>& files, OverallMarker& marker) {
+  TF_ASSIGN(const auto folders, ListOwnColdFolders(site.disk, site.cold->disk(), site.options));
+  const auto end_of = [](std::span<const ListedFile> some) {
+    CommitPoint end;
+    for (const ListedFile& file : some) end = std::max(end, CommitPoint(file.description.last));
+    return end;
+  };
+  std::vector<ListedFile> newest;
+  for (const sealed::ColdFolder& folder : folders) {
+    TF_ASSIGN(auto found, FindColdFiles(site, marker.identity.ledger, folder.path));
+    if (end_of(found) <= end_of(newest)) continue;
+    newest = std::move(found);
+    marker.cold = folder;
+  }
+  files.insert(files.end(), newest.begin(), newest.end());
+  return {};
+}
+
 }  // namespace
 
 Status FindUnmarkedHistory(const Site& site, OverallMarker& empty) {
   TF_ASSIGN(const sealed::Catalog catalog, ReadNewestCatalog(site.disk, site.options.directory));
   if (catalog.listed().empty()) {
     TF_ASSIGN(std::vector<ListedFile> files, FindHotFiles(site, empty.identity.ledger));
+    TF_TRY(AddColdFiles(site, files, empty));
     AddRuns(site, std::move(files), empty);
   } else if (catalog.listed().front().description.ledger == empty.identity.ledger) {
     AddParts(site, catalog, empty);

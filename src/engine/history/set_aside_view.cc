@@ -20,7 +20,7 @@ class SetAsideView {
   Result<OverallMarker> Through(const OlderRange& range, Version last) const {
     TF_ASSIGN(const Header header, HeaderIn(range, last));
     std::vector<OlderRange> chain = {EndingWith(range, header)};
-    TF_ASSIGN(std::string certificate, FindCertificate(stores_.site(), *catalog_, chain.back()));
+    TF_ASSIGN(std::string certificate, CertificateOf(chain.back(), header));
     while (true) {
       TF_ASSIGN(const std::optional<OlderRange> below, Below(chain));
       if (!below || below->last < chain.front().first) RaiseToStart(chain.front());
@@ -37,6 +37,14 @@ class SetAsideView {
  private:
   static OlderRange EndingWith(const OlderRange& range, const Header& last) {
     return {range.id, range.first, last.version, HeaderHash(last), last.accumulator_size};
+  }
+
+  Result<std::string> CertificateOf(const OlderRange& range, const Header& last) const {
+    const Site& site = stores_.site();
+    TF_ASSIGN(std::string own, FindCertificate(site, *catalog_, range));
+    if (!own.empty() || !site.options.confirm_earlier) return own;
+    TF_ASSIGN(const auto proof, FindLaterCertificate(site, range.last_header));
+    return proof ? site.options.confirm_earlier(proof->later, last, proof->path) : own;
   }
 
   Result<Header> HeaderIn(const OlderRange& range, Version version) const {

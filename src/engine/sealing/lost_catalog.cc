@@ -314,6 +314,14 @@ Result<std::vector<ListedFile>> FindHotFiles(const Site& site, const Hash& ledge
   return found;
 }
 
+Result<std::vector<ListedFile>> FindColdFiles(const Site& site, const Hash& ledger,
+                                              const std::string& folder) {
+  SealedFiles files(site);
+  std::vector<ListedFile> found;
+  TF_TRY(Search(files.WorkshopOn(site.disk), ledger, folder, /*is_cold=*/true, found));
+  return found;
+}
+
 Result<sealed::Catalog> RebuildCatalog(StoreSet& stores) {
   CatalogRebuilder rebuilder(stores, nullptr);
   TF_TRY(rebuilder.TakeFiles());

@@ -10,6 +10,8 @@ namespace tallyfold {
 
 // This ledger's files in the stores' folders, as their own first sectors describe them.
 Result<std::vector<sealed::ListedFile>> FindHotFiles(const Site& site, const Hash& ledger);
+Result<std::vector<sealed::ListedFile>> FindColdFiles(const Site& site, const Hash& ledger,
+                                                      const std::string& folder);
 
 // Writes nothing. The stores have been examined. Files that are not needed are left as strays.
 Result<sealed::Catalog> RebuildCatalog(StoreSet& stores);

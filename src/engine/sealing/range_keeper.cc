@@ -326,9 +326,15 @@ Status RangeKeeper::Bridge(const Header& last, const Header& anchor, std::span<c
     if (aside.last_header == HeaderHash(last)) {
       return HasStart(Current(), aside) ? Adopt(aside, last, anchor, path) : Status();
     }
-    if (aside.last != last.version) continue;
+  }
+  for (const OlderRange& aside : marker->set_aside) {
+    if (aside.first < last.version && last.version < aside.last) {
+      TF_ASSIGN(const bool is_adopted, AdoptThrough(aside, last.version, anchor, path));
+      if (is_adopted) return {};
+    }
+    if (aside.last != last.version && !differing_.contains({aside.id, last.version})) continue;
     outcome = Error(Code::kMismatch, "the version {} that is set aside is of another history",
-                    Number(aside.last));
+                    Number(last.version));
   }
   return outcome;
 }

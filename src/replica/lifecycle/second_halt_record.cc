@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "disk/files.h"
+#include "engine/directory/folders.h"
 #include "tallyfold/directory.h"
 
 namespace tallyfold::replica {
@@ -13,7 +14,10 @@ bool IsOfReplacedDisk(Disk& disk, const std::string& directory,
                       const std::optional<HaltRecord>& halt) {
   if (!halt || halt->reason != HaltReason::kRecurringFault) return false;
   const Result<std::optional<Identity>> identity = ReadIdentity(directory, disk);
-  return identity.ok() && !*identity;
+  if (!identity.ok() || *identity) return false;
+  // The faulty disk may have spoiled both markers.
+  const auto stores = ListStoresWithData({.directory = directory}, disk);
+  return stores.ok() && stores->empty();
 }
 
 }  // namespace

@@ -53,20 +53,22 @@ class StatementPage {
         reply_(reply) {}
 
   Status Fill(Version newest) {
-    newest_ = newest;
+    reading_ = newest;
     first_ = Next(newest);
     // Values that may be large are read a few at a time. One turn covers the whole page, so a busy
     // node refuses a page before it begins, and never drops one that is half read.
     const std::size_t width = key_.has_record() ? std::min(claim_.widest_look(), wanted()) : 1;
     const Status status = claim_.Look(width, [&] { return ReadDown(); });
     reply_.set_first_version(Number(first_));
-    reply_.set_floor(Number(Floor()));
+    reply_.set_floor(Number(FloorAt(reading_)));
     // Where history ends, or retention overtakes the page, it ends with what it has covered.
     return status.code() == Code::kPruned && first_ <= newest ? Status() : status;
   }
 
  private:
-  Version Floor() const { return replica_.engine()->FloorAt(newest_).value_or(Version{0}); }
+  Version FloorAt(Version version) const {
+    return replica_.engine()->FloorAt(version).value_or(Version{0});
+  }
 
   // One change more than the page holds shows where the next page starts.
   std::size_t wanted() const {
@@ -78,8 +80,9 @@ class StatementPage {
     const bool large = key_.has_record();
     while (first_ > Version{0} && !reply_.has_next_version()) {
       TF_TRY(CheckCaller(claim_.call()));
-      const Version floor = Floor();
+      const Version floor = FloorAt(Previous(first_));
       TF_ASSIGN(const SnapshotPointer source, replica_.ReadAt(Previous(first_)));
+      reading_ = Previous(first_);
       if (floor > Version{0} && source->header().version <= floor) {
         TF_ASSIGN(const Snapshot::ReadingBytes reading, source->BytesToRead());
         TF_TRY(claim_.AddWhile(reading.version, [&] { return ReadFloor(*source); }));
@@ -107,7 +110,7 @@ class StatementPage {
   Status ReadLot(const Snapshot& source, std::size_t count, Version floor) {
     TF_ASSIGN(std::vector<Change> changes, source.Changes(state_key_, count));
     // Retention may have raised the floor during the read, and filling in history lowered it.
-    floor = std::max(floor, Floor());
+    floor = std::max(floor, FloorAt(reading_));
     const Version lowest = floor == Version{0} ? floor : Next(floor);
     std::erase_if(changes, [&](const Change& change) { return change.version < lowest; });
     return Cover(changes.size() == count ? changes.back().version : std::min(lowest, first_),
@@ -153,8 +156,8 @@ class StatementPage {
   const std::size_t limit_;
   ReadRoom::Claim& claim_;
   v1::GetStatementReply& reply_;
-  Version newest_{};
-  Version first_{};  // The page holds every change from this version up.
+  Version reading_{};  // Where the latest read began, which may be in an archive.
+  Version first_{};    // The page holds every change from this version up.
   std::size_t bytes_ = 0;
   const Budget::Clock::time_point began_at_ = Budget::Clock::now();
   const Duration allowed_ = TimeLeft(claim_.call()) / 4;

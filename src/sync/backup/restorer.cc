@@ -385,7 +385,8 @@ class Restorer {
       }
     }
     if (header == folder.manifest->newest.header) return folder.manifest->newest.certificate;
-    if (header.version == Version{0}) return std::string();
+    if (header.version == Version{0} || folder.manifest->newest.certificate.empty())
+      return std::string();
     return context_.confirm_earlier(folder.manifest->newest, header, path);
   }
 

@@ -1,0 +1,18 @@
+# A discard deleted the logs of stores that could not open
+
+**Found by** the model that [kept the versions after damage](a-discard-deleted-whole-versions-after-damage.md).
+
+**How it showed.** With both markers lost, or a shard, or the end of one log, `resync --last-copy` and `restore` deleted every whole version that was not yet sealed.
+
+**Cause.** Only a live engine had a sealer.
+
+**Fix.** The discard seals straight from the logs each version that it can prove against its header (`history/salvage.h`). With no marker the last of them may never have been committed, so a range whose last header is not the peers' is tried at up to 64 earlier ones.
+
+**A wrong guess.** Sealing was thought to need every shard. But the Merkle log has all their roots, and the tables come from the write sets.
+
+**Test.** `Discard.WholeLogsOutlastTheMarkerAndAnyStoreButThoseOfRecords` and the three after it, and `test_a_resync_of_stores_that_cannot_open_keeps_their_logs`.
+
+**Cost.** Such a discard needs room for those files.
+
+**Still open.** If a shard's base is lost, and neither the genesis nor a peer has the range's first state, its records stay but cannot be backed up. The shard's pages could have given its newest state, but only an open engine reads them.
+That has not been tried. `SetAside.TheNewestStateOfAShardOutlastsItsBase` is expected to fail.

@@ -1,0 +1,16 @@
+# Serving history that the engine does not hold
+
+**The problem.** Two kinds of last copy lay on a node's disk unserved: an archive with no room for its import, and a range whose bridge every peer had pruned. The options were compared by reading, and only the last was built.
+
+| Option | Why not, or why |
+|---|---|
+| Peers keep a bridge for each member that is away | They do not know the member's last version, and may not know the member. One for every pruned version has no bound |
+| The gate gives passes on another marker over the same stores | A join or a drop changes the catalog under such a read, and a table that has gone reads as an absent key |
+| A read-only engine for each, which `ReadAt` falls back on | Chosen. It has its own catalog, so a file that goes is an error. Nothing that commits, seals or recovers has a branch for it |
+
+An archive is tied to the node by a header that both have, and gives the accumulator's nodes that later proofs lack.
+
+A range with no bridge has only its certificate. Within one era and one set of validators, every certified version is an ancestor of the later ones, unless the limits on faults were passed. A node that learns of that halts as `contradicted`,
+and goes on only by an operator's resync or restore. So a range is served only if the node set it aside by itself, and no `--last-copy` has followed. That trusts no more than the stranded node did, which served the same versions a moment before.
+
+An annex is not counted as a copy or offered to peers, so nobody deletes anything on its word. Each reader has its own threads, and may cache an eighth of the engine's memory.
