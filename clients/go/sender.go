@@ -134,12 +134,16 @@ func (s *Sender) reserve(sub *submission) {
 	s.putOff = append(s.putOff, sub)
 }
 
-// takeOver makes a replay stand for each earlier try at its numbers, whose error may have been dropped.
+// takeOver makes a replay stand for each earlier try whose numbers are all its own, and for each
+// refused one that it corrects. Their errors may have been dropped.
 func (s *Sender) takeOver(sub *submission) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.putOff = slices.DeleteFunc(s.putOff, func(o *submission) bool {
-		return o.first() < sub.end() && sub.first() < o.end()
+		if o.refusal != nil {
+			return o.first() < sub.end() && sub.first() < o.end()
+		}
+		return sub.first() <= o.first() && o.end() <= sub.end()
 	})
 }
 
@@ -215,6 +219,7 @@ func (s *Sender) finish(ctx context.Context, sub *submission) ([]*Receipt, error
 					s.open, sub.ending, err = nil, forgotten(sub), nil
 				case last >= sub.first() && sub.isReplay:
 					// Only its caller can say whether the rest should run, by replaying that alone.
+					s.reserve(sub)
 					s.open, s.next = nil, 0
 				}
 			}

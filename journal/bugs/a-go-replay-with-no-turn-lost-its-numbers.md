@@ -6,6 +6,6 @@
 
 **Cause.** The sender noted a replay only once it had the turn.
 
-**Fix.** A replay reserves its numbers first. `Submit` is blocked until they are used, or that replay or another of those numbers has had a turn.
+**Fix.** A replay reserves its numbers first. `Submit` is blocked until they are used, or that replay or another with all of them has had a turn. At first any overlap sufficed, which a tester showed to free the rest.
 
 **Test.** `test_a_go_replay_that_gets_no_turn_keeps_its_numbers`.

@@ -55,6 +55,18 @@ def test_a_go_replay_that_gets_no_turn_keeps_its_numbers(bank):
     assert bank.balance("bob") == 105
 
 
+def test_so_does_one_whose_start_is_then_replayed_alone(bank):
+    pay = transfer("alice", "bob", 5)
+    with closing(Go(bank, [])) as go:
+        for number in range(1, 41, 2):
+            assert go.submit([pay, pay], "payer", number, "", expired=True) == "in doubt"
+            assert go.submit([pay], "payer", number, "") == ["ok"]
+            if bank.balance("bob") == 5 * number:  # It had got no turn, so it was not in the way.
+                assert go.submit([pay], "payer", None, "") == "blocked"
+            assert go.settle() == ["ok", "ok"]
+    assert bank.balance("bob") == 200
+
+
 FIRST, SECOND = [open_account("alice", 1)], [open_account("bob", 1)]
 
 
@@ -72,6 +84,7 @@ def test_a_replay_whose_receipts_are_pruned_ends_and_blocks_nothing(pruned, kind
         assert client.submit(FIRST, "payer", 1, "") == "forgotten"
         # One that is only partly used may be in conflict, so its rest runs only if sent alone.
         assert client.submit(FIRST + SECOND, "payer", 1, "") == "in doubt"
+        assert client.submit(SECOND, "payer", None, "") == "blocked"
         assert client.balance("bob") is None
         assert client.submit(SECOND, "payer", 2, "") == ["ok"]
         assert client.submit(FIRST + SECOND, "payer", 1, "") == "forgotten"

@@ -100,7 +100,7 @@ def test_a_renewal_on_the_new_host_keeps_the_member_there(bank, tmp_path):
     assert b"127.0.0.2:" in renewed_card_behind_a_wildcard(bank, tmp_path, "tls.*")
 
 
-def test_a_renewal_goes_by_the_machines_own_address_and_never_guesses(bank):
+def test_a_renewal_goes_by_the_machines_own_address_and_never_guesses(bank, base_port):
     own, old = bank.directory / "f0", listen_address(bank, "f0")
     card, port = own / "tls.crt.card", old.split(":")[1]
     bank.down()
@@ -122,6 +122,13 @@ def test_a_renewal_goes_by_the_machines_own_address_and_never_guesses(bank):
     move_and_put_back(second)
     assert "renew --address" in bank.run("renew", "--node", "f0", code=harness.MISMATCH).stderr
     assert second in bank.run("renew", "--node", "f0", "--address", second).stdout
+
+    # The old configuration comes back too, and still has the old port.
+    settings, here = (own / "node.toml").read_text(), f"127.0.0.1:{base_port}"
+    move_and_put_back(here)
+    (own / "node.toml").write_text(settings)
+    assert here in bank.run("renew", "--node", "f0").stdout
+    assert listen_address(bank, "f0") == f"0.0.0.0:{base_port}"
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root gives files away")

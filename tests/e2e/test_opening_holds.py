@@ -83,7 +83,7 @@ def test_an_earlier_releases_orphan_hold_pays_nothing(inherited):
     assert cluster.balance("a") == 5
 
 
-@known_issue("A stub that never had the opening file lets an old orphan hold mint")
+@known_issue("Only the stubs know an old orphan hold, and only by its name")
 def test_nor_does_it_if_the_opening_file_went_before_the_upgrade(inherited):
     inherited.file.unlink()
     inherited.cluster.up()
@@ -92,3 +92,32 @@ def test_nor_does_it_if_the_opening_file_went_before_the_upgrade(inherited):
     balance = inherited.cluster.balance("gone")
     with promised():
         assert balance == 0
+
+
+@known_issue("Only the stubs know an old orphan hold, and only by its name")
+def test_nor_in_a_ledger_that_opens_with_its_export(inherited, make_cluster):
+    inherited.cluster.up()
+    new = Ledger(lambda **options: make_cluster("--rules", 1, **options))
+    new.open_with(inherited.cluster.run("export").stdout.encode())
+    new.start()
+    new.cluster.run("submit", "-", input=block_lines([[{"void": ORPHAN}]]), code=None)
+    balance = new.cluster.balance("gone")
+    with promised():
+        assert balance == 0
+
+
+@known_issue("Only the stubs know an old orphan hold, and only by its name")
+def test_a_funded_hold_that_took_an_ended_orphans_name_can_be_voided(inherited):
+    cluster = inherited.cluster
+    void = block_lines([[{"void": {"id": "h", "from": "c", "to": "d"}}]])
+    cluster.up()
+    cluster.run("submit", "-", "--as-blocks", input=void, code=None)
+    balance = cluster.balance("c")
+    cluster.down()
+    for listed in cluster.directory.glob("stub*/*.holds"):
+        edit(listed, b"h/\x01c\x01dh".hex(), "")
+    cluster.up()
+    cluster.run("submit", "-", "--as-blocks", input=void)
+    assert cluster.balance("c") == 5
+    with promised():
+        assert balance == 5

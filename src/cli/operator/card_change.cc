@@ -81,12 +81,13 @@ Result<std::string> PresentAddress(const NodeConfig& config, const std::string& 
   const auto listens_at = [&](const std::string& one, const std::string& other) {
     return ListenAddressAfter(config.grpc_address, one, other) != config.grpc_address;
   };
-  bool is_at_own = listens_at(own, newest.address);
-  bool is_at_newest = listens_at(newest.address, own);
-  if (is_at_own == is_at_newest) {
-    is_at_own = IsOfThisMachine(own);
-    is_at_newest = IsOfThisMachine(newest.address);
-  }
+  const bool names_own = listens_at(own, newest.address);
+  const bool names_newest = listens_at(newest.address, own);
+  if (names_newest && !names_own) return newest.address;
+  const bool is_at_own = IsOfThisMachine(own);
+  bool is_at_newest = IsOfThisMachine(newest.address);
+  // The configuration may have been put back too, so the machine's own address outranks it.
+  if (names_own && !names_newest && (is_at_own || !is_at_newest)) return own;
   if (is_at_own && is_at_newest) {
     // Either reaches it, so it stays at the last that this folder has heard of.
     TF_ASSIGN(const News saved, LoadNews(SavedCardsOf(config)));

@@ -99,6 +99,8 @@ class Submitter:
         self._refused: list[Submission] = []  # Those that may yet run or ran untold, oldest first.
         # Replays that got no turn, oldest first. They are in doubt, and their numbers are not free.
         self._put_off: list[Submission] = []
+        # Replays whose first numbers are used and pruned. Only another replay may use the rest.
+        self._partly_pruned: set[Submission] = set()
 
     @property
     def _keeps_name(self) -> bool:
@@ -244,6 +246,7 @@ class Submitter:
         if not operations:
             return None, Ran([])
         if first_sequence is None:
+            self._check_none_reserved(deadline)
             self._give_up_refused(len(operations), deadline)
         submission = self._prepare(operations, first_sequence, cosigners, deadline)
         if submission.may_repeat:
@@ -252,6 +255,15 @@ class Submitter:
         self._caller.own = self._open = submission
         self._caller.unsent = False
         return submission, self._finish(submission, deadline)
+
+    def _check_none_reserved(self, deadline: float) -> None:
+        for replay in self._partly_pruned:
+            if self._courier.last_sequence(replay.name, deadline) < replay.numbers[-1]:
+                message = (
+                    "nothing was sent: first replay the rest of the batch whose start is pruned"
+                )
+                raise errors.BlockedError(message, partial(self._settle, replay))
+        self._partly_pruned.clear()
 
     def _give_up_refused(self, count: int, deadline: float) -> None:
         """Raises unless none of them has run, and none can before its gap is filled."""
@@ -364,6 +376,8 @@ class Submitter:
         # Only its caller can say whether the rest of a replay should run, by replaying that alone.
         if is_used_up or (submission.may_repeat and last in submission.numbers):
             submission.is_set_aside, self._open, self._next_sequence = True, None, None
+            if not is_used_up:
+                self._partly_pruned.add(submission)
         return replace(self._in_doubt(submission, cause), forgotten=is_used_up)
 
     def _number_after(self, submission: Submission, ending: Ran | DidNotRun) -> None:
