@@ -47,6 +47,8 @@ void Inventory::Look(NodeId id) {
                               std::inserter(account.owed, account.owed.end()));
   if (!now.committed || !now.error.ok()) return;
   Expire(id, listed);
+  account.own_floor = now.own_floor.value_or(Version{0});
+  if (now.own_floor > account.vouched_from) account.vouched_from.reset();
   std::vector<Version> lost;
   std::ranges::set_difference(account.owed, listed, std::back_inserter(lost));
   if (lost.empty()) return;
@@ -132,6 +134,7 @@ void Inventory::Expire(NodeId id, const Versions& listed) {
   if (const auto window = options.retained_versions; window && *window <= newest) {
     GiveUp(id, {Version{0}, Version{newest - *window}});
   }
+  if (const CommitPoint first = AccountOf(id).vouched_from) GiveUp(id, {*first, Version{newest}});
   // A size takes only the oldest versions. The model test checks that it takes none that fit.
   if (options.retained_bytes && !listed.empty()) GiveUp(id, {{}, Previous(*listed.begin())});
 }

@@ -36,6 +36,10 @@ class Inventory {
   // Gives up what the replica's retention may have taken by now. Call it before that changes.
   void Expire(NodeId replica);
   void GiveUp(NodeId replica, VersionSpan versions);
+  // A peer has read back all from the replica's last snapshot on, so its resync may drop those.
+  void NoteVouchedResync(NodeId replica) {
+    AccountOf(replica).vouched_from = AccountOf(replica).own_floor;
+  }
   // A file is about to be destroyed. The copies get it back, so only what needs it is excused.
   void Spare(NodeId replica, const std::string& path);
 
@@ -49,6 +53,8 @@ class Inventory {
     // since.
     bool came_whole = true;
     Versions came_unreadable;
+    Version own_floor{};       // At the last look.
+    CommitPoint vouched_from;  // Until that resync has ended.
     std::map<std::string, std::string> spared;
     // Until it is mended, a lost file may be listed by another name, which the copies cannot
     // supply.

@@ -316,7 +316,12 @@ bool Nemesis::Resync() {
   if (!cluster_.IsRunning(id) || !MayLose(id)) return false;
   if (cluster_.MayVote(id)) cluster_.oracle().NoteLoss(id);
   cluster_.disk(id).Release();
-  return history_.Resync(id, {.last_copy = Below(2) == 0}).ok();
+  const ResyncRequest request{.last_copy = Below(2) == 0};
+  const Status answer = history_.Resync(id, request);
+  if (inventory_ && !request.last_copy && answer.code() != Code::kDenied) {
+    inventory_->NoteVouchedResync(id);
+  }
+  return answer.ok();
 }
 
 // A validator moves to a spare machine, and back, where its disk is by then old. The spare runs on,
