@@ -67,6 +67,8 @@ void Inventory::Take() {
     if (!found.ok()) {
       return cluster_.oracle().Report("H1: {} cannot be read: {}", name, found.status().ToString());
     }
+    // On a full disk such a resync begins by emptying the logs, and nothing opens until it goes on.
+    if (AccountOf(id).vouched_from && found->recovery.phase == Phase::kDamaged) continue;
     Expire(id, ListedIn(*found));
     Failures left = Read(id, *copy, *found, owed);
     std::erase_if(left, [&](const auto& failure) {
