@@ -654,6 +654,31 @@ TEST(LostHistory, WritesBelowTheFloorAreMissedThoughTheCatalogWasLostWithThem) {
   });
 }
 
+// Known issue: A catalog that is lost in mid-pruning makes whole shards count as damaged
+TEST(LostHistory, ALostCatalogCostsNothingWhenTheFloorHasPassedEverySealedFile) {
+  CrashRig::Run(Options(), [](CrashRig& rig) {
+    ASSERT_OK(Age(rig, 2, false));
+    rig.engine_options().retained_versions = 2;
+    // The shard gets no base at the new floor, as if the power had failed before its turn.
+    rig.disk().Inject({.kind = Fault::Kind::kFail, .path = "state_03/base_", .times = UINT64_MAX});
+    ASSERT_OK(rig.Open());
+    rig.runtime().Sleep(20s);
+    rig.Stop();
+    rig.disk().ClearFaults();
+    ASSERT_LT(CatalogOf(rig).Series(Kind::kTable, kShard).back().description.last,
+              MarkerOf(rig).floor);
+    LoseCatalog(rig);
+    ASSERT_OK(rig.Open());
+    rig.Settle();
+    ASSERT_OK(rig.engine().Repair(nullptr));
+    rig.runtime().Sleep(20s);
+    ExpectEngineMatches(rig.engine(), rig.model());
+    const bool is_whole = rig.engine().statistics().is_whole();
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_whole), "is_whole");
+    EXPECT_OK(MendWithPeer(rig));
+  });
+}
+
 TEST(LostHistory, TheRestOfAFileThatWasFetchedInPartComesBackLater) {
   for (const bool is_put_back : {false, true}) {
     CrashRig::Run(Options(), [&](CrashRig& rig) {
