@@ -6,6 +6,7 @@ import shutil
 
 import pytest
 from harness import INVALID, tallyfold, wait_for
+from known_issues import known_issue, promised
 from revival import STUBS, empty, open_one, start
 from test_members import status
 from test_operator import edit, run_node  # noqa: F401
@@ -20,6 +21,7 @@ def exported(make_cluster, tmp_path):
     open_one(cluster, "carried")
     cluster.manage("add", "--role", "validator")
     wait_for(lambda: has_handover(cluster, "stub1/stub1.cards"), "the standby to follow")
+    wait_for((cluster.directory / "v0/v0.founded").exists, "v0 to note the change")
     lines = cluster.run("export").stdout
     cluster.down()
     shutil.copytree(cluster.directory, old)
@@ -63,10 +65,36 @@ def assert_unharmed(cluster):
     assert not has_handover(cluster, "v0/v0.cards")
 
 
-def test_no_successor_is_founded_that_the_old_handovers_name(exported):
+def drop_note(cluster):
+    (cluster.directory / "v0/v0.founded").unlink()
+
+
+def drop_line(cluster):
+    """The export is then like one from before the change, or from an earlier release."""
+    file = cluster.directory / "state.jsonl"
+    edit(file, '^{"handovers".*', "")
+    digest = hashlib.sha256(file.read_bytes()).hexdigest()
+    edit(cluster.directory / "genesis.toml", "^file_sha256.*", f'file_sha256 = "{digest}"')
+
+
+@pytest.mark.parametrize("drop", [drop_note, drop_line])
+def test_no_successor_is_founded_that_the_old_handovers_name(exported, drop):
+    drop(exported[0])
     config = exported[0].directory / "v0/node.toml"
     for command in (("config", "check"), ("node",)):
         assert "an id that no other has had" in tallyfold(*command, config, code=INVALID).stderr
+
+
+@known_issue("A new ledger under a used id can be halted by the old one's handover")
+def test_nor_if_only_an_old_stub_knows_of_them(exported):
+    cluster, old = exported
+    drop_note(cluster)
+    drop_line(cluster)
+    shutil.copy(old / "stub1/stub1.cards", cluster.directory / "stub1")
+    configs = [cluster.directory / name / "node.toml" for name in ("v0", "stub1")]
+    codes = [tallyfold("config", "check", config, code=None).returncode for config in configs]
+    with promised():
+        assert any(codes)
 
 
 @pytest.mark.parametrize("dropped", ["members.cards", "stub1/stub1.cards"])

@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "base/text.h"
+#include "node/config/founding_note.h"
 #include "node/config/storage_checks.h"
 #include "node/host/member_table.h"
 #include "node/host/process.h"
@@ -121,6 +122,7 @@ Result<MemberSetup> LoadMemberFiles(const Path& config_path, ListReading lists) 
 Result<MemberSetup> LoadMemberSetup(const Path& config_path) {
   TF_ASSIGN(MemberSetup setup, LoadMemberFiles(config_path, ListReading::kWhole));
   if (setup.member().role != Role::kStub) TF_TRY(CheckStorage(setup.config, setup.network));
+  if (const auto note = FoundingNote::Of(setup)) TF_TRY(note->Check(*NewRealDisk()));
   return setup;
 }
 

@@ -9,6 +9,7 @@
 #include "base/text.h"
 #include "merkle/sha256.h"
 #include "node/config/card_files.h"
+#include "node/config/founding_note.h"
 
 namespace tallyfold {
 namespace {
@@ -244,7 +245,15 @@ void LiveMembers::IntroduceFollowers() {
       SignFollowersCard({book_.ledger(), *setup_.signing_key, last.serial}, std::move(hashes)));
 }
 
+void LiveMembers::NoteFounding() {
+  if (has_noted_founding_ || book_.epoch() == Epoch{0}) return;
+  const std::optional<FoundingNote> note = FoundingNote::Of(setup_);
+  has_noted_founding_ =
+      !note || writer_.Await([note](Disk& disk) { return note->Write(disk); }).ok();
+}
+
 void LiveMembers::SaveCardsIfNew() {
+  NoteFounding();
   const std::vector<Card> cards = book_.OwnCards();
   const MemberChain chain = book_.chain();
   if (std::ranges::equal(cards, saved_, {}, &Card::signature) &&

@@ -67,6 +67,7 @@ class LiveMembers {
   bool NeedsLeavers();
   void IntroduceFollowers();
   void SaveCardsIfNew();
+  void NoteFounding();
   const Member& OwnEntry() const;
   Status CheckOwnCard() const;
   void NoteProblem(std::string& slot, const Status& status);
@@ -91,6 +92,7 @@ class LiveMembers {
   const Time started_;
   Time leavers_until_{};
   bool has_leavers_ = false;
+  bool has_noted_founding_ = false;
   bool stopped_ = false;
 
   mutable std::mutex mutex_;  // Guards everything below, and is never held across a wait.

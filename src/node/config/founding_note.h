@@ -1,0 +1,32 @@
+#pragma once
+
+// A handover halts any ledger with its id and first validators, and an export tells only of those
+// before it. So a founder whose ledger has one notes the ledger and its opening file in
+// NAME.founded, beside its pin, and never founds it again from another file.
+
+#include "node/config/member_setup.h"
+
+namespace tallyfold {
+
+class FoundingNote {
+ public:
+  // Nothing unless the member is one of the first validators.
+  static std::optional<FoundingNote> Of(const MemberSetup& setup);
+
+  // kNotReady until the pin shows a commit, since the genesis may be a mistake.
+  Status Write(Disk& disk) const;
+  // kInvalid if the member would found a second such ledger.
+  Status Check(Disk& disk) const;
+
+ private:
+  bool HasCommitted(Disk& disk) const;
+
+  Path path_;
+  Path pin_;
+  Path data_dir_;
+  Genesis genesis_;  // Only its id and validators.
+  PublicKey key_;
+  std::string opening_file_;  // Its hash in hex, if there is one.
+};
+
+}  // namespace tallyfold
