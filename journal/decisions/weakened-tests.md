@@ -14,6 +14,8 @@ Model developers who had not made those changes tried each in its old form. All 
 | The `overload` case of `wide_area` | Its surge of 19,000. It is a measurement, and was not run again |
 | A quiet version's size | 500 versions, beside the two cases of 75 |
 | Read costs, and reading back | A case on sealed files beside the one on logs |
+| The model test | A status must itself list what is held, a slow disk overlaps resyncs with fills, and a gap is accepted only after a refusal |
+| The checker's rules for covers | A cover is rightly ordered again with its batch, but may succeed only once |
 | "A log changed in a power cut" | It now holds while logs are pruned or cut too, for each file that is left |
 
 ## Put back, and failing until the system was fixed
@@ -34,6 +36,10 @@ Model developers who had not made those changes tried each in its old form. All 
 | Clients' short timeouts | The tests move the client's clock past the deadline instead, so each timeout still happens |
 | Waiting for a status in `test_last_copies.py` | A status lists what is held as of the last heartbeat. The wait is in the set-up, and the refusal is checked as before |
 | The fuzzer of vote records | A compressed block has many spellings. Terms and block hashes are compared instead |
+| A change beside a failing pin is set up in a loop | The stub must refuse a change once a pin has failed, so the single try raced with correct behaviour. No assertion went |
+| The oracle excuses an ended epoch's votes above its change | The rules drop those votes. `tests/sim/oracle_excuses_test.cc` plants the cases that are not excused |
+| The oracle counts a second process's reports | The process that holds the seat is the validator. A planted case shows that its key still counts once |
+| The checker lets an unhealed validator answer across a handover | It answers as a follower does, and the old rule failed at once. But the recorder had cleared every gauge, so no real status was ever judged unhealed. It keeps them now |
 | Too little memory or no threads, and `inspect` after two cuts | These are known issues again, or fixed |
 
 ## Gaps
@@ -45,3 +51,4 @@ All 256 mutants were run once, and 248 were killed. Three named tests that had m
 Three needed better tests. One of those tests had never let its healer's first round begin, and so passed without its rule.
 
 The dropped mutant of a key's changes across a gap between tables stays out. A second try to reach that guard, with a middle table and both catalogs lost, did not reach it either.
+Three other mutants went with the code that they quoted, and their successors are killed.

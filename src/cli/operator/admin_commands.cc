@@ -176,6 +176,7 @@ class AdministeredNode {
                    "{} cannot ask its peers about {} during a restore, so this takes --last-copy",
                    name(), description);
     }
+    TF_TRY(CheckIsConfirmed(request.confirmed(), description));
     if (!request.dry_run())
       TF_TRY(GiveUpInDirectory(visit.site->options, *disk_, *runtime, GiveUpAll));
     return description;
@@ -317,6 +318,7 @@ Status DropHistory(const AdminArguments& arguments) {
                              arguments.last_copy ? ", even if no peer has a copy" : ""),
                  arguments.yes));
   request.set_dry_run(false);
+  if (!arguments.yes) request.set_confirmed(planned);
   TF_ASSIGN(const std::string dropped, node.DropHistory(request));
   PrintLine(fmt::format("{} has dropped {}", node.name(), dropped));
   return {};

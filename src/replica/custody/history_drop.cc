@@ -25,7 +25,7 @@ std::string ContentsOf(const FoundArchive& archive) {
 
 }  // namespace
 
-void HistoryDrop::Begin(DropRequest request, Done done) {
+void HistoryDrop::Begin(const DropRequest& request, Done done) {
   if (request.dry_run) {
     jobs_.Post([this, request, done = std::move(done)] {
       const Result<Plan> plan = Survey(request);
@@ -93,7 +93,7 @@ void HistoryDrop::End(const Done& done, Result<std::string> outcome) {
   if (!posted) done(std::move(outcome));
 }
 
-Result<HistoryDrop::Plan> HistoryDrop::Survey(DropRequest request) const {
+Result<HistoryDrop::Plan> HistoryDrop::Survey(const DropRequest& request) const {
   TF_TRY(storage_.CheckDirectory());
   Plan plan{.request = request};
   if (storage_.lacks_room_to_keep()) TF_TRY(AddWhatLacksRoom(plan));
@@ -105,6 +105,7 @@ Result<HistoryDrop::Plan> HistoryDrop::Survey(DropRequest request) const {
     return Error(Code::kNotFound, "{} has no older history{}", context_.options.engine.directory,
                  request.attached ? "" : " but any that joins the rest, which takes --attached");
   }
+  TF_TRY(CheckIsConfirmed(request.confirmed, plan.description));
   if (request.last_copy) plan.stakes = {Stake{Stake::Kind::kNothing}};
   return plan;
 }

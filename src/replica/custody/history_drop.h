@@ -31,7 +31,7 @@ class HistoryDrop {
 
   // It is given a description of what the request deletes. Any thread may be the one to call it.
   using Done = std::function<void(Result<std::string>)>;
-  void Begin(DropRequest request, Done done);
+  void Begin(const DropRequest& request, Done done);
   void Drive(Time now);
   // Ends a command that is waiting for its peers.
   void Cancel(const Status& cause);
@@ -54,7 +54,7 @@ class HistoryDrop {
   };
 
   // These run off the loop.
-  Result<Plan> Survey(DropRequest request) const;
+  Result<Plan> Survey(const DropRequest& request) const;
   Status AddArchives(Plan& plan) const;
   Status AddWhatLacksRoom(Plan& plan) const;
   Status AddRanges(Plan& plan) const;

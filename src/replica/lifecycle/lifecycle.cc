@@ -118,7 +118,7 @@ void Lifecycle::Resync(ResyncRequest request, Done done) {
                          DiscardCheck::Patience::kOfACommand);
 }
 
-void Lifecycle::DropHistory(DropRequest request, HistoryDrop::Done done) {
+void Lifecycle::DropHistory(const DropRequest& request, HistoryDrop::Done done) {
   if (!request.dry_run) settle_at_ = Time::min();
   drop_.Begin(request, std::move(done));
 }

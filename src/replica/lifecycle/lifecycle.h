@@ -45,7 +45,7 @@ class Lifecycle {
   void ClearHalt(Done done);
   void Resync(ResyncRequest request, Done done);
   // This one leaves the node running.
-  void DropHistory(DropRequest request, HistoryDrop::Done done);
+  void DropHistory(const DropRequest& request, HistoryDrop::Done done);
 
   struct Standing {
     ReplicaState state = ReplicaState::kStarting;

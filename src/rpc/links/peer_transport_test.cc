@@ -403,9 +403,9 @@ TEST_F(PeerTransportTest, ALinkEndsIfOnlyItsCallsFallSilent) {
   ASSERT_OK(first.transport().Call(kSecond, "open the lane", kPatience));
   path.spare_votes();
   path.set_frozen(true);
-  const Time deadline = runtime_->Now() + kPatience;
+  const Time deadline = runtime_->Now() + 20s;
   EXPECT_FALSE(first.transport().Call(kSecond, "", kPatience).ok());
-  EXPECT_LT(runtime_->Now(), deadline) << "the call timed out on a link that lasts";
+  EXPECT_LT(runtime_->Now(), deadline) << "the link lasted";
   path.set_frozen(false);
   EXPECT_OK(first.transport().Call(kSecond, "", kPatience));
 }

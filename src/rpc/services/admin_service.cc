@@ -39,7 +39,8 @@ class AdminService final : public Service {
           TF_ASSIGN(*reply.mutable_description(),
                     replica.DropHistory({.attached = request.attached(),
                                          .last_copy = request.last_copy(),
-                                         .dry_run = request.dry_run()}));
+                                         .dry_run = request.dry_run(),
+                                         .confirmed = request.confirmed()}));
           return {};
         });
     AddOnReplica<v1::Payload, v1::Payload>("/tallyfold.v1.Admin/Export", Export);
