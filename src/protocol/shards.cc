@@ -144,6 +144,10 @@ std::vector<wire::Shard> CutIntoShards(std::string_view bulletin, wire::ShardLab
   return shards;
 }
 
+std::size_t LeastRoomForShards(const Genesis& genesis) {
+  return std::max<std::size_t>(genesis.ListedStubs().size(), 1) * wire::kMostPackedBytes;
+}
+
 Result<ShardCollector::Outcome> ShardCollector::Add(NodeId from, wire::Shard shard) {
   const wire::ShardLabel& label = shard.label;
   const std::optional<NodeId> stub = genesis_.FindStub(label.stub);

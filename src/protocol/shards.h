@@ -32,6 +32,9 @@ std::size_t ShardsFor(std::size_t bytes);
 std::vector<wire::Shard> CutIntoShards(std::string_view bulletin, wire::ShardLabel label,
                                        const SigningKey& stub_key);
 
+// A collector with this much has room for any bulletin, whatever other stubs' shards are replayed.
+std::size_t LeastRoomForShards(const Genesis& genesis);
+
 // Gathers shards until they rebuild their bulletin. Any thread may call it.
 class ShardCollector {
  public:

@@ -1,6 +1,6 @@
 #include "protocol/shards.h"
 
-#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
 
 #include <algorithm>
 #include <random>
@@ -130,7 +130,6 @@ TEST_F(Shards, AnotherStubsHigherTermCrowdsOutNothing) {
   }
 }
 
-// Known issue: Another stub's shards can crowd out a large block in little memory
 TEST_F(Shards, AnotherStubsOldShardsLeaveRoomForALargeBulletin) {
   const std::string bulletin = Noise(wire::kMostPackedBytes / 4 * 3);
   const std::vector<wire::Shard> shards = CutIntoShards(bulletin, {Term{2}, 1, kMostShards}, key_);
@@ -141,12 +140,11 @@ TEST_F(Shards, AnotherStubsOldShardsLeaveRoomForALargeBulletin) {
   };
   ASSERT_TRUE(rebuilds(collector_));
 
-  ShardCollector crowded(genesis_, wire::kMostPackedBytes);
+  ShardCollector crowded(genesis_, LeastRoomForShards(genesis_));
   const std::string old = Noise(wire::kMostPackedBytes / 8);
   for (std::uint64_t serial = 0; serial < 16; ++serial)
     ASSERT_OK(crowded.Add(kHolder, CutIntoShards(old, {Term{1}, serial, 6}, standby_key_)[0]));
-  const bool is_rebuilt = rebuilds(crowded);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_rebuilt), "is_rebuilt");
+  EXPECT_TRUE(rebuilds(crowded));
 }
 
 }  // namespace

@@ -282,7 +282,8 @@ class ThreadedReplica final : public Replica {
     std::unique_lock lock(shards_mutex_);
     if (shards_ == nullptr || shards_->view->epoch() < view->epoch()) {
       shards_ = std::make_shared<EpochShards>(
-          view, context_.MemoryShare(128, wire::kMostPackedBytes, 2 * kWindowBytes));
+          view, std::max(LeastRoomForShards(view->genesis()),
+                         context_.MemoryShare(128, 0, 2 * kWindowBytes)));
     }
     const std::shared_ptr<EpochShards> shards = shards_;
     lock.unlock();
