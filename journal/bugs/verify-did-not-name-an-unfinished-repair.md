@@ -10,4 +10,4 @@
 
 **Test.** `test_verify_names_a_repair_that_is_unfinished` in `tests/e2e/test_mending.py`.
 
-**Still open.** The node logs "stopped cleanly" all the same. No fix has been tried. `test_a_stop_that_leaves_a_repair_unfinished_is_not_called_clean` is expected to fail.
+The node still logged "stopped cleanly". It now reads the same note once it has closed, and warns instead (`test_stop_during_repair.py`).

@@ -13,6 +13,7 @@
 #include "base/text.h"
 #include "disk/batch_reader.h"
 #include "engine/cold/cold_volume.h"
+#include "engine/marker.h"
 #include "node/config/hold_list.h"
 #include "node/config/member_setup.h"
 #include "node/config/storage_checks.h"
@@ -177,6 +178,14 @@ class MemberProcess {
       runtime_.Log(Severity::kWarning, "leaving a call that hangs on the cold volume");
     if (pin_hangs) runtime_.Log(Severity::kWarning, "leaving a write of the pin that hangs");
     return !cold_hangs && !pin_hangs;
+  }
+
+  void LogStop() {
+    const Result<MarkerFiles> marker = MarkerFiles::Read(*real_disk_, setup_.config.data_dir);
+    if (!marker.ok() || !marker->found() || marker->found()->repairs.empty())
+      return runtime_.Log(Severity::kInfo, "stopped cleanly");
+    runtime_.Log(Severity::kWarning,
+                 "stopped during a repair, so the stores are not whole until a start has ended it");
   }
 
  private:
@@ -367,7 +376,7 @@ Status RunMemberProcess(const MemberProcessOptions& options) {
   MemberProcess process(std::move(setup), options, *runtime);
   Status ended = RunUntilSignalled(process, signals, *runtime);
   const bool has_closed = process.Close();
-  if (ended.ok()) runtime->Log(Severity::kInfo, "stopped cleanly");
+  if (ended.ok()) process.LogStop();
   if (has_closed) return ended;
   // Only the end of the process ends such a call.
   if (!ended.ok()) runtime->Log(Severity::kError, ended.ToString());
