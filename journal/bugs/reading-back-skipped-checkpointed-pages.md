@@ -10,6 +10,6 @@
 
 **Cost.** One checkpoint for each read-back.
 
-**Still open.** A node that is short of space, or whose newest version awaits its certificate, takes none, since waiting could block the resync that would restore the quorum. Pages are made from files that were read back, so no history is at stake.
+A node that is short of space, or whose newest version awaits its certificate, takes none, since waiting could block the resync that would restore the quorum. It went on vouching at first. It now reads its last checkpoint's files of nodes, and checks the pages that only those name.
 
-**Test.** `ReadingBack.*` in `tests/faults/mending_without_logs_test.cc`. The second is expected to fail.
+**Test.** `ReadingBack.*` in `tests/faults/mending_without_logs_test.cc`.

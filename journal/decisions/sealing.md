@@ -88,7 +88,7 @@ be right too, but a program that always disagrees would have its whole history r
 
 - Once logs are deleted, reads of pieces over 64 KiB must borrow their memory, or large values must have pieces to themselves.
 - A long merge holds sealing back, and a rollback or restart begins it again.
-- The scrub checks sectors and parity, but only `verify` proves a file again.
+- The scrub checks sectors and parity, but only `verify` proves a whole file again. [Reads check what they give](../bugs/a-changed-sealed-value-is-served.md).
 - A version of more than about a hundredth of the memory is sealed on borrowed memory, for which a very large block may wait if such blocks [go on for over a minute](../bugs/sealing-held-up-a-burst-of-large-blocks.md).
 - Without workers, a range's 17 files are synced one after another.
 - Workers do not notice a disk that they slow while its sync rounds stay under 50 ms. No run has been long enough for large merges.

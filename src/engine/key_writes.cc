@@ -27,15 +27,6 @@ constexpr std::size_t kLeastPartChanges = 2;
 constexpr std::uint64_t kPartReadingBytes = 640 << 10;  // Enough for pieces of the usual size.
 constexpr std::size_t kLotChanges = 256;
 
-Result<std::optional<Write>> LastWriteTo(std::string_view key, std::string_view write_set) {
-  if (write_set.empty() ||
-      memmem(write_set.data(), write_set.size(), key.data(), key.size()) == nullptr)
-    return std::nullopt;
-  TF_ASSIGN(const std::vector<Write> writes, DecodeWriteSet(write_set));
-  const auto write = std::ranges::find(writes.rbegin(), writes.rend(), key, &Write::key);
-  return write != writes.rend() ? std::optional(*write) : std::nullopt;
-}
-
 // Fills one page, from the newest write down.
 class Walk {
  public:
@@ -372,6 +363,15 @@ class Walk {
 };
 
 }  // namespace
+
+Result<std::optional<Write>> LastWriteTo(std::string_view key, std::string_view write_set) {
+  if (write_set.empty() ||
+      memmem(write_set.data(), write_set.size(), key.data(), key.size()) == nullptr)
+    return std::nullopt;
+  TF_ASSIGN(const std::vector<Write> writes, DecodeWriteSet(write_set));
+  const auto write = std::ranges::find(writes.rbegin(), writes.rend(), key, &Write::key);
+  return write != writes.rend() ? std::optional(*write) : std::nullopt;
+}
 
 Result<Snapshot::WritesPage> ReadKeyWrites(const View& view, const Header& newest,
                                            std::string_view key,

@@ -11,4 +11,7 @@ Result<Snapshot::WritesPage> ReadKeyWrites(const View& view, const Header& newes
                                            std::string_view key,
                                            const Snapshot::WritesQuery& query);
 
+// It points into the encoded write set.
+Result<std::optional<Write>> LastWriteTo(std::string_view key, std::string_view write_set);
+
 }  // namespace tallyfold

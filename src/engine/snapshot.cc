@@ -6,6 +6,7 @@
 #include "engine/accumulator_nodes.h"
 #include "engine/history/annexes.h"
 #include "engine/key_writes.h"
+#include "engine/sealing/sealed_changes.h"
 #include "engine/sealing/sealed_ledger.h"
 #include "engine/sealing/sealed_reads.h"
 #include "engine/sealing/sealed_state.h"
@@ -52,11 +53,18 @@ class GatedSnapshot final : public Snapshot {
   std::size_t transaction_count() const override { return summary_.transaction_count; }
 
   Result<std::vector<Value>> Get(std::span<const std::string_view> keys) const override {
-    return ReadValues(HashesOf(keys), &State::GetChecked);
+    const std::vector<Hash> hashes = HashesOf(keys);
+    return ReadState<SealedValues>(
+        [&](auto& state) { return state.GetChecked(version(), hashes); });
   }
 
   Result<std::vector<Value>> Peek(std::span<const std::string_view> keys) const override {
-    return ReadValues(HashesOf(keys), &State::Get);
+    return Read([&](const View& view) {
+      StoreSet& stores = *view.stores;
+      return SealedReads(view, version()).Values(HashesOf(keys), [&](std::span<const Hash> rest) {
+        return stores.Watch(stores.state().Get(version(), rest));
+      });
+    });
   }
 
   Result<std::vector<StateProof>> Prove(std::span<const std::string_view> keys) const override {
@@ -88,6 +96,7 @@ class GatedSnapshot final : public Snapshot {
   }
 
   Result<std::vector<Change>> Changes(std::string_view key, std::size_t limit) const override {
+    if (limit == 0) return std::vector<Change>();
     return Read([&](const View& view) -> Result<std::vector<Change>> {
       const Hash key_hash = Sha256(key);
       std::vector<Change> changes;
@@ -98,7 +107,10 @@ class GatedSnapshot final : public Snapshot {
         SealedReads files(view, newest, *part);
         auto found = files.Changes(key_hash, wanted);
         Version end = part->first;
-        if (!found) {
+        if (found) {
+          TF_TRY(
+              CheckSealedChanges(*gate_, view, {key, {end, newest}, *found, files.last_writers()}));
+        } else {
           TF_ASSIGN(end, files.EndOfChains(key_hash));
           TF_ASSIGN(found,
                     stores.Watch(stores.state().ChangesChecked(newest, key_hash, wanted, end)));
@@ -147,7 +159,7 @@ class GatedSnapshot final : public Snapshot {
     return Read([&](const View& view) -> Result<StoredTransaction> {
       TF_TRY(CheckHasTransaction(summary_, index));
       SealedLedger files(view);
-      if (auto found = files.RecordsOf(version(), index)) return *std::move(found);
+      if (auto found = files.CheckedRecordsOf(version(), index)) return *std::move(found);
       TF_ASSIGN(Ledger* const logs, files.Logs(version()));
       return logs->RecordsOf(version(), index);
     });
@@ -257,11 +269,11 @@ class GatedSnapshot final : public Snapshot {
   }
 
   // `query` takes the state, or the sealed files if the logs lack the version or fail.
-  template <typename Query>
+  template <typename Files = SealedState, typename Query>
   std::invoke_result_t<Query, State&> ReadState(const Query& query) const {
     TF_ASSIGN(const Gate::Pass pass, Enter());
     const auto from_files = [&] {
-      SealedState sealed(*gate_, *pass);
+      Files sealed(*gate_, *pass);
       return query(sealed);
     };
     if (!pass->IsLogged(version())) return from_files();
@@ -271,17 +283,6 @@ class GatedSnapshot final : public Snapshot {
     if (code != Code::kCorrupt && code != Code::kIo) return logged;
     auto sealed = from_files();
     return sealed.ok() ? std::move(sealed) : std::move(logged);
-  }
-
-  // The state gives what the sealed files do not.
-  Result<std::vector<Value>> ReadValues(std::span<const Hash> key_hashes,
-                                        decltype(&State::Get) from_state) const {
-    return Read([&](const View& view) {
-      StoreSet& stores = *view.stores;
-      return SealedReads(view, version()).Values(key_hashes, [&](std::span<const Hash> rest) {
-        return stores.Watch((stores.state().*from_state)(version(), rest));
-      });
-    });
   }
 
   NodeSource WithArchives(AccumulatorNodes& nodes) const {

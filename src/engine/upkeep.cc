@@ -382,8 +382,18 @@ bool Upkeep::KnowsOfDamage() const { return stores_.damaged() || !site_.lost_fil
 
 // The scrub reads the pages that memory names. The last checkpoint may name others, which a start
 // would need, whereas a new one names only those and pages that were written since.
-void Upkeep::AwaitCheckpoints() {
+bool Upkeep::AreCheckpointsWhole() {
   const Version wanted = gate_.marker()->version();
+  AwaitCheckpoints(wanted);
+  // Memory has also replaced the pages of a version that awaits its certificate.
+  const Version applied = std::max(wanted, committer_.prepared().value_or(wanted));
+  const Status checked = stores_.state().CheckCheckpointsBefore(applied);
+  stores_.NoteDamage(checked);
+  Report("reading checkpoints back", checked);
+  return checked.ok();
+}
+
+void Upkeep::AwaitCheckpoints(Version wanted) {
   while (committer_.error().ok() && CheckRoomForLeases().ok()) {
     const Version committed = gate_.marker()->version();
     const Result<Version> reached = stores_.state().PrepareHorizon(wanted);
@@ -428,8 +438,7 @@ Time Upkeep::Scrub() {
     const bool whole = step.ok() && markers_whole && !KnowsOfDamage() &&
                        stores_.sealed().Statistics(gate_.marker()->floor).out_of_reach.empty();
     if (whole && !pass_ended) return ended;
-    if (whole) AwaitCheckpoints();
-    read_backs_.EndPass(whole && !KnowsOfDamage());
+    read_backs_.EndPass(whole && AreCheckpointsWhole() && !KnowsOfDamage());
     reading_back_ = false;
     Wake();
   }

@@ -62,7 +62,8 @@ class Upkeep {
 
   void ChooseScrubStart();
   void RewindScrub();
-  void AwaitCheckpoints();
+  void AwaitCheckpoints(Version wanted);
+  bool AreCheckpointsWhole();
   bool KnowsOfDamage() const;
   Status RaiseFloor(Version wanted);
   Version ClaimFloor(Version wanted);

@@ -91,6 +91,9 @@ class MisreadingState final : public State {
   Result<bool> DropBelow(Version floor) override { return real_->DropBelow(floor); }
   void Interrupt() override { real_->Interrupt(); }
   Result<Hash> Verify(Version version) override { return real_->Verify(version); }
+  Status CheckCheckpointsBefore(Version version) override {
+    return real_->CheckCheckpointsBefore(version);
+  }
   void StartScrubAt(double share) override { real_->StartScrubAt(share); }
   Result<ScrubStep> Scrub(std::uint64_t budget_bytes) override {
     return real_->Scrub(budget_bytes);

@@ -50,8 +50,19 @@ Result<Version> VersionAtTime(const Engine& engine, Version newest, std::uint64_
   const auto time_at = std::bind_front(TimeAtVersion, std::cref(engine));
   TF_ASSIGN(const std::uint64_t latest, time_at(newest));
   if (latest <= time) return newest;
-  TF_ASSIGN(const Rise rise,
-            FindRise(time + 1, {Number(newest), latest}, engine.served(), time_at));
+  const auto peek = [&](Version version) -> Result<std::uint64_t> {
+    TF_ASSIGN(const auto snapshot, engine.ReadAt(version));
+    return NumberBy(&Snapshot::Peek, *snapshot, kTimeKey);
+  };
+  TF_ASSIGN(const Rise rise, FindRise(time + 1, {Number(newest), latest}, engine.served(), peek));
+  // The search only peeked, so the roots on either side must prove it right.
+  const auto check = [&](Version version) -> Status {
+    TF_ASSIGN(const std::uint64_t checked, time_at(version));
+    if ((checked > time) == (version == rise.reached)) return {};
+    return Error(Code::kCorrupt, "version {} gives two different times", Number(version));
+  };
+  if (rise.doubt.ok()) TF_TRY(check(rise.reached));
+  if (rise.doubt.ok() && rise.reached > Version{0}) TF_TRY(check(Previous(rise.reached)));
   TF_TRY(rise.doubt.During(
       fmt::format("the time {} is before version {}", time, Number(rise.reached))));
   if (rise.reached > Version{0}) return Previous(rise.reached);

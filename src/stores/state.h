@@ -319,6 +319,10 @@ class State {
   // state cannot mend while it runs is kCorrupt.
   virtual Result<ScrubStep> Scrub(std::uint64_t /*budget_bytes*/) { return ScrubStep{}; }
 
+  // The scrub follows memory. This reads what else a start would need, of each checkpoint from
+  // before the version. Called on the thread that scrubs.
+  virtual Status CheckCheckpointsBefore(Version /*version*/) { return {}; }
+
   // Starts a new pass part of the way through, from 0 up to 1, so that a node that restarts often
   // still checks everything in time. Called on the thread that scrubs.
   virtual void StartScrubAt(double /*share*/) {}

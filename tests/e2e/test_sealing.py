@@ -36,7 +36,11 @@ def test_old_values_and_receipts_come_from_sealed_files(make_cluster):
         payment = transfer(PAYER, PAYEE, 1) | {"client": "busy", "sequence": sequence}
         node.call("Submit", transactions=[payment])
     reads = [
-        lambda: node.call("GetBatch", keys=[{"account": PAYER}], version=5).entries[0],
+        # While the logs hold a version too, they give its value, and the files its changes.
+        lambda: (
+            node.call("GetBatch", keys=[{"account": PAYER}], version=5).entries[0],
+            list(node.call("GetStatement", key={"account": PAYER}, version=5).changes),
+        ),
         lambda: node.call("GetReceipt", client="busy", sequence=5).receipt,
     ]
     unsealed = [read() for read in reads]

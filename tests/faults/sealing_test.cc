@@ -174,11 +174,18 @@ TEST(Sealing, AReadNeverHoldsItsNeighboursLargeValue) {
       Restart(rig);
       ExpectWhollySealed(rig);
       const auto snapshot = *rig.engine().ReadAt(Version{2});
-      const std::uint64_t before_bytes = rig.files().counters().read_bytes;
-      EXPECT_EQ(snapshot->Get(std::vector<std::string_view>{key})->front(), "1");
+      std::uint64_t before_bytes = rig.files().counters().read_bytes;
+      const auto expect_small_read = [&] {
+        const std::uint64_t bytes = rig.files().counters().read_bytes;
+        EXPECT_LT(bytes - std::exchange(before_bytes, bytes), kLargeBytes / 2);
+      };
+      EXPECT_EQ(snapshot->Peek(std::vector<std::string_view>{key})->front(), "1");
+      expect_small_read();
       EXPECT_EQ(snapshot->Changes(key, 5)->size(), 1);
+      expect_small_read();
       EXPECT_EQ(SealedOf(rig).reads, 2);
-      EXPECT_LT(rig.files().counters().read_bytes - before_bytes, kLargeBytes / 2);
+      EXPECT_EQ(snapshot->Get(std::vector<std::string_view>{key})->front(), "1");
+      expect_small_read();
     });
   }
 }

@@ -395,6 +395,7 @@ TEST(WithoutLogs, FramesGoUnderAnExecutionThatBeganAfterTheHorizonRose) {
   });
 }
 
+// Only a read that rebuilds the tree must hash them, and it takes a turn.
 TEST(WithoutLogs, NoReadTakesALargeValueThatItDoesNotGive) {
   CrashRig::Run({}, [](CrashRig& rig) {
     const std::vector<std::string> keys = LongKeys(9);
@@ -409,7 +410,7 @@ TEST(WithoutLogs, NoReadTakesALargeValueThatItDoesNotGive) {
     const auto old = *rig.engine().ReadAt(Version{2});
     const std::vector<std::string_view> views(keys.begin(), keys.end());
     const std::uint64_t before = rig.files().counters().read_bytes;
-    EXPECT_OK(old->Get(std::span(views).first(6)));
+    EXPECT_OK(old->Peek(std::span(views).first(6)));
     EXPECT_EQ(old->Sizes(views)->back(), keys.back().size() + 600'000);
     twins.CompareExecution(std::span(keys).first(6));
     EXPECT_LT(rig.files().counters().read_bytes - before, 300'000);
@@ -512,8 +513,10 @@ TEST(WithoutLogs, SeveralExportsRunAtOnceAndExecutionWaitsForNone) {
     const auto old = *rig.engine().ReadAt(Version{1});
     std::size_t stalled = 0;
     bool is_stalling = true;
+    bool stalls_more = true;
     rig.observe = [&](Operations operation, const std::string& path) {
       if (operation != Operations::kRead || !path.starts_with(PathOf("transactions"))) return;
+      if (!stalls_more) return;
       for (++stalled; is_stalling;) rig.runtime().Sleep(std::chrono::seconds(1));
     };
     std::vector<std::unique_ptr<Thread>> exports(6);
@@ -523,6 +526,7 @@ TEST(WithoutLogs, SeveralExportsRunAtOnceAndExecutionWaitsForNone) {
     rig.runtime().Sleep(std::chrono::seconds(1));
     EXPECT_EQ(stalled, 4);
     twins.CompareExecution(keys);
+    stalls_more = false;  // A value is checked against a root in the records.
     EXPECT_OK(old->Get(std::array<std::string_view, 1>{keys[0]}));
     is_stalling = false;
     exports.clear();

@@ -56,7 +56,9 @@ SealedFiles::SealedFiles(const Site& site)
       read_turns_(site.runtime,
                   std::max<std::size_t>(SealedReadBytes(site.options) / 2 / kBytesPerRead, 4)),
       tree_turns_(site.runtime,
-                  std::clamp<std::size_t>(site.options.memory_bytes / kMemoryPerTree, 2, 16)) {
+                  std::clamp<std::size_t>(site.options.memory_bytes / kMemoryPerTree, 2, 16)),
+      value_turns_(site.runtime,
+                   std::clamp<std::size_t>(site.options.memory_bytes / kMemoryPerTree, 1, 8)) {
   workshop_.lists = &lists_;
 }
 
@@ -109,6 +111,19 @@ void SealedFiles::Close(const sealed::Identity& identity) {
   decltype(open_)::node_type closed;  // Outside the lock.
   const std::lock_guard lock(mutex_);
   closed = open_.extract(identity);
+}
+
+std::shared_ptr<const SealedFiles::CheckedPath> SealedFiles::LastPathIn(
+    const sealed::Identity& identity) {
+  const std::lock_guard lock(mutex_);
+  const auto found = open_.find(identity);
+  return found == open_.end() ? nullptr : found->second.path;
+}
+
+void SealedFiles::KeepPath(const sealed::Identity& identity, CheckedPath path) {
+  auto kept = std::make_shared<const CheckedPath>(std::move(path));
+  const std::lock_guard lock(mutex_);
+  if (const auto found = open_.find(identity); found != open_.end()) found->second.path.swap(kept);
 }
 
 Status SealedFiles::ReadTables(const std::function<Status(const sealed::TableOpener&)>& read) {

@@ -68,6 +68,15 @@ class SealedFiles {
   Result<std::shared_ptr<const Opened>> Open(const sealed::ListedFile& file);
   void Close(const sealed::Identity& identity);
 
+  // What last led from a leaf of an open file of records to its last header. Nearby leaves share
+  // it.
+  struct CheckedPath {
+    TreeHead tree;
+    std::map<AccumulatorNode, Hash> nodes;  // With all of that tree's peaks.
+  };
+  std::shared_ptr<const CheckedPath> LastPathIn(const sealed::Identity& identity);
+  void KeepPath(const sealed::Identity& identity, CheckedPath path);
+
   // Lets `read` open tables, and tells the sealer of any damage that it meets, which is kCorrupt.
   Status ReadTables(const std::function<Status(const sealed::TableOpener&)>& read);
   // For StateOptions::find_keys.
@@ -88,10 +97,11 @@ class SealedFiles {
   void StartScrubAt(std::uint64_t offset) { scrubber_.StartAt(*catalog_.Pin(), offset); }
 
   // These turns bound the memory of reads below the horizon. A proof or a chunk holds one for
-  // trees, and while it hashes a whole shard that turn too. Any other but a statement holds one for
-  // reads, as does a proof of sealed leaves at any version.
+  // trees, and while it hashes a whole shard that turn too. Checking values takes one for values.
+  // Any other but a statement holds one for reads, as does a proof of sealed leaves at any version.
   BlockingMutex& read_turns() { return read_turns_; }
   BlockingMutex& tree_turns() { return tree_turns_; }
+  BlockingMutex& value_turns() { return value_turns_; }
   BlockingMutex& whole_shard_turn() { return whole_shard_turn_; }
   // Several chunks lie under one mark, and each one's proof needs all that is under it hashed.
   sealed::PartCache& exported_parts() { return exported_parts_; }
@@ -117,6 +127,7 @@ class SealedFiles {
         file;
     std::uint64_t last_use = 0;
     std::string cold_folder;
+    std::shared_ptr<const CheckedPath> path;
   };
 
   const Site& site_;
@@ -134,6 +145,7 @@ class SealedFiles {
   std::atomic<std::uint64_t> strays_ = 0;
   BlockingMutex read_turns_;
   BlockingMutex tree_turns_;
+  BlockingMutex value_turns_;
   BlockingMutex large_piece_turn_{site_.runtime};
   BlockingMutex whole_shard_turn_{site_.runtime};
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "merkle/ledger_leaves.h"
 
 namespace tallyfold {
 
@@ -149,8 +150,79 @@ std::optional<StoredTransaction> SealedLedger::RecordsOf(Version version, std::u
   return found;
 }
 
+Result<bool> SealedLedger::LeadsToLastHeader(const PlacedLeaf& leaf) {
+  SealedFiles::CheckedPath known;
+  if (const auto last = files_.LastPathIn(file_->identity)) known = *last;
+  const auto learn = [&](const Frontier& frontier) {
+    auto peak = frontier.peaks().begin();
+    for (const AccumulatorNode node : SubtreesOf(0, frontier.size()))
+      known.nodes.emplace(node, *peak++);
+  };
+  TF_ASSIGN(const Frontier before, cursor_->FrontierBefore(leaf.index));
+  if (known.tree.size == 0) {
+    TF_ASSIGN(const auto last, cursor_->Summarise(file_->description.last));
+    if (HeaderHash(last.end.header) != file_->description.last_header) return false;
+    known.tree = {last.end.header.accumulator_size, last.end.header.accumulator_root};
+    learn(last.end.frontier);
+  }
+  learn(before);
+  if (leaf.index >= known.tree.size) return false;
+
+  SealedFiles::CheckedPath used{known.tree};
+  for (const AccumulatorNode peak : SubtreesOf(0, known.tree.size))
+    used.nodes[peak] = known.nodes[peak];
+  const NodeSource source = [&](AccumulatorNode node) -> Result<Hash> {
+    const auto found = known.nodes.find(node);
+    TF_ASSIGN(const Hash hash, found == known.nodes.end() ? cursor_->Node(node) : found->second);
+    return used.nodes[node] = hash;
+  };
+  TF_ASSIGN(const auto path, ProveInclusion(leaf.index, known.tree.size, source));
+  if (!VerifyInclusion(known.tree, leaf.index, leaf.hash, path).ok()) return false;
+  files_.KeepPath(file_->identity, std::move(used));
+  return true;
+}
+
+bool SealedLedger::NoteDenial(bool is_denied) {
+  if (!is_denied) return false;
+  const std::string& path = records_->sectors().path();
+  trouble_ = Error(Code::kCorrupt, "{} does not lead to its last header", path).At({.file = path});
+  return has_met_denial_ = true;
+}
+
+bool SealedLedger::Denies(const PlacedLeaf& leaf) {
+  if (const std::optional<bool> leads = Take(LeadsToLastHeader(leaf))) return NoteDenial(!*leads);
+  return NoteDenial(trouble_.code() == Code::kNotFound) || trouble_.code() != Code::kCorrupt;
+}
+
+bool SealedLedger::Denies(const Header& header) {
+  const sealed::Description& file = file_->description;
+  if (header.version < file.first) return NoteDenial(HeaderHash(header) != file.parent_header);
+  if (header.version == file.last) return NoteDenial(HeaderHash(header) != file.last_header);
+  return Denies(PlacedLeaf{header.accumulator_size, HeaderLeafHash(header)});
+}
+
+std::optional<StoredTransaction> SealedLedger::CheckedRecordsOf(Version version,
+                                                                std::uint32_t index) {
+  const std::optional<sealed::RecordsCursor::Summary> summary = Summarise(version);
+  if (!summary || NoteDenial(index >= summary->transaction_count)) return std::nullopt;
+  std::optional<StoredTransaction> found = RecordsOf(version, index);
+  if (!found) return found;
+  const Hash leaf =
+      TransactionLeafHash({found->transaction, found->outcome, found->events, found->write_set});
+  if (Denies(PlacedLeaf{summary->parent.accumulator_size + 1 + index, leaf})) found.reset();
+  return found;
+}
+
+std::optional<VersionRecords> SealedLedger::ReadVersion(Version version) {
+  auto records = GoToVersion(version) ? Take(cursor_->Read(version)) : std::nullopt;
+  if (records && NoteDenial(!CheckVersionRecords(*records).ok())) records.reset();
+  return records;
+}
+
 std::optional<VersionRecords> SealedLedger::Records(Version version) {
-  return GoToVersion(version) ? Take(cursor_->Read(version)) : std::nullopt;
+  std::optional<VersionRecords> records = ReadVersion(version);
+  if (records && Denies(records->header)) records.reset();
+  return records;
 }
 
 std::optional<std::vector<VersionRecords>> SealedLedger::RecordsOfRun(Version first, Version last,
@@ -160,12 +232,20 @@ std::optional<std::vector<VersionRecords>> SealedLedger::RecordsOfRun(Version fi
                         std::uint64_t room_bytes) -> Result<std::optional<VersionRecords>> {
     const auto bytes = GoToVersion(version) ? Take(cursor_->MostBytes(version)) : std::nullopt;
     if (bytes > room_bytes) return std::nullopt;
-    std::optional<VersionRecords> records = bytes ? Records(version) : std::nullopt;
+    std::optional<VersionRecords> records = bytes ? ReadVersion(version) : std::nullopt;
     if (!records) return Error(Code::kNotFound, "the files lack version {}", Number(version));
     return records;
   };
   Result<std::vector<VersionRecords>> run = ReadRun(first, last, limit_bytes, most_bytes, read);
   if (!run.ok()) return std::nullopt;
+  // Each header holds its parent's hash, so the last vouches for them all.
+  const auto parts = [](const VersionRecords& one, const VersionRecords& next) {
+    return one.header != next.parent;
+  };
+  if (!run->empty() && (!GoToVersion(run->back().header.version) || Denies(run->back().header) ||
+                        NoteDenial(std::ranges::adjacent_find(*run, parts) != run->end()))) {
+    return std::nullopt;
+  }
   return *std::move(run);
 }
 
@@ -197,11 +277,12 @@ Result<VersionSummary> SummaryAt(const View& view, Version version) {
   SealedLedger files(view);
   if (files.LacksRecords(version)) {
     TF_ASSIGN(const sealed::Boundary end, files.EndOf(version));
+    if (files.Denies(end.header)) return files.Trouble(version);
     return VersionSummary{.header = end.header, .has_records = false};
   }
   const auto from_files = [&]() -> std::optional<VersionSummary> {
     const auto found = files.Summarise(version);
-    if (!found) return std::nullopt;
+    if (!found || files.Denies(found->end.header)) return std::nullopt;
     return VersionSummary{.header = found->end.header,
                           .transaction_count = found->transaction_count};
   };

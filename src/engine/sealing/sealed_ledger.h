@@ -27,10 +27,16 @@ class SealedLedger {
   // It never leaves the answer to the logs.
   Result<sealed::Boundary> EndOf(Version version);
 
+  // These two trust checksums.
   std::optional<sealed::RecordsCursor::Summary> Summarise(Version version);
-  // These are as in Ledger, but the transaction must exist.
-  std::optional<Snapshot::ReadingBytes> BytesToRead(const VersionSummary& summary);
   std::optional<StoredTransaction> RecordsOf(Version version, std::uint32_t index);
+  // Whether a header that was just read fails to lead to its file's last header, as the catalog has
+  // that. Damage to another part of the file denies nothing, since the rest may be the only copy.
+  bool Denies(const Header& header);
+  bool has_met_denial() const { return has_met_denial_; }
+  // These are as in Ledger, but the transaction must exist. They give nothing that is denied.
+  std::optional<Snapshot::ReadingBytes> BytesToRead(const VersionSummary& summary);
+  std::optional<StoredTransaction> CheckedRecordsOf(Version version, std::uint32_t index);
   std::optional<VersionRecords> Records(Version version);
   std::optional<std::vector<VersionRecords>> RecordsOfRun(Version first, Version last,
                                                           std::size_t limit_bytes,
@@ -62,6 +68,12 @@ class SealedLedger {
   // Tells the sealer of any trouble that a read has met.
   template <typename T>
   std::optional<T> Take(Result<T> result);
+  Result<bool> LeadsToLastHeader(const PlacedLeaf& leaf);
+  bool Denies(const PlacedLeaf& leaf);
+  // Makes a denial the trouble. Returns its argument.
+  bool NoteDenial(bool is_denied);
+  // Its header commits to the rest, but may yet be denied.
+  std::optional<VersionRecords> ReadVersion(Version version);
   // Files keep versions below the floor for a while, which no answer may depend on.
   std::optional<std::uint64_t> RaiseToFloor(std::uint64_t leaf_index);
 
@@ -71,6 +83,7 @@ class SealedLedger {
   std::map<Version, std::uint64_t> floor_leaves_;
   std::map<const sealed::ListedFile*, Seam> seams_;  // Of the files that have failed.
   Status trouble_;
+  bool has_met_denial_ = false;
   const sealed::ListedFile* file_ = nullptr;  // These three are of one file.
   std::shared_ptr<const sealed::Records> records_;
   std::optional<sealed::RecordsCursor> cursor_;

@@ -220,7 +220,10 @@ std::optional<std::vector<Snapshot::Change>> SealedReads::Changes(
   for (; !tables.empty() && list.Wants(unread); tables = tables.first(tables.size() - 1)) {
     const Status read = ReadStack({.tables = tables.last(1)}, [&](const sealed::Stack& table) {
       return table.Writes(sealed::Position::EndOf(key_hash, unread),
-                          std::bind_front(&ChangeList::Take, &list));
+                          [&](const sealed::Entry& entry) {
+                            last_writers_.try_emplace(entry.position.version, entry.position.index);
+                            return list.Take(entry);
+                          });
     });
     if (!read.ok()) return std::nullopt;
     unread = Previous(tables.back().description.first);

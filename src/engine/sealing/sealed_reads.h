@@ -8,6 +8,7 @@
 // back to it.
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <span>
@@ -28,7 +29,8 @@ class SealedReads {
       : SealedReads(view, version, view.PartAt(version)) {}
   SealedReads(const View& view, Version version, const Part& part);
 
-  // `otherwise` is asked for the keys that the files cannot give, and for all at a recent version.
+  // It trusts checksums. `otherwise` is asked for the keys that the files cannot give, and for all
+  // at a recent version.
   using ValueSource = std::function<Result<std::vector<Value>>(std::span<const Hash>)>;
   Result<std::vector<Value>> Values(std::span<const Hash> key_hashes, const ValueSource& otherwise);
 
@@ -39,7 +41,9 @@ class SealedReads {
   std::optional<std::vector<Snapshot::Change>> Changes(
       const Hash& key_hash, std::size_t limit, Version since = {},
       std::vector<Snapshot::Place>* places = nullptr);
-  // If that gave nothing: the floor for State::Changes, from which the files take over again.
+  // The index of the last transaction to write the key, in each version that that has met.
+  const std::map<Version, std::uint32_t>& last_writers() const { return last_writers_; }
+  // If it gave nothing: the floor for State::Changes, from which the files take over again.
   Result<Version> EndOfChains(const Hash& key_hash);
 
   // The rest fail if the files cannot answer. The last two are as in sealed::StateSource.
@@ -67,6 +71,7 @@ class SealedReads {
   const Version log_floor_;
   const bool is_recent_;
   Status trouble_;
+  std::map<Version, std::uint32_t> last_writers_;
   std::shared_ptr<const sealed::Catalog> catalog_;  // Pinned at the first need.
 };
 

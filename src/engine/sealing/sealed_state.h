@@ -30,4 +30,23 @@ class SealedState {
   const std::lock_guard<BlockingMutex> turn_;
 };
 
+// The same for values that are checked against their roots. They have turns of their own, so that
+// no sync or backup holds them up.
+class SealedValues {
+ public:
+  SealedValues(const Gate& gate, const View& view)
+      : gate_(gate), view_(view), turn_(view.stores->sealed().value_turns()) {}
+
+  // As in State.
+  Result<std::vector<Value>> GetChecked(Version version, std::span<const Hash> key_hashes);
+  // Whether that failed though every file could be read.
+  bool has_met_denial() const { return has_met_denial_; }
+
+ private:
+  const Gate& gate_;
+  const View& view_;
+  const std::lock_guard<BlockingMutex> turn_;
+  bool has_met_denial_ = false;
+};
+
 }  // namespace tallyfold

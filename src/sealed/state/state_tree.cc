@@ -1,6 +1,7 @@
 #include "sealed/state/state_tree.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "base/check.h"
 #include "merkle/verify.h"
@@ -19,15 +20,21 @@ Status WrongAt(const Prefix& place) {
                ShardOf(place.bits), place.length);
 }
 
-Result<TreePart> Build(StateSource& source, const Prefix& top) {
+Result<std::optional<TreePart>> MarksAt(StateSource& source, const Prefix& shard) {
+  TF_ASSIGN(const std::vector<Hash> marks, source.MarksOf(ShardOf(shard.bits)));
+  if (marks.empty()) return std::nullopt;
   std::vector<Subtree> lowest;
+  std::ranges::transform(marks, std::back_inserter(lowest), &Subtree::Inner);
+  return std::optional(TreePart(shard, lowest));
+}
+
+Result<TreePart> Build(StateSource& source, const Prefix& top) {
   if (top.length == kShardBits) {
-    TF_ASSIGN(const std::vector<Hash> marks, source.MarksOf(ShardOf(top.bits)));
-    std::ranges::transform(marks, std::back_inserter(lowest), &Subtree::Inner);
-    if (!marks.empty()) return TreePart(top, lowest);
+    TF_ASSIGN(std::optional<TreePart> marks, MarksAt(source, top));
+    if (marks) return *std::move(marks);
   }
   const std::size_t depth = std::min(top.length + kScannedLevels, kMaxTreeDepth);
-  lowest.resize(std::size_t{1} << (depth - top.length));
+  std::vector<Subtree> lowest(std::size_t{1} << (depth - top.length));
   std::optional<Hash> last;
   SubtreeHasher hasher(top);
   const auto finish = [&] {
@@ -129,6 +136,42 @@ Result<std::optional<LeafProof>> StateTree::Beside(const Path& path, bool right)
     return std::optional(std::move(leaf));
   }
   return std::nullopt;
+}
+
+Result<StateTree::Path> StateTree::DescendToMark(const Hash& key_hash) {
+  TF_ASSIGN(Path shard, Descend(Prefix::Of(key_hash, kShardBits)));
+  if (shard.node.shape != Subtree::Shape::kInner) return shard;
+  std::shared_ptr<const TreePart> marks = own_.Find(shard.end, shard.node.hash);
+  if (marks == nullptr) {
+    TF_ASSIGN(std::optional<TreePart> read, MarksAt(source_, shard.end));
+    if (!read) return shard;
+    if (read->nodes[1].hash != shard.node.hash) return WrongAt(shard.end);
+    marks = std::make_shared<const TreePart>(*std::move(read));
+    own_.Add(marks);
+  }
+  return Descend(Prefix::Of(key_hash, kShardBits + std::countr_zero(marks->nodes.size() / 2)));
+}
+
+Result<std::vector<Value>> StateTree::Get(std::span<const Hash> key_hashes) {
+  std::vector<Value> values(key_hashes.size());
+  for (std::size_t next = 0; next < key_hashes.size();) {
+    TF_ASSIGN(const Path path, DescendToMark(key_hashes[next]));
+    SubtreeHasher hasher(path.end);
+    std::optional<Hash> last;
+    const auto take = [&](const Entry& entry) {
+      const Hash& key_hash = entry.position.key_hash;
+      if (last >= key_hash || !path.end.Contains(key_hash)) return false;
+      hasher.Add(last.emplace(key_hash), *entry.value);
+      for (; next < key_hashes.size() && key_hashes[next] <= key_hash; ++next) {
+        if (key_hashes[next] == key_hash) values[next] = *entry.value;
+      }
+      return true;
+    };
+    if (!path.node.empty()) TF_TRY(Scan(path.end, take));
+    if (hasher.Finish().hash != path.node.hash) return WrongAt(path.end);
+    while (next < key_hashes.size() && path.end.Contains(key_hashes[next])) ++next;
+  }
+  return values;
 }
 
 Result<StateProof> StateTree::Prove(const Hash& key_hash) {

@@ -42,6 +42,8 @@ class StateTree {
   // These are as in Snapshot. kCorrupt if the source does not give the roots.
   Result<StateProof> Prove(const Hash& key_hash);
   Result<std::optional<Chunk>> Export(const Prefix& prefix, std::size_t limit_bytes);
+  // The keys ascend, and those under one mark share one scan.
+  Result<std::vector<Value>> Get(std::span<const Hash> key_hashes);
 
  private:
   struct Path {
@@ -55,6 +57,8 @@ class StateTree {
   // Goes towards the target as far as there are inner nodes. Given a side, it goes on from there to
   // the outermost leaf.
   Result<Path> Descend(const Prefix& target, std::optional<bool> then_right = std::nullopt);
+  // As far towards the key as the records and marks lead.
+  Result<Path> DescendToMark(const Hash& key_hash);
   // The path ends at a leaf.
   Result<LeafProof> LeafAt(const Path& path);
   // The nearest leaf on one side of the path's end.

@@ -435,6 +435,14 @@ class PagedState final : public State {
     return scrubber_.Step(merkle_.log(), shards_, floor_, budget_bytes);
   }
 
+  Status CheckCheckpointsBefore(Version version) override {
+    for (const auto& shard : shards_) {
+      if (shard->checkpoints().durable().version >= version) continue;
+      TF_TRY(shard->Blame(shard->checkpoints().CheckReplacedPages(interrupted_)));
+    }
+    return {};
+  }
+
   void StartScrubAt(double share) override { scrubber_.StartAt(share, shards_); }
 
   Result<StateRepaired> Repair(const StateRepair& repair) override {

@@ -1,6 +1,7 @@
 #include "stores/paged/checkpoint/checkpoints.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 #include <vector>
 
@@ -255,6 +256,46 @@ std::uint64_t Checkpoints::disk_bytes() const {
   std::uint64_t total = 0;
   for (const Stored& file : files_) total += file.size_bytes;
   return total;
+}
+
+Status Checkpoints::CheckReplacedPages(const std::atomic<bool>& interrupted) const {
+  std::unique_lock lock(mutex_);
+  while (true) {
+    const std::deque<Stored> files = files_;
+    lock.unlock();
+    Status checked = CheckReplacedPagesOf(files, interrupted);
+    // A newer checkpoint may have removed some meanwhile.
+    lock.lock();
+    if (checked.ok() || files_.back().number == files.back().number) return checked;
+  }
+}
+
+// A node's last record is the one that counts.
+Status Checkpoints::CheckReplacedPagesOf(const std::deque<Stored>& files,
+                                         const std::atomic<bool>& interrupted) const {
+  std::vector<bool> seen;
+  for (const Stored& file : files | std::views::reverse) {
+    if (interrupted) return Error(Code::kCancelled, "checking was interrupted");
+    TF_ASSIGN(const std::string contents, family_.ReadWhole(file.number));
+    Reader reader(contents);
+    seen.resize(std::max<std::size_t>(seen.size(), ReadCheckpointHeader(reader).node_count));
+    std::vector<PageHandle> records;
+    while (reader.ok() && !reader.done()) {
+      const std::uint64_t id = reader.ReadVarint();
+      if (id >= seen.size()) reader.Fail();
+      records.push_back({static_cast<NodeId>(id), Nodes::DecodePage(reader)});
+    }
+    TF_TRY(reader.Finish(family_.PathOf(file.number)));
+    std::vector<PageHandle> replaced;
+    for (const PageHandle& page : records | std::views::reverse) {
+      if (!seen[page.node] && page.address != PageAddress{} &&
+          !tree_.IsPageOf(page.node, page.address))
+        replaced.push_back(page);
+      seen[page.node] = true;
+    }
+    TF_TRY(pages_.ReadBack(std::move(replaced)));
+  }
+  return {};
 }
 
 Result<std::size_t> Checkpoints::Check(std::uint64_t& next) const {

@@ -72,6 +72,8 @@ class Checkpoints {
   // Reads back the first needed file at or after `next`, and advances that. Returns its size, or
   // zero when there are no more.
   Result<std::size_t> Check(std::uint64_t& next) const;
+  // Reads back the pages that a start would need, and that the tree has since replaced.
+  Status CheckReplacedPages(const std::atomic<bool>& interrupted) const;
 
  private:
   struct Stored {
@@ -82,6 +84,8 @@ class Checkpoints {
 
   Result<Draft> WriteSlice(std::size_t least_nodes, const std::atomic<bool>& stopping);
   Result<std::vector<PageAddress>> WritePages(std::span<DirtyBucket> buckets);
+  Status CheckReplacedPagesOf(const std::deque<Stored>& files,
+                              const std::atomic<bool>& interrupted) const;
   Status RemoveUnneeded();
   Status Clean(std::uint64_t budget_bytes, const std::atomic<bool>& stopping);
 

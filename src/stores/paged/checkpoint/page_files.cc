@@ -10,6 +10,7 @@ namespace tallyfold::paged {
 namespace {
 
 constexpr std::size_t kWriteBytes = 1 << 20;
+constexpr std::size_t kPagesPerRead = 64;
 // Files grow with the state, so that their number stays about the same.
 constexpr std::uint64_t kFilesPerLiveSet = 8;
 constexpr std::uint64_t kLeastFileBytes = 128 << 10;
@@ -110,6 +111,26 @@ void PageFiles::PublishTable() {
 
 Result<std::string_view> PageFiles::Unseal(const PageHandle& page, std::string_view bytes) const {
   return family_.Unseal(bytes, page.node, page.file->path(), page.address.offset());
+}
+
+Status PageFiles::ReadBack(std::vector<PageHandle> pages) const {
+  std::map<std::size_t, std::shared_ptr<File>> opened;
+  for (std::span rest(pages); !rest.empty();) {
+    const std::span lot = rest.first(std::min(rest.size(), kPagesPerRead));
+    rest = rest.subspan(lot.size());
+    std::vector<Extent> extents;
+    for (PageHandle& page : lot) {
+      std::shared_ptr<File>& file = opened[page.address.file()];
+      if (file == nullptr) {
+        TF_ASSIGN(file, family_.disk().Open(family_.PathOf(page.address.file()), OpenMode::kRead));
+      }
+      page.file = file;
+      extents.push_back(page.extent());
+    }
+    TF_ASSIGN(const AlignedBuffer buffer, ReadExtents(family_.disk(), extents, 0));
+    for (std::size_t i = 0; i < lot.size(); ++i) TF_TRY(Unseal(lot[i], extents[i].bytes).status());
+  }
+  return {};
 }
 
 Status PageFiles::Count(PageAddress address) {

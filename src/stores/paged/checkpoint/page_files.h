@@ -77,6 +77,8 @@ class PageFiles {
   bool Has(const PageHandle& page) const;
   // What the page holds, if its checksum is right.
   Result<std::string_view> Unseal(const PageHandle& page, std::string_view bytes) const;
+  // Opens the pages' files by name, since they need not be live, and checks their checksums.
+  Status ReadBack(std::vector<PageHandle> pages) const;
   std::uint64_t total_bytes() const { return total_bytes_; }
   std::uint64_t live_bytes() const { return live_bytes_; }
 

@@ -220,6 +220,19 @@ void Nodes::EncodeBucket(NodeId id, const Subtree& root, PageAddress page, std::
   if (!delta.empty()) PutBytes(out, delta);
 }
 
+PageAddress Nodes::DecodePage(Reader& reader) {
+  if (const bool is_inner = reader.ReadVarint() != 0; is_inner) {
+    reader.ReadVarint();
+    reader.ReadBytes();
+    return {};
+  }
+  const PageAddress page{reader.ReadFixed64()};
+  const std::uint8_t tag = reader.ReadByte();
+  reader.ReadHash();
+  if (tag >= kDeltaFollowsFlag) reader.ReadBytes();
+  return page;
+}
+
 std::string_view Nodes::Decode(NodeId id, Reader& reader) {
   const std::uint64_t distance_to_children = reader.ReadVarint();
   Node& node = nodes_[id];

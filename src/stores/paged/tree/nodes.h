@@ -120,6 +120,8 @@ class Nodes {
                            std::string& out);
   // Reads the rest of the record that starts with this id, and returns the delta.
   std::string_view Decode(NodeId id, Reader& reader);
+  // The same, for only the page. An inner node has none.
+  static PageAddress DecodePage(Reader& reader);
 
  private:
   static constexpr std::size_t kSplitsPerBlock = 32;

@@ -102,6 +102,8 @@ class Tree {
   // and gives their memory back to the kernel.
   void EmptyCache();
 
+  bool IsPageOf(NodeId id, PageAddress page) const;
+
   // Whether every bucket is in memory, with room to spare.
   bool WhollyCached() const;
 

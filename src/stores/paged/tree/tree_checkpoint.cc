@@ -148,6 +148,11 @@ std::vector<PageHandle> Tree::PagesIn(const FileSet& files, NodeId& next, std::s
   return found;
 }
 
+bool Tree::IsPageOf(NodeId id, PageAddress page) const {
+  const std::lock_guard lock(mutex_);
+  return id < nodes_.size() && !nodes_[id].inner && nodes_.PageOf(nodes_[id]) == page;
+}
+
 void Tree::Moved(std::span<const PageHandle> from, std::span<const PageAddress> to) {
   const BothLocks locks(*this);
   for (std::size_t i = 0; i < from.size(); ++i) {

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <map>
+#include <span>
+#include <string_view>
+
+#include "engine/gate.h"
+
+namespace tallyfold {
+
+// What the tables of one part say of a key.
+struct SealedChanges {
+  std::string_view key;
+  VersionSpan versions;  // From the part's first, up to the one that was asked for.
+  std::span<const Snapshot::Change> changes;
+  const std::map<Version, std::uint32_t>& last_writers;  // As SealedReads gives them.
+};
+
+// kCorrupt if the records deny a change, or the state's root denies the value at either end. Files
+// that are lost or away deny nothing, so that they cost only the reads that need them (H2).
+Status CheckSealedChanges(const Gate& gate, const View& view, const SealedChanges& claim);
+
+}  // namespace tallyfold

@@ -1,0 +1,137 @@
+// A sealed file that was written anew, with good checksums and other contents, gives no wrong
+// answer.
+
+#include <gtest/gtest.h>
+
+#include "disk/files.h"
+#include "engine/marker.h"
+#include "engine/sealing/catalog_files.h"
+#include "faults/scenarios.h"
+#include "sealed/sealing.h"
+
+namespace tallyfold {
+namespace {
+
+using sealed::Kind;
+
+constexpr std::uint64_t kVersions = 8;
+constexpr Version kForged{3};
+
+// By question. A refused one is left out.
+using Answers = std::map<std::string, std::string>;
+
+std::string Text(const Value& value) { return value ? "=" + *value : "absent"; }
+
+Answers AskEverything(CrashRig& rig) {
+  Answers answers;
+  for (Version version{0}; Number(version) <= kVersions; version = Next(version)) {
+    const auto answer = [&](const auto& question, const auto& subject) -> std::string& {
+      return answers[fmt::format("{} {} at {}", question, subject, Number(version))];
+    };
+    const auto opened = rig.engine().ReadAt(version);
+    if (!opened.ok()) continue;
+    const Snapshot& snapshot = **opened;
+    answer("header", "") = EncodeHeader(snapshot.header());
+    if (const auto records = snapshot.ExportRecords(); records.ok())
+      answer("records", "") = EncodeVersionRecords(*records);
+    if (const auto run = snapshot.RecordsOnward(kForged, 1 << 20); run.ok())
+      answer("run", Number(run->back().header.version)) = EncodeVersionRecords(run->back());
+    for (std::size_t index = 0; index < snapshot.transaction_count(); ++index) {
+      if (const auto one = snapshot.RecordsOf(index); one.ok())
+        answer("transaction", index) = one->transaction;
+    }
+    for (const std::string& key : rig.model().Keys()) {
+      if (const auto values = snapshot.Get(std::array{std::string_view(key)}); values.ok())
+        answer("value", key) = Text(values->front());
+      const auto changes = snapshot.Changes(key, 100);
+      if (!changes.ok()) continue;
+      std::string& listed = answer("changes", key);
+      for (const auto& [at, value] : *changes)
+        listed += fmt::format("{}{};", Number(at), Text(value));
+    }
+  }
+  return answers;
+}
+
+// `forge` writes the draft of each file of that kind, which then takes its place.
+using Forger = std::function<void(CrashRig&, const sealed::Records&, const sealed::Address&,
+                                  const sealed::Description&)>;
+void ExpectNoWrongAnswer(Kind kind, const Forger& forge) {
+  const RigOptions options{.history = {.key_count = 12, .genesis_keys = 6, .max_transactions = 8},
+                           .damages_files = true};
+  CrashRig::Run(options, [&](CrashRig& rig) {
+    rig.engine_options().tuning.seal_interval_ms = UINT32_MAX;
+    rig.engine_options().tuning.logged_versions = 0;
+    ASSERT_OK(rig.Boot(kVersions));
+    ASSERT_OK(rig.engine().Compact());
+    const Answers truth = AskEverything(rig);
+    rig.Stop();
+
+    Disk& disk = rig.files();
+    const Hash hash = MarkerFiles::Read(disk, CrashRig::kDirectory)->found()->catalog;
+    const sealed::Catalog catalog = *ReadCatalog(disk, CrashRig::kDirectory, hash);
+    const auto address_of = [](const sealed::ListedFile& file) {
+      const bool are_records = file.description.kind == Kind::kRecords;
+      return sealed::Address{
+          PathOf(are_records ? "transactions" : fmt::format("state_{:02}", file.description.shard)),
+          file.identity};
+    };
+    sealed::Compressor compressor;
+    const auto records = sealed::Records::Open(
+        disk, address_of(*catalog.Find(Kind::kRecords, 0, kForged)), compressor);
+    for (const sealed::ListedFile& file : catalog.listed()) {
+      if (file.description.kind != kind) continue;
+      const sealed::Address address = address_of(file);
+      ASSERT_OK(disk.Remove(address.path()));
+      forge(rig, *records, address, file.description);
+      ASSERT_OK(sealed::GiveFinalName(disk, address));
+    }
+
+    ASSERT_OK(rig.Open());
+    const Answers given = AskEverything(rig);
+    EXPECT_LT(given.size(), truth.size());
+    for (const auto& [question, answer] : given)
+      ASSERT_TRUE(truth.contains(question) && truth.at(question) == answer) << question;
+  });
+}
+
+TEST(ForgedFiles, TablesWithOtherValues) {
+  ExpectNoWrongAnswer(Kind::kTable, [](CrashRig& rig, const sealed::Records& records,
+                                       const sealed::Address& address,
+                                       const sealed::Description& table) {
+    sealed::TableBuilder builder;
+    const auto add = [&](sealed::Entry entry) {
+      if (entry.position.version == kForged) entry.value = "forged";
+      builder.Add(entry);
+    };
+    ASSERT_OK(records.Prove(table.last_header, [&](const sealed::Slice& slice) {
+      return sealed::ForEachEntry(slice.version, slice.first_index, slice.records.write_sets, add);
+    }));
+    sealed::Compressor compressor;
+    auto writer = *sealed::TableWriter::Create(rig.files(), address, table, compressor);
+    ASSERT_OK(builder.Drain(table.shard, writer));
+    ASSERT_OK(writer.Finish());
+  });
+}
+
+TEST(ForgedFiles, RecordsWithOtherTransactions) {
+  for (const std::size_t piece_bytes : {std::size_t{1}, sealed::kRecordsPieceBytes}) {
+    ExpectNoWrongAnswer(Kind::kRecords, [&](CrashRig& rig, const sealed::Records& records,
+                                            const sealed::Address& address,
+                                            const sealed::Description& file) {
+      sealed::Compressor compressor;
+      auto writer = *sealed::RecordsWriter::Create(
+          rig.files(), address, *sealed::RecordsCursor(records).Start(), compressor, piece_bytes);
+      ASSERT_OK(records.Prove(file.last_header, [&](sealed::Slice slice) {
+        ByteList forged;
+        while (forged.size() < slice.size()) forged.Add("forged");
+        if (slice.version == kForged) slice.records.transactions = forged;
+        return writer.Add(slice);
+      }));
+      ASSERT_OK(writer.Finish());
+    });
+  }
+}
+
+}  // namespace
+}  // namespace tallyfold
