@@ -144,10 +144,10 @@ class Snapshot {
 
   virtual const Header& header() const = 0;
 
-  // A sealed version's values were proved when they were sealed, and take a few reads. Any other's
-  // are checked against its root, which at an old version costs about as much as a proof.
+  // The values are checked against the root, which at an old version costs about as much as a
+  // proof.
   virtual Result<std::vector<Value>> Get(std::span<const std::string_view> keys) const = 0;
-  // Far cheaper at an old version that is not sealed, where it trusts checksums alone. It is for
+  // Far cheaper at an old version, where it trusts checksums alone. It is for
   // steering a search whose result is then checked.
   virtual Result<std::vector<Value>> Peek(std::span<const std::string_view> keys) const = 0;
   virtual Result<std::vector<StateProof>> Prove(std::span<const std::string_view> keys) const = 0;
