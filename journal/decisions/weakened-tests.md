@@ -51,4 +51,4 @@ All 256 mutants were run once, and 248 were killed. Three named tests that had m
 Three needed better tests. One of those tests had never let its healer's first round begin, and so passed without its rule.
 
 The dropped mutant of a key's changes across a gap between tables stays out. A second try to reach that guard, with a middle table and both catalogs lost, did not reach it either.
-Three other mutants went with the code that they quoted, and their successors are killed.
+The mutant of the room that filling leaves is back. Two others went with the code that they quoted, and their successors are killed.
