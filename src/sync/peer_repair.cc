@@ -79,6 +79,8 @@ Result<ByteList> PeerRepair::FetchShardRoots(std::span<const Header> headers) {
 }
 
 Result<EntryList> PeerRepair::FetchEntries(const Header& header, const Prefix& prefix) {
+  constexpr std::size_t kMostJoinedBytes = 8 << 20;
+  constexpr std::size_t kLongestDividedPrefix = 56;
   session_.pool().Reconsider();
   EntryList entries;
   std::vector<Prefix> missing = {prefix};  // The leftmost is at the back.
@@ -92,6 +94,11 @@ Result<EntryList> PeerRepair::FetchEntries(const Header& header, const Prefix& p
     entries.values.Append(chunk.entries.values);
     const std::vector<Prefix> rest = Uncovered(asked, std::span(&chunk.prefix, 1));
     missing.insert(missing.end(), rest.rbegin(), rest.rend());
+    // Names can be chosen to crowd one prefix.
+    if (!missing.empty() && entries.size() > 1 && prefix.length < kLongestDividedPrefix &&
+        entries.keys.bytes().size() + entries.values.bytes().size() > kMostJoinedBytes) {
+      return Error(Code::kOverloaded, "a part of the state is too large to fetch at once");
+    }
   }
   return entries;
 }

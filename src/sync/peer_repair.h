@@ -13,6 +13,7 @@ class PeerRepair final : public RepairSource {
   PeerRepair(SyncSession& session, const Header& anchor, Version newest = {});
 
   Result<VersionRecords> FetchRecords(Version version) override;
+  // kOverloaded if they are too many: ask for the halves.
   Result<EntryList> FetchEntries(const Header& header, const Prefix& prefix) override;
   Result<std::vector<VersionRecords>> FetchRun(Version first, Version last,
                                                const Hash& last_header) override;

@@ -29,7 +29,7 @@ Status FetchMissingParts(const Shard& shard, const StateRepair& repair) {
     if (const auto found = held.find(part.bits); found != held.end()) {
       part = found->second;
     } else {
-      TF_ASSIGN(const EntryList entries, repair.fetch(repair.floor, part.ToPrefix()));
+      TF_ASSIGN(const EntryList entries, FetchLeftEnd(repair, repair.floor, part));
       TF_TRY(writer->Append(part.ToPrefix(), entries, /*sync=*/true));
       bytes = entries.keys.bytes().size() + entries.values.bytes().size();
     }
@@ -60,8 +60,8 @@ Status FetchData(const Shard& shard, const StateRepair& repair) {
     TF_TRY(FetchBesideOlderBase(shard, repair));
   } else {
     // The base in the way is of no use, but it stays until peers have shown that they have another.
-    const Place first = Place::Of(shard.place().bits, kFirstFetchBits);
-    TF_TRY(repair.fetch(repair.floor, first.ToPrefix()).status());
+    Place first = Place::Of(shard.place().bits, kFirstFetchBits);
+    TF_TRY(FetchLeftEnd(repair, repair.floor, first).status());
     TF_TRY(shard.base_files().index.RemoveAll());
     TF_TRY(shard.base_files().data.RemoveAll());
     TF_TRY(FetchMissingParts(shard, repair));
@@ -70,6 +70,17 @@ Status FetchData(const Shard& shard, const StateRepair& repair) {
 }
 
 }  // namespace
+
+Result<EntryList> FetchLeftEnd(const StateRepair& repair, Version version, Place& part) {
+  // Each try that fails has fetched megabytes for nothing, and an empty part costs little.
+  constexpr std::size_t kStepBits = 4;
+  while (true) {
+    Result<EntryList> entries = repair.fetch(version, part.ToPrefix());
+    if (entries.status().code() != Code::kOverloaded || part.depth == kMaxBucketDepth)
+      return entries;
+    part = Place::Of(part.bits, std::min(part.depth + kStepBits, kMaxBucketDepth));
+  }
+}
 
 Status RefetchBase(const Shard& shard, const StateRepair& repair) {
   TF_TRY(FetchData(shard, repair));
@@ -92,7 +103,7 @@ std::function<Result<EntryList>()> FetchInOrder(const Place& shard, Version vers
   return [=, &repair]() mutable -> Result<EntryList> {
     EntryList entries;
     while (part && entries.size() == 0) {
-      TF_ASSIGN(entries, repair.fetch(version, part->ToPrefix()));
+      TF_ASSIGN(entries, FetchLeftEnd(repair, version, *part));
       const std::size_t bytes = entries.keys.bytes().size() + entries.values.bytes().size();
       part = part->last() == shard.last() ? std::nullopt
                                           : std::optional(NextPartToFetch(*part, bytes));

@@ -20,6 +20,9 @@ Status Refetch(Shard& shard, const StateRepair& repair);
 // For a log whose horizon is above the floor. It replaces the base alone, which gets no outline.
 Status RefetchBase(const Shard& shard, const StateRepair& repair);
 
+// Narrows the part to its left end for as long as it is too large to fetch.
+Result<EntryList> FetchLeftEnd(const StateRepair& repair, Version version, Place& part);
+
 // For StackNeed::fetch_next.
 std::function<Result<EntryList>()> FetchInOrder(const Place& shard, Version version,
                                                 const StateRepair& repair);

@@ -346,9 +346,12 @@ class Repairer {
     const std::size_t depth =
         std::clamp<std::size_t>(std::countl_zero(last - first), kShardBits, kMaxBucketDepth);
     EntryList entries;
-    for (std::uint64_t nth = first >> (64 - depth); nth <= last >> (64 - depth); ++nth) {
-      TF_ASSIGN(const EntryList fetched, repair_.fetch(base.version(), Prefix::Nth(nth, depth)));
+    for (Place part = Place::Of(first, depth);;) {
+      TF_ASSIGN(const EntryList fetched, FetchLeftEnd(repair_, base.version(), part));
       AppendRange(fetched, first, last, entries);
+      if (part.last() >= last) break;
+      const std::uint64_t next = part.last() + 1;
+      part = Place::Of(next, std::max<std::size_t>(depth, 64 - std::countr_zero(next)));
     }
     return base.RewriteBlock(index, entries);
   }
