@@ -70,11 +70,46 @@ def test_a_given_up_backup_that_was_wholly_away_is_not_restored(make_cluster, tm
     pay(cluster, "new", newest - 10)
     cluster.run("backup", "create", "--to", backups)
 
+    def restore(name, *version):
+        data = tmp_path / name
+        return tallyfold(
+            "restore", "--from", backups, "--data", data, "--json", *version, code=None
+        )
+
+    kept = restore("alone", "--version", min(newest, 18)).stdout
     away.rename(folder)
-    restore = ("restore", "--from", backups, "--data")
-    for version in ((), ("--version", 18), ("--version", 20)):
-        refusal = tallyfold(*restore, tmp_path / "drill", *version, code=MISMATCH)
-        assert f"{folder} has a history" in refusal.stderr
-    tallyfold(*restore, tmp_path / "shared", "--version", 10)
-    folder.rename(away)
-    assert f"version {newest} " in tallyfold(*restore, tmp_path / "drill").stdout
+    assert restore("beside", "--version", min(newest, 18)).stdout == kept != ""
+    assert restore("shared", "--version", 10).returncode == 0
+    if newest < 20:
+        for refusal in (restore("newest"), restore("lost", "--version", 18)):
+            assert refusal.returncode == MISMATCH and f"{folder} has a history" in refusal.stderr
+
+
+def test_no_route_leads_through_a_given_up_backup(make_cluster, tmp_path):
+    cluster, old = make_cluster(validators=1), tmp_path / "old"
+    for name, options in (("kept", ()), ("lost", ()), ("gone", ("--full",))):
+        pay(cluster, name, 10)
+        cluster.run("backup", "create", "--to", old, *options)
+    cluster.down()
+    back = ("--version", 10, "--go-back", "--yes", "--last-copy")
+    cluster.run("restore", "--from", old, "--node", "v0", *back)
+    cluster.manage("permit")
+    cluster.up()
+
+    def expect_refusal(backups, version):
+        shutil.copytree(old, backups, dirs_exist_ok=True)
+        drill = ("--data", tmp_path / "drill", "--version", version)
+        tallyfold("restore", "--from", backups, *drill, code=MISMATCH)
+
+    [first] = old.glob("backup-*10")
+    shutil.copytree(first, tmp_path / "below" / first.name)
+    pay(cluster, "new", 5)
+    cluster.run("backup", "create", "--to", tmp_path / "below")
+    expect_refusal(tmp_path / "below", 30)
+    [blocks] = tmp_path.glob("below/backup-*15/history-*")
+    blocks.write_bytes(blocks.read_bytes()[::-1])
+    expect_refusal(tmp_path / "below", 15)
+
+    pay(cluster, "more", 6)
+    cluster.run("backup", "create", "--to", tmp_path / "above")
+    expect_refusal(tmp_path / "above", 20)

@@ -3,9 +3,12 @@
 #include "sync/spans.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "base/check.h"
 #include "disk/files.h"
+#include "engine/marker.h"
+#include "engine/sealing/catalog_files.h"
 #include "sync/backup_rig.h"
 #include "sync/filler.h"
 
@@ -228,6 +231,51 @@ TEST(Spans, OneThatCannotBeProvedHoldsUpNoLaterOne) {
     std::ignore = FillFrom(node, {&ledger.node()});
     EXPECT_EQ(node.engine().floor(), Version{101});
   });
+}
+
+// The keeper holds versions 10 to 40, and has lost the state that those below 30 start from.
+void WithALostStart(
+    const std::function<void(ServingLedger&, TestNode& keeper, TestNode& other)>& body) {
+  Simulate(1, [&](Runtime& runtime) {
+    ServingLedger ledger(runtime, {.accounts = 20, .versions = 0});
+    TestNode other(runtime, 2);
+    ASSERT_OK(Create(other, ledger));
+    ledger.Grow(40);
+    TestNode keeper(runtime, 1);
+    ASSERT_OK(Hold(keeper, ledger, {Span(10, 30), Span(30, 40)}));
+    keeper.Close();
+    const std::string& directory = keeper.options().directory;
+    const Hash hash = MarkerFiles::Read(keeper.disk(), directory)->found()->catalog;
+    const sealed::Catalog catalog = *ReadCatalog(keeper.disk(), directory, hash);
+    for (const sealed::ListedFile& file : catalog.listed()) {
+      if (file.description.kind != sealed::Kind::kSnapshot) continue;
+      ASSERT_OK(
+          RemoveFile(keeper.disk(), fmt::format("{}/state_{:02}/{}", directory,
+                                                file.description.shard, NameOf(file.identity))));
+    }
+    ASSERT_OK(keeper.Open());
+    ASSERT_TRUE(Eventually(runtime, [&] { return !keeper.engine().statistics().is_whole(); }));
+    ASSERT_TRUE(MatchesAt(keeper.engine(), ledger.model(), Version{35}));
+    body(ledger, keeper, other);
+  });
+}
+
+TEST(Spans, ALostStartDoesNotKeepABackupFromTheNewestVersion) {
+  WithALostStart([](ServingLedger& ledger, TestNode& keeper, TestNode& other) {
+    EXPECT_FALSE(CreateBackup(ContextOf(other), Serve({&keeper}), {}).ok());
+    EXPECT_TRUE(Restores(other, ledger.model(), Version{40}));
+  });
+}
+
+// Known issue: Damage to the state at a keeper's floor keeps peers from copying its history
+TEST(Spans, ALostStartDoesNotKeepAPeerFromTheVersionsThatAreWhole) {
+  bool is_copied = false;
+  WithALostStart([&](ServingLedger& ledger, TestNode& keeper, TestNode& other) {
+    ASSERT_OK(Hold(other, ledger, {Span(40, 40)}));
+    std::ignore = FillFrom(other, {&keeper});
+    is_copied = other.engine().ReadAt(Version{35}).ok();
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_copied), "is_copied");
 }
 
 TEST(Spans, AnEngineWithAWindowCopiesThatWindow) {

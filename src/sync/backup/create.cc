@@ -316,7 +316,7 @@ class Writer {
       return failure.ok() ? Error(Code::kIo, "{} does not keep what is written to it", directory_)
                           : failure;
     }
-    const bool outrun = attempts + 1 == kMostAttempts && failure.code() == Code::kPruned;
+    const bool outrun = attempts + 1 == kMostAttempts && IsWorthAnotherPlan(failure);
     const Result<VersionSpan> span =
         origin_.SpanFor(base, follows_gap() ? Version{0} : options_.since, outrun);
     failure = span.ok() ? AddBackup(base, *span) : span.status();
@@ -325,7 +325,7 @@ class Writer {
         attempts == 0 || IsWorthAnotherPlan(failure) ? origin_.AsTheRestSeeIt(failure) : failure;
     if (!IsWorthAnotherPlan(cause)) return failure;
     origin_.NotePlanFailed();
-    if (planned_cut_ && cause.code() == Code::kCorrupt) origin_.PassOver(*planned_cut_);
+    if (planned_cut_ && failure.code() == Code::kCorrupt) origin_.PassOver(*planned_cut_);
     return !folders_.empty() && !folders_.back().finished ? GiveUpLast() : Status();
   }
 

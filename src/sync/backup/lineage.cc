@@ -1,6 +1,7 @@
 #include "sync/backup/lineage.h"
 
 #include <algorithm>
+#include <map>
 #include <ranges>
 #include <set>
 #include <vector>
@@ -53,6 +54,37 @@ Status CheckNothingLaterApart(const BackupContext& context, Version newest) {
                apart, context.directory);
 }
 
+Status CheckNoneGoneBackOn(const BackupContext& context, std::span<Folder* const> earlier,
+                           std::span<Folder* const> later) {
+  for (const Folder* const old : earlier) {
+    for (const Folder* const next : later) {
+      const bool is_above = old->version > next->version;
+      const Result<bool> linked =
+          is_above ? IsLinked(context, *old, *next) : IsLinked(context, *next, *old);
+      if (is_above ? linked.ok() && *linked : linked.status().code() != Code::kMismatch) continue;
+      return Error(Code::kMismatch, "{} has a history that {} has gone back on: move it elsewhere",
+                   old->path, next->name());
+    }
+  }
+  return {};
+}
+
+// The highest version that one of the later backups takes up from an earlier one.
+Version LastShared(const BackupContext& context, std::span<Folder* const> earlier,
+                   std::span<Folder* const> later) {
+  Version shared{0};
+  for (const Folder* const next : later) {
+    const Version after = next->manifest->after;
+    for (const Folder* const old : earlier) {
+      if (after <= shared || !HasHeader(*old, after) || !HasHeader(*next, after)) continue;
+      const Result<Header> one = BackedUpHeader(context, *old, after);
+      const Result<Header> other = BackedUpHeader(context, *next, after);
+      if (one.ok() && other.ok() && *one == *other) shared = after;
+    }
+  }
+  return shared;
+}
+
 }  // namespace
 
 Result<bool> IsLinked(const BackupContext& context, const Folder& folder, const Folder& previous) {
@@ -86,20 +118,27 @@ Status CheckNoUnprovedGapAbove(const BackupContext& context, std::span<const Fol
   return CheckNothingLaterApart(context, folders.back().version);
 }
 
-Status CheckNotGivenUp(const BackupContext& context, std::span<const Folder> folders,
-                       const Folder& folder, Version version) {
-  if (!context.era_of) return {};
-  for (const Folder& later : folders | std::views::filter(IsReadable)) {
-    if (context.era_of(later.manifest->newest) <= context.era_of(folder.manifest->newest)) continue;
-    const Version shared = std::min(version, later.version);
-    if (!HasHeader(folder, shared) || !HasHeader(later, shared)) continue;
-    const Result<Header> own = BackedUpHeader(context, folder, shared);
-    const Result<Header> kept = BackedUpHeader(context, later, shared);
-    if (!own.ok() || !kept.ok() || *own == *kept) continue;
-    return Error(Code::kMismatch, "{} has a history that {} has gone back on: move it elsewhere",
-                 folder.path, later.name());
+void DisownGivenUp(const BackupContext& context, std::span<Folder> folders) {
+  if (!context.era_of) return;
+  std::map<std::uint64_t, std::vector<Folder*>> eras;
+  for (Folder& folder : folders | std::views::filter(IsReadable))
+    eras[context.era_of(folder.manifest->newest)].push_back(&folder);
+  std::vector<Folder*> earlier;
+  while (eras.size() > 1) {
+    std::ranges::copy(eras.extract(eras.begin()).mapped(), std::back_inserter(earlier));
+    std::vector<Folder*> later;
+    for (const auto& [era, its] : eras) later.insert(later.end(), its.begin(), its.end());
+    const Status kept = CheckNoneGoneBackOn(context, earlier, later);
+    if (kept.ok()) continue;
+    const Version shared = LastShared(context, earlier, later);
+    for (Folder* const folder : earlier) {
+      if (folder->version <= shared) continue;
+      const Manifest& manifest = *folder->manifest;
+      folder->LoseHistoryAfter(std::max(shared, manifest.after), kept);
+      if (manifest.snapshot && manifest.snapshot->header.version > shared)
+        folder->LoseSnapshot(kept);
+    }
   }
-  return {};
 }
 
 const Folder* FindUnprovedOpening(const BackupContext& context, std::span<const Folder> folders,

@@ -27,10 +27,10 @@ bool ErasShowKept(const BackupContext& context, const Manifest& backup, const Co
 Status CheckNoUnprovedGapAbove(const BackupContext& context, std::span<const Folder> folders,
                                Version version);
 
-// kMismatch if a backup of a later era has another history than the folder, up to this version.
-// It may have been made while the folder was away.
-Status CheckNotGivenUp(const BackupContext& context, std::span<const Folder> folders,
-                       const Folder& folder, Version version);
+// A backup of a later era may have been made while one with a given-up history was away. If they
+// differ, this makes the earlier eras' backups unusable above the last version that is shown to be
+// shared.
+void DisownGivenUp(const BackupContext& context, std::span<Folder> folders);
 
 // The first of `wanted` that no links join to a proof of version 0, or null. They point into the
 // folders.

@@ -96,8 +96,8 @@ Result<VersionSpan> Origin::SpanFor(const std::optional<Base>& base, std::option
   };
   TF_ASSIGN(const VersionSpan span, best());
   const bool newest_only = outrun && base && span.first > Next(base->version);
-  if (!context_.read_current || (span.first <= version() && !newest_only)) return span;
-  TF_TRY(ChooseLater());
+  if (!newest_only && (!context_.read_current || span.first <= version())) return span;
+  if (context_.read_current) TF_TRY(ChooseLater());
   if (newest_only) return VersionSpan{version(), version()};
   return best();
 }

@@ -34,7 +34,8 @@ class Origin {
   // for sources that may hold that, and are away or behind.
   Result<VersionSpan> BestSpan(Version wanted, std::optional<Version> needed);
   // The span to plan from. It raises the version that is being saved, if that has been pruned. A
-  // run that pruning has `outrun` at each floor gives up the rest of the window to save anything.
+  // run that pruning has `outrun` at each floor, or that meets damage there, gives up the rest of
+  // the window to save anything.
   Result<VersionSpan> SpanFor(const std::optional<Base>& base, std::optional<Version> since,
                               bool outrun);
   // A source that fails may hold what the rest have pruned. It has been waited for, and what they

@@ -70,6 +70,7 @@ Result<Restored> RestoreBackup(const BackupContext& context, const RestoreOption
     return Error(Code::kNotFound, "{} holds no finished backup", context.directory);
   }
   for (backup::Folder& folder : folders) TF_TRY(backup::CheckManifest(context, folder));
+  backup::DisownGivenUp(context, folders);
 
   // The newest backup counts even if it is damaged, so that damage never lowers the version.
   const backup::Folder& newest = folders.back();
@@ -78,9 +79,6 @@ Result<Restored> RestoreBackup(const BackupContext& context, const RestoreOption
   const Version version = options.version.value_or(saved);
   TF_ASSIGN(const backup::Route route, backup::FindRoute(folders, version));
   TF_TRY(backup::CheckNoUnprovedGapAbove(context, folders, version));
-  TF_TRY(backup::CheckNotGivenUp(context, folders, *route.start, route.snapshot().header.version));
-  for (const backup::Leg& leg : route.legs)
-    TF_TRY(backup::CheckNotGivenUp(context, folders, *leg.folder, leg.last));
   // Replaying shows that the rest of the route has the history of its start.
   const backup::Folder* const unproved = backup::FindUnprovedOpening(
       context, folders, std::array<const backup::Folder*, 1>{route.start});
