@@ -8,7 +8,7 @@
 
 **Fix.** Signing has the running process reload its files, and that refuses a newcomer's card if `keys.pin` has changed since the start. The operator is told to restart it.
 
-A validator that is given `keys.pin` while it runs had the same gap, and so has a newcomer that the command cannot reach. So a start carries over a pin that lies beside the key, if it is later than the one at `keys.pin`.
+A validator that is given `keys.pin` while it runs had the same gap, and so has a newcomer that the command cannot reach. So a start carries over a pin that lies beside the key, if it is later than the one at `keys.pin`, or is damaged and the only one.
 Unlike [an earlier move](a-linked-key-lost-its-pin.md), this goes only to a place that the operator named, and never lowers a pin.
 
 **A failed attempt.** Refusing such a start broke an existing test, which sets `keys.pin` as the manual allows.

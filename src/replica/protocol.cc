@@ -99,6 +99,13 @@ Time Protocol::Drive() {
   committer_.Drive(voter_.term());
   const bool was_attached = committer_.attached();
   lifecycle_.Drive(now);
+  // Both before the vote log is written afresh, and once the stores are empty.
+  if (std::exchange(gives_up_, voter_.gives_up()) != voter_.gives_up()) ForgetHistory();
+  // Any stores that are discarded may have been of a longer history, though it never halted.
+  if (std::exchange(has_version_, committer_.committed().has_value()) && !committer_.committed()) {
+    submitter_.ForgetAcknowledged();
+    pinned_.Enter();
+  }
   const Startup* const startup = lifecycle_.startup();
   const CommitPoint target = startup != nullptr ? startup->target() : std::nullopt;
   voter_.Drive(lifecycle_.may_vote(), target.value_or(Version{0}));
@@ -280,6 +287,14 @@ void Protocol::OnWant(NodeId from, const wire::Want& want) {
   if (!supply.blocks.empty() || supply.certificate) {
     context_.messenger.Send(from, std::move(supply));
   }
+}
+
+// With no fence between them, the other history used the same terms and versions as the ledger.
+void Protocol::ForgetHistory() {
+  context_.origins.ForgetAbove(Term{0});
+  relay_.ForgetNews();
+  committer_.ForgetOrder();
+  submitter_.ForgetStub();
 }
 
 Time Protocol::DriveClients(Time now) {

@@ -64,6 +64,7 @@ class Protocol {
   void OnAsk(NodeId from, const wire::Ask& ask);
   void OnAnswer(NodeId from, const wire::Answer& answer);
   void OnWant(NodeId from, const wire::Want& want);
+  void ForgetHistory();
   Time DriveClients(Time now);
   bool CommitsAreLate(Time now) const;
 
@@ -84,6 +85,9 @@ class Protocol {
   Submitter submitter_;
   FreshReads reads_;
   PinnedPoint pinned_{context_};
+  // These two are as of the last Drive.
+  bool gives_up_ = false;
+  bool has_version_ = false;
   Lifecycle::Standing standing_;
   Time crossing_until_ = Time::min();  // It goes on serving while it heals in a new epoch.
 };

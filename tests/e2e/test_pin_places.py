@@ -39,19 +39,21 @@ def test_a_linked_key_needs_a_place_for_its_pin(make_cluster, tmp_path):
     assert "pin shows that the ledger reached version 2" in cluster.manage("permit").stderr
 
 
-@pytest.mark.parametrize("moves_it", [False, True])
-def test_no_start_leaves_a_later_pin_beside_the_key(make_cluster, tmp_path, moves_it):
+@pytest.mark.parametrize("fate", ["left", "moved", "damaged"])
+def test_no_start_leaves_a_later_pin_beside_the_key(make_cluster, tmp_path, fate):
     cluster = make_cluster(validators=1)
     own = cluster.directory / "v0"
     open_one(cluster, "early")
     cluster.pause("v0")
     shutil.copytree(own / "data", tmp_path / "image")
-    if moves_it:
+    if fate == "moved":
         shutil.move(own / "signing.key.pin", own / "lasting.pin")
     cluster.resume("v0")
     set_pin(cluster, own / "lasting.pin")
     open_one(cluster, "acknowledged")
     cluster.down()
+    if fate == "damaged":
+        (own / "signing.key.pin").write_text("no longer a pin")
     shutil.rmtree(own / "data")
     shutil.move(tmp_path / "image", own / "data")
     cluster.start("v0")

@@ -75,6 +75,38 @@ TEST(DeadEnds, AResyncGivesUpAContradictedValidatorsCommitPointThroughAnyPowerCu
   }
 }
 
+TEST(DeadEnds, AProcessForgetsTheTermsAndAcknowledgementsOfAHistoryThatItGivesUp) {
+  Scenario::Run([](Scenario& s) {
+    s.Bring({kA, kB, kC, kStub});
+    const Version shared = s.Pay(kA);
+    s.StopAll(Ending::kClean);
+    for (const NodeId one : kQuorum) s.SaveImage(one);
+    s.Bring({kA, kB, kC, kFollower});
+    for (int term = 0; term < 5; ++term) {
+      s.Start(kStub);
+      for (int block = 0; block < 4; ++block) Write(s, kFollower);
+      s.Stop(kStub, Ending::kClean);
+    }
+    for (const NodeId one : kQuorum) s.Stop(one, Ending::kClean);
+    for (const NodeId one : kQuorum) s.RestoreImage(one);
+    s.oracle().GiveUpAbove(shared, {kFollower});
+    s.Isolate({kFollower});
+    s.Bring({kA, kB, kC, kStub});
+    s.Pay(kA);
+    s.Heal();
+    s.Sleep(2s);
+    EXPECT_TRUE(HasCode(s.replica(kFollower)->ReadFresh(2s), Code::kUnavailable));
+    const Version acknowledged = Write(s, kA);
+    s.AwaitState(kFollower, ReplicaState::kHalted);
+
+    ASSERT_OK(s.replica(kFollower)->Resync({.last_copy = true}));
+    s.AwaitServing({kFollower}, acknowledged);
+    EXPECT_LE(s.StatusOf(kFollower).acknowledged, acknowledged);
+    EXPECT_LE(s.replica(kFollower)->pinned(), acknowledged);
+    EXPECT_EQ(Write(s, kFollower), Next(acknowledged));
+  });
+}
+
 TEST(DeadEnds, OneGivesUpACertificateAfterTheOthersHaveGoneOn) {
   for (const bool sees_halt : {true, false}) {
     Scenario::Run([&](Scenario& s) {
@@ -100,7 +132,8 @@ TEST(DeadEnds, OneGivesUpACertificateAfterTheOthersHaveGoneOn) {
 // Each answer is a second old, and so is of less than the newest certificate.
 TEST(DeadEnds, ANodeThatCannotCatchUpGivesUpNothingOfABusyLedger) {
   Scenario::Run([](Scenario& s) {
-    s.BringAll();
+    s.Bring({kA, kB, kC, kD, kStub});
+    s.AwaitServing({kD}, s.Pay(kA));
     s.Stop(kD, Ending::kClean);
     s.Pay(kA, 200);
     s.network().SetFilter([](NodeId from, NodeId /*to*/, const wire::Message* message) {
@@ -111,7 +144,7 @@ TEST(DeadEnds, ANodeThatCannotCatchUpGivesUpNothingOfABusyLedger) {
       s.Pay(kA);
       s.Sleep(200ms);
     }
-    EXPECT_EQ(s.CommittedAt(kD), Version{0});
+    EXPECT_EQ(s.CommittedAt(kD), Version{1});
     EXPECT_THAT(s.Log(), testing::Not(testing::HasSubstr("giving up the certificate")));
   });
 }

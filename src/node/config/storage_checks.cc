@@ -135,11 +135,14 @@ Status CheckPin(const NodeConfig& config, const Network& network) {
 
 Status CarryPinOver(const NodeConfig& config, const Genesis& genesis, const PublicKey& key) {
   const std::unique_ptr<Disk> disk = NewRealDisk();
-  const Result<replica::Pin> left = replica::ReadPin(*disk, config.default_pin(), genesis, key);
+  Result<replica::Pin> left = replica::ReadPin(*disk, config.default_pin(), genesis, key);
   const Result<replica::Pin> pin = replica::ReadPin(*disk, config.pin, genesis, key);
   const auto progress = [](const replica::Pin& one) {
-    return std::tuple(one.first_open_epoch(), one.epoch, EraOf(one.term), one.version);
+    return std::tuple(one.first_open_epoch(), one.epoch, EraOf(one.term), one.version,
+                      one.damage_stamp);
   };
+  if (left.status().code() == Code::kCorrupt)
+    left = replica::Pin{.damage_stamp = NewRealRuntime()->Random() | 1};
   if (!left.ok() || !pin.ok() || pin->damage_stamp != 0 || progress(*left) <= progress(*pin))
     return {};
   TF_TRY(replica::WritePin(*disk, config.pin, genesis, key, *left));

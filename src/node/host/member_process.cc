@@ -173,7 +173,7 @@ class MemberProcess {
     monitor_.reset();
     replica_.reset();
     const bool cold_hangs = cold_ != nullptr && !cold_->Drain();
-    const bool pin_hangs = pin_writer_ != nullptr && !pin_writer_->idle();
+    const bool pin_hangs = (pin_writer_ != nullptr && !pin_writer_->idle()) || members_.IsSaving();
     if (cold_hangs)
       runtime_.Log(Severity::kWarning, "leaving a call that hangs on the cold volume");
     if (pin_hangs) runtime_.Log(Severity::kWarning, "leaving a write of the pin that hangs");

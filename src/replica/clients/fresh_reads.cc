@@ -27,12 +27,14 @@ void FreshReads::OnAnswer(NodeId from, const wire::Answer& answer) {
 
 Time FreshReads::Drive(Time now, wire::Answer own, Version committed, Version pinned) {
   const Timing& timing = context_.timing;
+  const Version shown = std::min(committed, pinned);
   const auto is_asking = [this] { return !questions_.empty() && !questions_.back().target; };
   if (!unasked_.empty() && !is_asking() && now >= ask_at_) {
     const wire::Ask ask{.nonce = context_.runtime.Random(), .seats_mark = seats_.mark()};
     questions_.push_back(
         {{context_.genesis, context_.self(), ask, 2 * timing.retry, timing.takeover / 4},
-         std::exchange(unasked_, {})});
+         std::exchange(unasked_, {}),
+         shown});
 
     ask_at_ = now + kPausePerValidator * (context_.genesis.validators.size() - 1);
     ++context_.counters.fresh_read_questions;
@@ -44,9 +46,15 @@ Time FreshReads::Drive(Time now, wire::Answer own, Version committed, Version pi
   }
   if (is_asking()) questions_.back().canvass.Drive(context_.messenger, now);
 
-  const Version shown = std::min(committed, pinned);
   for (Question& question : questions_) {
     if (!question.target || *question.target > committed) continue;
+    if (*question.target < question.shown) {
+      const Status stray =
+          Error(Code::kUnavailable,
+                "a quorum has lost version {}, so this node may hold another history than theirs",
+                Number(question.shown));
+      for (Waiter& waiter : std::exchange(question.waiters, {})) Finish(waiter, stray);
+    }
     if (!question.wanted) {
       question.wanted = committed;
       question.wanted_until = now + timing.takeover / 2;

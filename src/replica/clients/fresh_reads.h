@@ -42,6 +42,7 @@ class FreshReads {
   struct Question {
     Canvass<wire::Answer> canvass;
     std::vector<Waiter> waiters;
+    Version shown{};  // When it was put.
     // Any quorum will do, so this falls as more answers come.
     std::optional<Version> target;
     Version least{};  // The same by the pins.

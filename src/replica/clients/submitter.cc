@@ -195,6 +195,11 @@ void Submitter::Drive(Time now, const Engine* engine, Term term) {
   }
 }
 
+void Submitter::ForgetAcknowledged() {
+  acknowledged_ = Version{0};
+  lag_ = {};
+}
+
 void Submitter::Enter() {
   BeginStream(Term{0}, NodeId{});
   acknowledged_ = std::min(acknowledged_, Previous(context_.view->floor()));

@@ -62,6 +62,9 @@ class Submitter {
   void FailAll(const Status& error);
   // What waits goes to the new epoch's stub, which also acknowledges the change (M6).
   void Enter();
+  // These are for a history that was given up with no fence.
+  void ForgetStub() { BeginStream(Term{0}, NodeId{}); }
+  void ForgetAcknowledged();
 
   Version acknowledged() const { return acknowledged_; }
   std::size_t pending() const { return live_.size(); }

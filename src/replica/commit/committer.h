@@ -99,6 +99,7 @@ class Committer {
     Version certified{};
   };
   const Order& order() const { return order_; }
+  void ForgetOrder() { order_ = {}; }
   // The block that must arrive before the chain can grow.
   const std::optional<BlockId>& missing() const { return missing_; }
   // Whether a certificate covers one of the chain's blocks. Until one does, nothing can commit, so

@@ -51,6 +51,11 @@ void Relay::OnSubscribe(NodeId from) {
   }
 }
 
+void Relay::ForgetNews() {
+  seen_.clear();
+  news_.reset();
+}
+
 void Relay::Enter(const EpochView& earlier) {
   std::vector<NodeId> links;
   links.reserve(subscribers_.size());
@@ -60,8 +65,7 @@ void Relay::Enter(const EpochView& earlier) {
   std::erase_if(subscribers_, [this](const auto& entry) {
     return !context_.genesis.IsFollower(entry.first) || entry.first <= context_.self();
   });
-  seen_.clear();
-  news_.reset();
+  ForgetNews();
   leaves_.clear();
   holders_.clear();
   lanes_opened_in_ = {};

@@ -28,6 +28,7 @@ class Relay {
   // The stub has shown in another way that its term goes on.
   void NoteOrdering(NodeId stub);
   void OnSubscribe(NodeId from);
+  void ForgetNews();
   // Forgets the earlier epoch's bulletins, and tells its subscribers of the handover.
   void Enter(const EpochView& earlier);
   void Drive(Time now);

@@ -117,6 +117,7 @@ class Voter {
   // For stores that an operator discards because they were contradicted. It forgets their commit
   // point, in its pin too, and is blank. Returns false if a fence or a handover sees to that.
   bool GiveUpHistory();
+  bool gives_up() const { return gives_up_; }
 
   // A stub has shown that it runs, so it will soon take a term if it has none.
   void NoteStub() { stub_heard_at_ = context_.runtime.Now(); }

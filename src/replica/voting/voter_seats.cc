@@ -79,7 +79,11 @@ bool Voter::GiveUpHistory() {
   if (IsVoid(record_.committed)) return false;
   gives_up_ = true;
   if (record_.committed) ForgetCommitPoint();
-  if (context_.is_validator()) pin_.ForgetCommitPoint();
+  if (context_.is_validator()) {
+    pin_.ForgetCommitPoint();
+  } else {
+    record_.term = context_.view->floor_term();  // No stub would move past the other history's.
+  }
   return true;
 }
 
