@@ -91,7 +91,7 @@ func (s *Sender) Submit(ctx context.Context, operations ...Operation) ([]*Receip
 	if err != nil {
 		return nil, err
 	}
-	if s.isReservedAfter(last) {
+	if s.isReserved(last+1, last+1+uint64(len(operations))) {
 		return nil, ErrBlocked
 	}
 	// The caller hears once of each surprise.
@@ -147,10 +147,10 @@ func (s *Sender) takeOver(sub *submission) {
 	})
 }
 
-func (s *Sender) isReservedAfter(last uint64) bool {
+func (s *Sender) isReserved(first, end uint64) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return slices.ContainsFunc(s.putOff, func(o *submission) bool { return last+1 < o.end() })
+	return slices.ContainsFunc(s.putOff, func(o *submission) bool { return first < o.end() && o.first() < end })
 }
 
 func (s *Sender) takeTurn(ctx context.Context) error {
@@ -210,9 +210,12 @@ func (s *Sender) finish(ctx context.Context, sub *submission) ([]*Receipt, error
 			if sub.isReplay {
 				s.takeOver(sub)
 			}
-			// An early one holds up nothing, since its gap must be filled first.
+			// An early one keeps only its own numbers, since its gap must be filled first.
 			if sub.ending, err = s.deliver(ctx, sub); err == nil || errors.Is(err, ErrEarly) {
 				s.open = nil
+				if err != nil && sub.isReplay {
+					s.reserve(sub)
+				}
 			} else if errors.Is(err, ErrPruned) {
 				switch last, _, _ := s.lastSequence(ctx); {
 				case last+1 >= sub.end():

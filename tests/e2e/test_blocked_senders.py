@@ -43,6 +43,22 @@ def test_a_refused_replay_may_be_corrected_to_a_shorter_one(bank, kind):
     assert bank.balance("bob") == 20
 
 
+@pytest.mark.parametrize("kind", [Go, Python])
+def test_no_plain_payment_takes_the_number_of_an_early_or_a_refused_replay(bank, kind):
+    pay = transfer("alice", "bob", 5)
+    with closing(kind(bank, [])) as client:
+        assert client.submit([pay], "payer", 2, "") == "in doubt"
+        assert client.submit([pay], "payer", None, "") == ["ok"]
+        assert client.submit([pay], "payer", None, "") == "blocked"
+        assert client.submit([pay], "payer", 2, "") == ["ok"]
+
+        needs_rules = {"group": {"reference": "", "steps": [pay]}}
+        assert client.submit([pay, needs_rules], "payer", 3, "") == "refused"
+        assert client.submit([pay], "payer", 2, "") == ["ok"]
+        endings = [client.submit([pay], "payer", first, "") for first in (None, 3)]
+    assert endings.count(["ok"]) == 1 and bank.balance("bob") == 15
+
+
 def test_a_go_replay_that_gets_no_turn_keeps_its_numbers(bank):
     pay = transfer("alice", "bob", 5)
     with closing(Go(bank, [])) as go:

@@ -99,8 +99,8 @@ class Submitter:
         self._refused: list[Submission] = []  # Those that may yet run or ran untold, oldest first.
         # Replays that got no turn, oldest first. They are in doubt, and their numbers are not free.
         self._put_off: list[Submission] = []
-        # Replays whose first numbers are used and pruned. Only another replay may use the rest.
-        self._partly_pruned: set[Submission] = set()
+        # Replays that are set aside. Only another replay may use their numbers.
+        self._reserved: set[Submission] = set()
 
     @property
     def _keeps_name(self) -> bool:
@@ -246,24 +246,31 @@ class Submitter:
         if not operations:
             return None, Ran([])
         if first_sequence is None:
-            self._check_none_reserved(deadline)
             self._give_up_refused(len(operations), deadline)
         submission = self._prepare(operations, first_sequence, cosigners, deadline)
-        if submission.may_repeat:
-            # The caller may be sending a refused batch again, or what it has made of one.
-            self._refused = [each for each in self._refused if not each.may_repeat]
+        self._claim_numbers(submission)
         self._caller.own = self._open = submission
         self._caller.unsent = False
         return submission, self._finish(submission, deadline)
 
-    def _check_none_reserved(self, deadline: float) -> None:
-        for replay in self._partly_pruned:
-            if self._courier.last_sequence(replay.name, deadline) < replay.numbers[-1]:
-                message = (
-                    "nothing was sent: first replay the rest of the batch whose start is pruned"
-                )
+    def _claim_numbers(self, submission: Submission) -> None:
+        """A replay stands for each refused one that it corrects, and each other that it holds."""
+        own = submission.numbers
+
+        def overlaps(other: Submission) -> bool:
+            return other.numbers.start < own.stop and own.start < other.numbers.stop
+
+        self._reserved = {each for each in self._reserved if each.is_set_aside}
+        for replay in list(filter(overlaps, self._reserved)):
+            if not submission.may_repeat:
+                message = "nothing was sent: it would take the numbers of an unsettled replay"
                 raise errors.BlockedError(message, partial(self._settle, replay))
-        self._partly_pruned.clear()
+            if replay.numbers[0] in own and replay.numbers[-1] in own:
+                self._reserved.remove(replay)
+        if submission.may_repeat:
+            self._refused = [
+                each for each in self._refused if not (each.may_repeat and overlaps(each))
+            ]
 
     def _give_up_refused(self, count: int, deadline: float) -> None:
         """Raises unless none of them has run, and none can before its gap is filled."""
@@ -353,6 +360,8 @@ class Submitter:
         except errors.TallyfoldError as error:
             if isinstance(error, errors.EarlyError):
                 submission.is_set_aside, self._open = True, None
+                if submission.may_repeat:
+                    self._reserved.add(submission)
             elif isinstance(error, errors.PrunedError):
                 return self._after_pruning(submission, error, deadline)
             return self._in_doubt(submission, error)
@@ -377,7 +386,7 @@ class Submitter:
         if is_used_up or (submission.may_repeat and last in submission.numbers):
             submission.is_set_aside, self._open, self._next_sequence = True, None, None
             if not is_used_up:
-                self._partly_pruned.add(submission)
+                self._reserved.add(submission)
         return replace(self._in_doubt(submission, cause), forgotten=is_used_up)
 
     def _number_after(self, submission: Submission, ending: Ran | DidNotRun) -> None:
