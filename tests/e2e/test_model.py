@@ -9,7 +9,7 @@ from harness import BINARY, ROOT
 
 SHARES = 6
 RISKS_TO_HISTORY = (
-    *("go_cold", "leave_gap", "lose_catalog", "outgrow_size", "replace_validator"),
+    *("go_cold", "leave_gap", "lose_catalog", "lose_markers", "outgrow_size", "replace_validator"),
     *("restore_past_windows", "resync_last_copy", "run_clone", "seed_from_copy"),
 )
 

@@ -25,6 +25,7 @@ class Holdings:
         # The nodes that have lost a file. They owe as much as before, but may list less for now.
         self.mending: set[str] = set()
         self._owed: dict[str, set[int]] = {}  # With what lies below a gap, or is set aside.
+        self.expired: dict[str, int] = {}  # The newest version that retention may have taken.
         self._lock = threading.Lock()
 
     def owed(self, node: str) -> set[int]:
@@ -42,11 +43,13 @@ class Holdings:
     def expire(self, node: str, version: int) -> None:
         """Gives up what the node's window, if any, has passed when it is at that version."""
         if window := self.windows.get(node):
+            self.expired[node] = max(version - window, self.expired.get(node, -1))
             self.give_up(node, range(version - window + 1))
 
     def forget(self, node: str) -> None:
         """An operator has replaced the node's data."""
         self.floors.pop(node, None)
+        self.expired.pop(node, None)
         self.give_up(node, self.owed(node))
 
     def keepers(self) -> dict[str, int]:

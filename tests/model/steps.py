@@ -125,9 +125,5 @@ HISTORY_KINDS = [kind for kind, step in STEPS.items() if step.take.__module__ in
 
 # The kinds that meet one of the README's known issues, with its title. Only `--kinds` draws them.
 LEFT_OUT = {
-    "lose_markers": "Versions that are set aside before damage cannot be restored",
     "lose_sealed_file": "A resync or a restore beside a lost sealed file leaves a hole",
-    "lose_markers_before_sealing": (
-        "A resync or a restore deletes the unsealed versions of stores that cannot open"
-    ),
 }

@@ -149,7 +149,9 @@ class World:
         listed = _listed_in(status)
         self.witness.reach(max(listed))
         self.holdings.floors[node] = status.storage.floor
-        self.holdings.add(node, listed)
+        # A node that loses its markers forgets its floor, and sets aside what pruning has left too.
+        expired = set(range(self.holdings.expired.get(node, -1) + 1))
+        self.holdings.add(node, listed - (expired - _served_in(status)))
         # A status is gathered piece by piece, so retention goes by a later one.
         self.holdings.expire(node, max(*listed, self.cluster.status(node).version))
         lost = spans_of((owed & self.holdings.owed(node)) - listed)
@@ -160,7 +162,12 @@ class World:
 
 
 def _listed_in(status: NodeStatus) -> set[int]:
-    spans = (status.history.held, *status.history.older, *status.history.set_aside)
+    spans = status.history.set_aside
+    return _served_in(status) | versions_in((span.first, span.last) for span in spans)
+
+
+def _served_in(status: NodeStatus) -> set[int]:
+    spans = (status.history.held, *status.history.older)
     return versions_in((span.first, span.last) for span in spans)
 
 
