@@ -204,7 +204,13 @@ Status Lifecycle::Compact() {
   const std::lock_guard restart_lock(restart_mutex_);
   TF_ASSIGN(Session* const session, Writable(Phase::kLive));
   if (session->sealer == nullptr) return {};
-  TF_TRY(session->sealer->SealAll());
+  Status sealed = session->sealer->SealAll();
+  // The floor may have passed the bases before any version was sealed.
+  if (sealed.code() == Code::kNotReady && gate_->marker()->floor > Version{0}) {
+    TF_TRY(session->upkeep->AwaitBases());
+    sealed = session->sealer->SealAll();
+  }
+  TF_TRY(sealed);
   return session->upkeep->AwaitHorizons();
 }
 

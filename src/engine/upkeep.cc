@@ -103,12 +103,27 @@ Status Upkeep::AwaitHorizons() {
   return *std::exchange(awaited_drop_, std::nullopt);
 }
 
+Status Upkeep::AwaitBases() {
+  stores_.sealed().is_compacting() = true;
+  Status outcome = AwaitHorizons();
+  stores_.sealed().is_compacting() = false;
+  return outcome;
+}
+
 void Upkeep::FollowHorizons() {
   std::unique_lock lock(mutex_);
   const bool is_awaited = std::exchange(drop_is_awaited_, false);
   lock.unlock();
   if (!is_awaited && (site_.runtime.Now() < drop_again_at_ || !committer_.error().ok())) return;
   Status status = DropBelowHorizons();
+  if (is_awaited && stores_.sealed().is_compacting()) {
+    // A step replaces one base at most. It may have to wait for a version that is not committed.
+    for (std::size_t step = 0; step <= kShardCount && status.ok(); ++step) {
+      if (!AnyBaseHoldsLogsBack(stores_, gate_.marker()->floor)) break;
+      status = DropFiles();
+    }
+    if (status.code() == Code::kIo) static_cast<void>(committer_.Latch(status));
+  }
   if (!status.ok()) drop_again_at_ = site_.runtime.Now() + kLongestRest;
   Report("deleting logs that have been sealed", status);
   if (!is_awaited) return;

@@ -49,6 +49,8 @@ class Upkeep {
   void Wake();
   // Waits for its next try at dropping the frames below the horizons, and gives the outcome.
   Status AwaitHorizons();
+  // The same, once it has replaced every base that holds the logs back.
+  Status AwaitBases();
 
  private:
   void Run();

@@ -144,6 +144,22 @@ TEST(ArchiveImport, OneWhoseMarkerWasRewrittenIsStillKnownAfterADiscard) {
   });
 }
 
+TEST(ArchiveImport, RunsBesideCommitsAndReadsOnRealThreads) {
+  const auto runtime = NewRealRuntime();
+  ServingLedger ledger(*runtime, {.accounts = 20, .versions = 30});
+  TestNode node(*runtime, 1);
+  ASSERT_OK(OpenArchived(node, ledger, {Version{28}, Version{0}}));
+  ledger.Grow(20);
+  {
+    const auto importer = runtime->Spawn("importer", [&] { EXPECT_OK(Import(node)); });
+    for (Version next{31}; next <= ledger.model().tip(); next = Next(next)) {
+      ASSERT_OK(ledger.Feed(node.engine(), next));
+      EXPECT_NE(node.engine().ReadAt(Version{5}).status().code(), Code::kPruned);
+    }
+  }
+  EXPECT_TRUE(HoldsFrom(node, ledger.model(), Version{0}));
+}
+
 TEST(ArchiveImport, AFullDiskOnlyDelaysIt) {
   Simulate(1, [&](Runtime& runtime) {
     ServingLedger ledger(runtime, {.accounts = 20, .versions = 8});

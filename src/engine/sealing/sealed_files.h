@@ -115,6 +115,8 @@ class SealedFiles {
   void OnOnlyRangesRead(std::vector<OlderRange> ranges);
   bool AreOnlyRangesRead(const std::vector<OlderRange>& ranges);
 
+  // Set while even short logs are worth a new base.
+  std::atomic<bool>& is_compacting() { return is_compacting_; }
   void CountReads(std::uint64_t count) { reads_ += count; }
   // Returns the count before.
   std::uint64_t SetStrays(std::uint64_t count) { return strays_.exchange(count); }
@@ -141,6 +143,7 @@ class SealedFiles {
   sealed::CurrentCatalog catalog_{sealed::Catalog()};
   SealedScrubber scrubber_;
   std::atomic<Version> unread_below_{};
+  std::atomic<bool> is_compacting_ = false;
   std::atomic<std::uint64_t> reads_ = 0;
   std::atomic<std::uint64_t> strays_ = 0;
   BlockingMutex read_turns_;

@@ -51,8 +51,8 @@ SealedShard SealedShardAt(StoreSet& stores, std::size_t shard, Version version) 
       if (table.description.first > version)
         logged_bytes += table.log_span.end - table.log_span.begin;
     }
-    found.holds_logs_back =
-        !stores.site().options.prunes() || logged_bytes >= kLongLogsBytes / kShardCount;
+    found.holds_logs_back = !stores.site().options.prunes() || stores.sealed().is_compacting() ||
+                            logged_bytes >= kLongLogsBytes / kShardCount;
   }
   const sealed::StackFiles stack = sealed::StackAt(*catalog, shard, version);
   if ((stack.snapshot == nullptr && !stack.Reaches(base)) ||

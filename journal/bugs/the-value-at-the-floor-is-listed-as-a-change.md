@@ -1,0 +1,11 @@
+# A key's value at the floor is listed as a change
+
+**Found by** an independent model tester of embedding. It is open, and a known issue.
+
+**How it shows.** A key was written only at version 1. Once the floor was 1,650, `Snapshot::Changes` listed a change at 1,650. The node's statements leave that entry out.
+
+**Cause.** The state knows what a key held at the floor, but not whether that version wrote it, and lets the entry stand for all earlier changes. The public header does not say so.
+
+**Tried.** A flag on `Change` would break every program that unpacks one into two names. Looking the key up in the floor's records is right, but the node's statements share the call, and would read a whole version outside their share of memory. They need a call of their own first.
+
+**Test.** `PrunedEngine.ListsNoChangeThatNeverHappened` is expected to fail.
