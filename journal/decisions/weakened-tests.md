@@ -45,7 +45,7 @@ Model developers who had not made those changes tried each in its old form. All 
 ## Gaps
 
 The Go client and its driver run under the race detector, and its handovers are fuzzed. Shards, pins, stamps and cards have fuzzers, the fuzzer of messages has seeds,
-and a cluster test lowers the fan-out. The new fuzzers found nothing in 100 s each.
+a cluster test lowers the fan-out, and an import runs on real threads. The new fuzzers found nothing in 100 s each.
 
 All 256 mutants were run once, and 248 were killed. Three named tests that had moved. Two were killed by other tests than those they named: the random simulation no longer notices a discard at the replay limit.
 Three needed better tests. One of those tests had never let its healer's first round begin, and so passed without its rule.
