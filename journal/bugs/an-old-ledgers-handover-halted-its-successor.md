@@ -10,9 +10,9 @@
 
 **Fix.** The export says what its ledger's handovers are signed for, and a genesis that they would also name refuses it. Under [a new id](../decisions/a-ledger-is-its-id.md), nothing of the old ledger counts.
 
-An independent model tester then showed the halt with an export from before the change. So a founder also notes that its ledger has handovers, and refuses to found it again from another file. Unlike the mark, the note is written only after a commit, and read only by a founder with no data and no pin.
+An independent model tester then showed the halt with an export from before the change. So a founder also notes that its ledger has handovers, and refuses to found it again from another opening state. Unlike the mark, the note is written only after a commit, and read only by a founder with no data and no pin.
 
-**What remains** is a known issue: a genesis that reuses the id and keys, with neither that line nor that note, or with tables in place of a file. Its founders then hold nothing that tells it from the old ledger's own genesis.
+**What remains** is a known issue: a genesis that reuses the id and keys, with neither that line nor that note. Its founders then hold nothing that tells it from the old ledger's own genesis.
 
 **Cost.** The export of a ledger that has had a change has one more line, which 0.4.0 does not open.
 

@@ -18,4 +18,4 @@ An independent model tester of this fix found two more sides of it. An export li
 
 **Tests.** `tests/e2e/test_opening_holds.py`, with a ledger that 0.4.0 founded. An older test founded a ledger with such a hold, and now expects the refusal. `OrphanHold` shows that execution is unchanged.
 
-**Cost.** Checking a file that has holds reads its sorted copy twice more. A stub of a ledger with rules and an opening file sorts that file at its first start.
+**Cost.** Checking a file that has holds reads its sorted copy twice more. A stub of a ledger with rules and an opening file sorts that file at its first start, and does not start if it lacks the room.

@@ -6,7 +6,7 @@ The cure is to keep two ledgers from getting one id:
 
 - `cluster plan` draws a random id, and so does the guide's script.
 - The export of a ledger that has handovers says what they are signed for. No genesis with that id and those first validators opens it.
-- A validator's pin already keeps its key from starting the same ledger over. If that is deleted, a founder's note still refuses another opening file.
+- A validator's pin already keeps its key from starting the same ledger over. If that is deleted, a founder's note still refuses another opening state.
 
 ## Options that lost
 

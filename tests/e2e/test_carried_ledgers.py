@@ -77,7 +77,11 @@ def drop_line(cluster):
     edit(cluster.directory / "genesis.toml", "^file_sha256.*", f'file_sha256 = "{digest}"')
 
 
-@pytest.mark.parametrize("drop", [drop_note, drop_line])
+def drop_file(cluster):
+    edit(cluster.directory / "genesis.toml", "^file = .*\n.*", "accounts.carried = 1")
+
+
+@pytest.mark.parametrize("drop", [drop_note, drop_line, drop_file])
 def test_no_successor_is_founded_that_the_old_handovers_name(exported, drop):
     drop(exported[0])
     config = exported[0].directory / "v0/node.toml"

@@ -83,6 +83,14 @@ def test_an_earlier_releases_orphan_hold_pays_nothing(inherited):
     assert cluster.balance("a") == 5
 
 
+def test_a_stub_that_cannot_sort_the_file_orders_nothing(inherited, monkeypatch):
+    listed = [account(f"n{number}") for number in range(400_000)]
+    inherited.open_with(file_of([*listed, hold("gone", "lost")]))
+    monkeypatch.setenv("TMPDIR", str(inherited.file))  # That is no directory.
+    refused = tallyfold("node", inherited.cluster.directory / "stub0/node.toml", code=None)
+    assert refused.returncode != 0 and "TMPDIR" in refused.stderr
+
+
 @known_issue("Only the stubs know an old orphan hold, and only by its name")
 def test_nor_does_it_if_the_opening_file_went_before_the_upgrade(inherited):
     inherited.file.unlink()

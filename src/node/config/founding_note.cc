@@ -2,10 +2,28 @@
 
 #include "base/check.h"
 #include "base/text.h"
+#include "merkle/sha256.h"
 #include "replica/voting/pin.h"
 #include "tallyfold/directory.h"
 
 namespace tallyfold {
+namespace {
+
+// Of what the genesis says, so another spelling has another. It leaves out the ends of long lists.
+Hash HashOfOpening(const Network& network) {
+  if (network.opening_file) return network.opening_file->hash();
+  const OpeningState& opening = network.opening;
+  std::string facts = fmt::format("{} {}\n", opening.generated_accounts, opening.generated_records);
+  const auto add = [&](const auto& list) {
+    for (const auto& [name, value] : list) facts += fmt::format("{} {}\n", name, value);
+  };
+  add(opening.accounts);
+  add(opening.records);
+  add(opening.clients);
+  return Sha256(facts);
+}
+
+}  // namespace
 
 std::optional<FoundingNote> FoundingNote::Of(const MemberSetup& setup) {
   const ValidatorSet founders = setup.network.cards->chain().founders();
@@ -17,12 +35,12 @@ std::optional<FoundingNote> FoundingNote::Of(const MemberSetup& setup) {
   note.data_dir_ = setup.config.data_dir;
   note.genesis_ = {.ledger_id = setup.network.ledger_id, .validators = founders.validators};
   note.key_ = *key;
-  if (const auto& file = setup.network.opening_file) note.opening_file_ = ToHex(file->hash());
+  note.opening_ = ToHex(HashOfOpening(setup.network));
   return note;
 }
 
 Status FoundingNote::Write(Disk& disk) const {
-  const std::string text = fmt::format("{} {}\n", ToHex(genesis_.Identity()), opening_file_);
+  const std::string text = fmt::format("{} {}\n", ToHex(genesis_.Identity()), opening_);
   if (const Result<std::string> found = ReadLocalFile(path_); found.ok() && *found == text)
     return {};
   if (!HasCommitted(disk)) return Error(Code::kNotReady, "its pin shows no commit");
@@ -30,10 +48,9 @@ Status FoundingNote::Write(Disk& disk) const {
 }
 
 Status FoundingNote::Check(Disk& disk) const {
-  if (opening_file_.empty()) return {};
   const Result<std::string> found = ReadLocalFile(path_);
   if (!found.ok() || !found->starts_with(ToHex(genesis_.Identity())) ||
-      found->ends_with(opening_file_ + '\n') || HasCommitted(disk))
+      found->ends_with(opening_ + '\n') || HasCommitted(disk))
     return {};
   if (const auto stored = ReadIdentity(data_dir_, disk); !stored.ok() || *stored) return {};
   return Error(Code::kInvalid,

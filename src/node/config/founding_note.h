@@ -1,8 +1,8 @@
 #pragma once
 
 // A handover halts any ledger with its id and first validators, and an export tells only of those
-// before it. So a founder whose ledger has one notes the ledger and its opening file in
-// NAME.founded, beside its pin, and never founds it again from another file.
+// before it. So a founder whose ledger has one notes the ledger and its opening state in
+// NAME.founded, beside its pin, and never founds it again from another.
 
 #include "node/config/member_setup.h"
 
@@ -26,7 +26,7 @@ class FoundingNote {
   Path data_dir_;
   Genesis genesis_;  // Only its id and validators.
   PublicKey key_;
-  std::string opening_file_;  // Its hash in hex, if there is one.
+  std::string opening_;  // A hash, in hex.
 };
 
 }  // namespace tallyfold

@@ -35,21 +35,25 @@ Status WriteList(const Path& path, const OpeningFile& file, const std::set<std::
 
 }  // namespace
 
-std::set<std::string> LoadUnsoundHolds(const MemberSetup& setup, Runtime& runtime) {
+Result<std::set<std::string>> LoadUnsoundHolds(const MemberSetup& setup, Runtime& runtime) {
   const std::optional<OpeningFile>& file = setup.network.opening_file;
-  if (!file || setup.network.opening.rules.number == 0) return {};
+  if (!file || setup.network.opening.rules.number == 0) return std::set<std::string>();
   const Path path = SavedCardsOf(setup.config).replace_extension(".holds");
-  if (auto listed = ReadList(path, *file); listed.ok()) return *std::move(listed);
+  if (auto listed = ReadList(path, *file); listed.ok()) return listed;
 
   const auto warn = [&](const Status& cause, std::string_view effect) {
     if (!cause.ok()) runtime.Log(Severity::kWarning, cause.During(effect).message());
   };
   runtime.Log(Severity::kInfo, "checking the holds of the opening file");
   Result<std::set<std::string>> found = file->FindUnsoundHolds();
-  warn(found.status(), "this stub cannot bar an opening hold that lacks its accounts");
-  if (!found.ok()) return {};
+  const Code code = found.status().code();
+  if (code == Code::kNotFound || code == Code::kMismatch || code == Code::kInvalid) {
+    warn(found.status(), "this stub cannot bar an opening hold that lacks its accounts");
+    return std::set<std::string>();
+  }
+  TF_TRY(found.status().During("a stub must check the opening file's holds once, in TMPDIR"));
   warn(WriteList(path, *file, *found), "the next start must read the opening file again");
-  return *std::move(found);
+  return found;
 }
 
 }  // namespace tallyfold

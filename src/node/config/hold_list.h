@@ -11,7 +11,8 @@
 
 namespace tallyfold {
 
-// Their state keys. A running ledger never needed its opening file, so a failure is only logged.
-std::set<std::string> LoadUnsoundHolds(const MemberSetup& setup, Runtime& runtime);
+// Their state keys. A running ledger never needed its opening file, so it is only logged if that is
+// gone or changed.
+Result<std::set<std::string>> LoadUnsoundHolds(const MemberSetup& setup, Runtime& runtime);
 
 }  // namespace tallyfold

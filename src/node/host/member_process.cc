@@ -275,7 +275,7 @@ class MemberProcess {
     options.block_interval = config.block_interval;
     options.block_transactions = config.block_transactions;
     options.fan_out = config.fan_out;
-    options.barred_holds = LoadUnsoundHolds(setup_, runtime_);
+    TF_ASSIGN(options.barred_holds, LoadUnsoundHolds(setup_, runtime_));
     options.queue_bytes = std::min<std::size_t>(options.queue_bytes, config.memory_bytes / 32);
     options.threads = config.threads.value_or(DefaultThreads(config.memory_bytes));
     TF_ASSIGN(orderer_, Orderer::Start(std::move(options), runtime_, transport()));
