@@ -21,7 +21,8 @@ Commits themselves do go on, and all else does while a quorum can write its pins
 A node learns that from the stub's acknowledgements, or from the validators' answers if those do not come. It asks of its own accord, so a read at a version still asks nobody.
 A fresh read waits half a second for the pins to reach the node's commit point, and then takes what they hold, if a quorum's answers show that no more was acknowledged.
 
-A validator whose pin is behind the marker that it started with names no version, since an earlier process may have reported more (`kPinCoversStart`).
+A validator whose pin is behind the marker that it started with names no version to a fresh read, since an earlier process may have reported more (`kPinCoversStart`).
+At first it named none to anyone, and an independent model tester showed that this ended reads of old versions too.
 One that cannot write again the pin that it read at its start vouches for it all the same, or a full disk would end its reads.
 
 ## Costs

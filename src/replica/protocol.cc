@@ -309,12 +309,15 @@ Time Protocol::DriveClients(Time now) {
     return Time::max();
   }
   wire::Answer own;
+  CommitPoint own_pin;
   if (voter_.healed() && voter_.takes_part()) {
-    own = {.committed = voter_.committed()->header.version, .pinned = voter_.Pinned()};
+    own = {.committed = voter_.committed()->header.version,
+           .pinned = voter_.Pinned(/*for_fresh_read=*/true)};
+    own_pin = voter_.Pinned(/*for_fresh_read=*/false);
   }
   const Version committed = committer_.chain().base().version;
-  pinned_.Drive(
-      now, {committed, submitter_.acknowledged(), own.pinned, relay_.LiveStub(now).has_value()});
+  pinned_.Drive(now,
+                {committed, submitter_.acknowledged(), own_pin, relay_.LiveStub(now).has_value()});
   return reads_.Drive(now, std::move(own), committed, pinned_.version());
 }
 

@@ -3,7 +3,7 @@
 import re
 import time
 
-from harness import PATIENCE_SECONDS, open_account, wait_for
+from harness import open_account, wait_for
 from test_sync import floor_of
 from test_volumes import add_below
 
@@ -35,8 +35,7 @@ def test_given_up_versions_have_no_holder(make_cluster, tmp_path):
         return [int(count) for count, first, last in ranges if int(first) <= version <= int(last)]
 
     # The first answer of f0 may be from before it had opened its stores.
-    deadline = time.monotonic() + PATIENCE_SECONDS
-    while not any(holders := holders_of(20)) and time.monotonic() < deadline:
-        time.sleep(0.1)
-    assert holders
-    assert holders == [0]
+    wait_for(lambda: holders_of(20), "v0 to hear of f0")
+    for _ in range(10):
+        time.sleep(0.5)
+        assert holders_of(20) == [0]

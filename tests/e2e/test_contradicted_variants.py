@@ -51,7 +51,7 @@ def contradict(make_cluster, *odd, followers=0):
 def test_the_ledger_goes_on_after_a_resync(make_cluster):
     cluster = contradict(make_cluster, "v3")
     cluster.run("resync", "--node", "v3", "--last-copy", "--yes")
-    assert commits(cluster, 15)
+    assert commits(cluster, 60)
     cluster.wait_for_state("v3", "serving")
     assert cluster.balance("last", "--node", "v3") == 1
 

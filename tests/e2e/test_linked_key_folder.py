@@ -12,7 +12,9 @@ def expect_refusal(config):
         assert "set keys.pin" in tallyfold(*command, config, code=INVALID).stderr
 
 
-def test_a_key_behind_a_linked_folder_needs_a_place_for_its_pin(make_cluster, tmp_path):
+def test_a_key_behind_a_linked_folder_needs_a_place_for_its_pin(
+    make_cluster, tmp_path, monkeypatch
+):
     cluster = make_cluster(validators=1)
     own, linked = cluster.directory / "v0", tmp_path / "linked"
     cluster.down()
@@ -23,6 +25,10 @@ def test_a_key_behind_a_linked_folder_needs_a_place_for_its_pin(make_cluster, tm
     (own / "data").symlink_to(shutil.move(own / "data", tmp_path / "data"))
     tallyfold("config", "check", own / "node.toml")
     expect_refusal(linked / "node.toml")
+    with monkeypatch.context() as shell:
+        shell.chdir(linked)
+        shell.setenv("PWD", str(linked))
+        expect_refusal("node.toml")
     (own / "data").unlink()
     shutil.move(tmp_path / "data", own / "data")
 

@@ -55,6 +55,22 @@ TEST(PinnedReads, NeedNoStubAndNoWriteOfAPinAfterAStart) {
   });
 }
 
+TEST(PinnedReads, OfOlderVersionsGoOnAfterAStartAheadOfAFailingPin) {
+  Scenario::Run([](Scenario& s) {
+    const Fault fails{.operations = Operations::kWrite, .path = ".pin", .times = Fault::kForever};
+    s.Bring({kA, kB, kC, kStub});
+    const Version paid = s.Pay(kA);
+    s.disk(kC).Inject(fails);
+    s.PayLater(kA);
+    s.AwaitServing({kA, kB, kC}, Next(paid));
+    s.StopAll(Ending::kClean);
+    s.disk(kC).Inject(fails);
+    s.Bring({kA, kB, kC});
+    s.Sleep(2s);
+    for (const NodeId node : {kA, kC}) EXPECT_EQ(s.replica(node)->pinned(), paid);
+  });
+}
+
 TEST(PinnedReads, AreNotStaleThoughThePinsHaveGone) {
   Scenario::Run([](Scenario& s) {
     s.Bring({kA, kB, kC, kStub});

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cstdlib>
 #include <span>
 
 #include "base/check.h"
@@ -85,10 +86,19 @@ void ReadAccess(TomlTable table, NodeConfig& config) {
   table.Read("admin", config.admin_certificates);
 }
 
+// The kernel has resolved the working folder, but a shell says how it got there.
+Path WorkingFolderAsNamed() {
+  const char* const named = secure_getenv("PWD");
+  std::error_code ignored;
+  return named != nullptr && std::filesystem::equivalent(named, ".", ignored) ? named : "";
+}
+
 // A deployment may swap any link, except one that the data lies behind too.
 bool PassesLinkApartFrom(const Path& path, const Path& data_dir) {
   Path walked;
-  for (const Path& part : path) {
+  // A path that leads out of the working folder does not rest on it.
+  const bool leaves = path.lexically_normal().string().starts_with("../");
+  for (const Path& part : leaves ? path : WorkingFolderAsNamed() / path) {
     walked /= part;
     std::error_code ignored;
     if (std::filesystem::is_symlink(walked, ignored) && !IsWithin(data_dir, AbsolutePath(walked)))

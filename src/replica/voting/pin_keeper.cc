@@ -130,13 +130,13 @@ CommitPoint PinKeeper::Covered(Version version, Term certified_in) const {
   return std::min(version, saved_.version);
 }
 
-CommitPoint PinKeeper::Vouched(const Committed& committed) const {
+CommitPoint PinKeeper::Vouched(const Committed& committed, bool for_fresh_read) const {
   const Version version = committed.header.version;
   CommitPoint covered = Covered(version, TermOf(committed));
   // A node that starts on a full disk must still be read.
   if (covered && failing_) covered = std::max(*covered, std::min(held_at_start_, loaded_.version));
-  return covered >= std::min(held_at_start_, version) ? std::min(covered, CommitPoint(version))
-                                                      : std::nullopt;
+  if (for_fresh_read && covered < std::min(held_at_start_, version)) return std::nullopt;
+  return std::min(covered, CommitPoint(version));
 }
 
 void PinKeeper::Drive(Time now) {

@@ -43,8 +43,9 @@ class PinKeeper {
   }
   // How much of a commit point the durable pin covers, which is all that may be reported.
   CommitPoint Covered(Version version, Term certified_in) const;
-  // The same for readers. It is empty while an earlier process may have reported more.
-  CommitPoint Vouched(const Committed& committed) const;
+  // The same for readers. For a fresh read it is empty while an earlier process may have reported
+  // more.
+  CommitPoint Vouched(const Committed& committed, bool for_fresh_read) const;
   bool failing() const { return failing_; }
   // Writes the pin as it is, and says whether it had tried before and has not failed.
   bool Probe();

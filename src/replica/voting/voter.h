@@ -70,8 +70,8 @@ class Voter {
   const Pin& pin() const { return pin_.pin(); }
   bool pin_failing() const { return pin_.failing(); }
   // As in an answer.
-  CommitPoint Pinned() const {
-    return record_.committed ? pin_.Vouched(*record_.committed) : std::nullopt;
+  CommitPoint Pinned(bool for_fresh_read) const {
+    return record_.committed ? pin_.Vouched(*record_.committed, for_fresh_read) : std::nullopt;
   }
   // A follower has had no need to, so it tries, and knows when it is next asked.
   bool CanWritePin();

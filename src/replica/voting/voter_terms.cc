@@ -128,7 +128,7 @@ wire::Answer Voter::AnswerOf(const wire::Ask& ask) {
   if (!record_.committed) return answer;
   const Header& header = record_.committed->header;
   answer.committed = header.version;
-  answer.pinned = Pinned();
+  answer.pinned = Pinned(/*for_fresh_read=*/ask.seats_mark.has_value());
   answer.certified_in = TermOf(*record_.committed);
   if (ask.wants_evidence && header.version != Version{0} && header != ask.own) {
     answer.evidence = record_.committed;
