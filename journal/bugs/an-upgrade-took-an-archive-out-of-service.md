@@ -10,4 +10,4 @@
 
 **Test.** `ArchiveImport.OneThatDoesNotFitIsStillServed`, `ArchiveImport.AnUnfinishedOneIsImportedOnceTheGapAboveItIsFilled`, and `test_one_that_cannot_be_imported_is_served`.
 
-**Still open.** Peers and backups of the node get those versions only after the import. `ArchiveImport.OneThatDoesNotFitCanStillBeCopied` is expected to fail.
+**Still open.** Peers and backups of the node get those versions only after the import, and proved entries do not cross into them. `ArchiveImport.OneThatDoesNotFitCanStillBeCopied` is expected to fail.

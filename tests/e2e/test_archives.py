@@ -81,11 +81,11 @@ def test_one_that_cannot_be_imported_is_served(network, archive, mount, tmp_path
     wait_for(lambda: "cannot import it now" in network.log("f0"), "the import to fail")
     assert network.balance("bob", "--node", "f0", "--version", 2, "--prove") == 1
     network.run("transaction", 2, 0, "--prove", "--node", "f0")
-    for kind in ((),):
-        listed = network.run(
-            "statement", "--json", *kind, "--node", "f0", "--limit", 500, "account", "bob"
-        )
-        assert [line["version"] for line in json_lines(listed.stdout)] == [*range(420, 0, -1)]
+    statement = ("statement", "--json", "--node", "f0", "--limit", 500, "account", "bob")
+    for kind, newest in (((), 420), (("--entries",), 419)):
+        listed = network.run(*statement, *kind, "--version", newest)
+        assert [line["version"] for line in json_lines(listed.stdout)] == [*range(newest, 0, -1)]
+    network.run(*statement, "--entries", "--timeout", "1s", code=UNAVAILABLE)
     network.down()
     assert archive.exists()
 

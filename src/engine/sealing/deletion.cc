@@ -25,8 +25,7 @@ bool MayDelete(const OverallMarker* durable, const sealed::Catalog& catalog,
   if (!identity) return false;
   const auto listed = std::ranges::find(catalog.listed(), *identity, &ListedFile::identity);
   if (listed != catalog.listed().end()) {
-    return durable != nullptr && !listed->is_cold() &&
-           (!MayNeed(*durable, *listed) || LiesOutside(*durable, catalog, *listed));
+    return durable != nullptr && !listed->is_cold() && !MayNeed(*durable, catalog, *listed);
   }
   return WithoutDraftSuffix(path) != path ||
          std::ranges::count(catalog.retired(), *identity, &ListedFile::identity) > 0;
@@ -58,6 +57,10 @@ bool MayNeed(const OverallMarker& marker, const ListedFile& file) {
   const std::optional<Version> first = FirstKept(marker, file);
   const sealed::Description& held = file.description;
   return first && (held.last >= *first || FormOf(held.kind) == sealed::Kind::kTable);
+}
+
+bool MayNeed(const OverallMarker& marker, const sealed::Catalog& catalog, const ListedFile& file) {
+  return MayNeed(marker, file) && !LiesOutside(marker, catalog, file);
 }
 
 Status DeleteSealedFile(Disk& disk, const OverallMarker& durable, const sealed::Catalog& catalog,

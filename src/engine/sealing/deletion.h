@@ -18,6 +18,10 @@ namespace tallyfold {
 std::optional<Version> FirstKept(const OverallMarker& marker, const sealed::ListedFile& file);
 // False once a window or a drop has passed the file. The state may rest on any table of a range.
 bool MayNeed(const OverallMarker& marker, const sealed::ListedFile& file);
+// Also false once its range is set aside and starts above it. A discard deletes such a file, though
+// the catalog lists it until the next live engine has retired it.
+bool MayNeed(const OverallMarker& marker, const sealed::Catalog& catalog,
+             const sealed::ListedFile& file);
 
 // kInvalid unless the rule allows it. A missing file is success. The caller syncs the folder.
 Status DeleteSealedFile(Disk& disk, const OverallMarker& durable, const sealed::Catalog& catalog,

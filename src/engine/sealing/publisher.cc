@@ -49,7 +49,8 @@ std::set<sealed::Identity> Publisher::Compare(const sealed::Catalog& catalog,
   std::set<sealed::Identity> present;
   for (const Found& file : found) present.insert(file.address.identity);
   for (const sealed::ListedFile& file : catalog.listed()) {
-    if (file.is_cold() || present.contains(file.identity) || !MayNeed(*gate_.marker(), file))
+    if (file.is_cold() || present.contains(file.identity) ||
+        !MayNeed(*gate_.marker(), catalog, file))
       continue;
     site_.lost_files.Add(file,
                          Error(Code::kCorrupt, "{} is missing", workshop_.AddressOf(file).path()));

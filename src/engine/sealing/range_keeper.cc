@@ -118,8 +118,8 @@ Result<sealed::Boundary> RangeKeeper::FirstReadable() {
   }
 }
 
-Result<ListedFile> RangeKeeper::ExportStart(std::size_t shard, const sealed::Boundary& start) {
-  const Version version = start.header.version;
+Status RangeKeeper::ExportShard(std::size_t shard, Version version,
+                                const std::function<Status(const sealed::BaseReader&)>& use) {
   StateRepair logs;
   logs.fetch = [&](Version, const Prefix& part) -> Result<EntryList> {
     TF_ASSIGN(const Gate::Pass pass, gate_.EnterAt(version));
@@ -128,8 +128,39 @@ Result<ListedFile> RangeKeeper::ExportStart(std::size_t shard, const sealed::Bou
     return std::move(chunk->entries);
   };
   const auto place = paged::Place::Of(Prefix::Nth(shard, kShardBits).bits.top(), kShardBits);
-  return sealed::WriteSnapshot(workshop_, shard, nullptr, paged::FetchInOrder(place, version, logs),
-                               start);
+  return use(paged::FetchInOrder(place, version, logs));
+}
+
+Result<ListedFile> RangeKeeper::ExportStart(std::size_t shard, const sealed::Boundary& start) {
+  ListedFile snapshot;
+  TF_TRY(ExportShard(shard, start.header.version, [&](const sealed::BaseReader& read) -> Status {
+    TF_ASSIGN(snapshot, sealed::WriteSnapshot(workshop_, shard, nullptr, read, start));
+    return {};
+  }));
+  return snapshot;
+}
+
+// A version needs the damaged bytes only until their keys have been written again.
+Result<std::optional<ListedFile>> RangeKeeper::ExportLaterStart(std::size_t shard,
+                                                                VersionSpan within) {
+  const auto drain = [](const sealed::BaseReader& read) -> Status {
+    while (true) {
+      TF_ASSIGN(const EntryList entries, read());
+      if (entries.size() == 0) return {};
+    }
+  };
+  while (within.first < within.last) {
+    TF_TRY(pace_.Yield());
+    const Version middle{std::midpoint(Number(within.first), Number(within.last))};
+    const Status read = ExportShard(shard, middle, drain);
+    if (!IsSealedDamage(read)) TF_TRY(read);
+    within = read.ok() ? VersionSpan{within.first, middle} : VersionSpan{Next(middle), within.last};
+  }
+  const sealed::Catalog catalog = Current();
+  if (catalog.SnapshotAt(shard, within.last) != nullptr) return std::nullopt;
+  TF_ASSIGN(const sealed::Boundary start, BoundaryIn(workshop_, catalog, within.last));
+  TF_ASSIGN(ListedFile snapshot, ExportStart(shard, start));
+  return std::optional(std::move(snapshot));
 }
 
 Result<Version> RangeKeeper::SetAsideFrom(Version first) {
@@ -201,6 +232,10 @@ Status RangeKeeper::StandAlone() {
     if (snapshot.status().code() == Code::kDiskFull) return snapshot.status();
     if (snapshot.ok()) change.added.push_back(*snapshot);
     if (!snapshot.ok() && (failure.ok() || IsSealedDamage(failure))) failure = snapshot.status();
+    if (!IsOldDamage(snapshot.status())) continue;
+    const Result<std::optional<ListedFile>> later = ExportLaterStart(shard, {floor, point});
+    if (later.ok() && *later) change.added.push_back(**later);
+    if (!later.ok() && !IsOldDamage(later.status())) failure = later.status();
   }
   if (const ListedFile* const last = catalog.Find(Kind::kRecords, 0, gate_.marker()->version())) {
     change.moved.emplace_back(*last).certificate = gate_.marker()->committed.certificate;

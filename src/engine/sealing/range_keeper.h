@@ -60,6 +60,10 @@ class RangeKeeper {
   // The oldest version of the live range whose header and roots can be read.
   Result<sealed::Boundary> FirstReadable();
   Result<sealed::ListedFile> ExportStart(std::size_t shard, const sealed::Boundary& start);
+  Status ExportShard(std::size_t shard, Version version,
+                     const std::function<Status(const sealed::BaseReader&)>& use);
+  // Of the first of these versions at which the shard is whole, unless a snapshot is no later.
+  Result<std::optional<sealed::ListedFile>> ExportLaterStart(std::size_t shard, VersionSpan within);
   // Seals from this version up to the next damage, as a range of its own. Gives where it stopped.
   Result<Version> SetAsideFrom(Version first);
   // Decides which copy serves the versions that `range` shares with the marker's older ranges.

@@ -172,11 +172,13 @@ Status Sealer::SealToStandAlone() {
     pace_.EndRest();
     const std::shared_ptr<const OverallMarker> marker = gate_.marker();
     goal_ = marker->version();
+    // The logs and bases that could replace a lost file are about to go.
+    const Status mended = Exhaust({&Sealer::Mend});
     // Whatever has been sealed is still worth its snapshots.
     const Status sealed = Exhaust({&Sealer::Seal, &Sealer::SealMarks});
     const Status floor_sealed = horizons_.SealFloor();
     TF_TRY(publisher_.Settle());
-    const auto steps = {sealed, floor_sealed, ranges_.StandAlone()};
+    const auto steps = {mended, sealed, floor_sealed, ranges_.StandAlone()};
     // A discard goes on after damage, which must therefore hide no other error.
     for (const Status& step : steps) TF_TRY(IsSealedDamage(step) ? Status() : step);
     for (const Status& step : steps) TF_TRY(step);

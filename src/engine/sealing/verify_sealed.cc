@@ -230,7 +230,7 @@ Status VerifySetAside(StoreSet& stores) {
   const std::shared_ptr<const sealed::Catalog> catalog = stores.sealed().catalog().Pin();
   const sealed::Workshop workshop = stores.sealed().WorkshopOn(stores.site().disk);
   for (const ListedFile& file : catalog->listed()) {
-    if (!file.is_set_aside || !MayNeed(stores.opened_at(), file)) continue;
+    if (!file.is_set_aside || !MayNeed(stores.opened_at(), *catalog, file)) continue;
     const sealed::Address address = workshop.AddressOf(file);
     const auto sectors = sealed::SectorReader::Open(workshop.DiskOf(file), address);
     const Status read = sectors.ok() ? CheckSectors(**sectors) : sectors.status();

@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "base/coding.h"
+#include "engine/history/annexes.h"
 #include "rpc/messages.h"
 #include "rpc/services/answers.h"
 #include "rpc/services/caller.h"
@@ -95,8 +96,10 @@ class EntriesPage {
     if (is_whole) page_.first = period_.since;
     if (page_.versions.empty() && page_.first > period_.since &&
         before_ <= Snapshot::Place{*page_.first, 0}) {
-      return Error(Code::kPruned, "this node does not hold the transactions of version {}",
-                   Number(Previous(*page_.first)));
+      const Version lacking = Previous(*page_.first);
+      return engine_.annexes().Refusal(
+          lacking, Error(Code::kPruned, "this node does not hold the transactions of version {}",
+                         Number(lacking)));
     }
     return {};
   }
@@ -146,7 +149,9 @@ class EntriesPage {
       TF_ASSIGN(older, engine_.ReadAt(top));
     }
     page_ = {};
-    TF_ASSIGN(page_, (older ? *older : snapshot_).Writes(key_, query));
+    Result<Snapshot::WritesPage> page = (older ? *older : snapshot_).Writes(key_, query);
+    TF_TRY(engine_.annexes().Refusal(top, page.status()));
+    page_ = *std::move(page);
     return {};
   }
 

@@ -1,0 +1,79 @@
+// A discard of damaged or half-pruned stores costs only the versions that need the damaged bytes.
+
+#include "sync/range_rig.h"
+
+namespace tallyfold {
+namespace {
+
+const LedgerShape kShape{.accounts = 100, .versions = 14};
+
+void DiscardAndExpectState(RangeRig& rig, Version version) {
+  EngineOptions options = rig.node.options();
+  ASSERT_OK(DiscardDirectory(options, rig.node.disk(), rig.node.runtime(), Keeping::kWhatIsWhole));
+  options.set_aside_through = version;
+  const auto reader = Engine::OpenReadOnly(options, rig.node.disk(), rig.node.runtime());
+  ASSERT_OK(reader);
+  EXPECT_TRUE(MatchesAt(**reader, rig.ledger->model(), version));
+}
+
+TEST(DamagedDiscard, ALostTableIsMadeAgainFirst) {
+  WithRig(
+      [](RangeRig& rig) {
+        ASSERT_OK(rig.Hold(2, 6));
+        ASSERT_OK(rig.engine().Compact());
+        rig.node.Close();
+        rig.Remove(NameOf(rig.Catalog().Series(sealed::Kind::kTable, 3).front().identity));
+        DiscardAndExpectState(rig, Version{5});
+      },
+      kShape);
+}
+
+TEST(DamagedDiscard, AShardWhoseBaseIsDamagedStartsLater) {
+  WithRig(
+      [](RangeRig& rig) {
+        rig.node.options().tuning.logged_versions = 0;
+        ASSERT_OK(rig.node.Open());
+        ASSERT_OK(rig.Hold(2, 14));
+        ASSERT_OK(rig.engine().Compact());
+        rig.node.Close();
+        const std::string base = rig.PathsWith("/state_03/base_0").at(0);
+        std::string bytes = *ReadRawFile(rig.node.disk(), base);
+        bytes[20] ^= 1;
+        ASSERT_OK(WriteRawFile(rig.node.disk(), base, bytes));
+        DiscardAndExpectState(rig, Version{14});
+      },
+      kShape);
+}
+
+TEST(DamagedDiscard, TheTablesBelowAPrunedStartAreNotMissed) {
+  WithRig(
+      [](RangeRig& rig) {
+        rig.node.options().tuning.logged_versions = 0;
+        rig.node.options().retained_versions = 4;
+        ASSERT_OK(rig.node.Open());
+        ASSERT_OK(rig.Hold(0, 0));
+        // No base follows the floor.
+        rig.node.disk().Inject({.operations = Operations::kCreate,
+                                .path = "/base",
+                                .times = Fault::kForever,
+                                .effect = Fault::Effect::kNone,
+                                .error = Code::kOverloaded});
+        for (const Version last : {Version{2}, Version{4}, Version{6}, Version{8}}) {
+          ASSERT_OK(rig.ledger->Feed(rig.engine(), last));
+          ASSERT_OK(rig.engine().Compact());
+        }
+        ASSERT_TRUE(rig.Await([&] { return rig.engine().floor() == Version{5}; }));
+        const sealed::Catalog catalog = rig.Catalog();
+        ASSERT_TRUE(std::ranges::any_of(catalog.listed(), [](const sealed::ListedFile& file) {
+          return file.description.kind == sealed::Kind::kTable &&
+                 file.description.last < Version{5};
+        }));
+        ASSERT_OK(rig.engine().Discard(Keeping::kWhatIsWhole));
+        rig.node.disk().ClearFaults();
+        rig.ExpectVerifies();
+      },
+      {.accounts = 3000, .versions = 8});
+}
+
+}  // namespace
+}  // namespace tallyfold
