@@ -6,6 +6,8 @@
 
 **Cause.** Only a node with no retention holds spare inodes.
 
-**Fix.** None has been tried. It is a known issue.
+**Fix.** A node that prunes holds them too, and gives them up if it starts on a volume with fewer than 64 more.
 
-**Test.** `test_out_of_inodes.py`, which is expected to fail.
+**Test.** `test_out_of_inodes.py`.
+
+**Cost.** Each start of such a node makes and removes 64 empty files.

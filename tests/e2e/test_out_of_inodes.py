@@ -2,9 +2,8 @@
 
 import contextlib
 import os
-import time
 
-from known_issues import known_issue, promised
+from harness import wait_for
 from test_freeing_space import rewrite_records
 from test_history import edit
 from test_volumes import mount  # noqa: F401
@@ -16,7 +15,6 @@ def use_up_inodes(volume):
             (volume / f"other-{os.urandom(6).hex()}").touch()
 
 
-@known_issue("A narrower window frees no inodes")
 def test_a_narrower_window_frees_a_volume_with_no_inodes(mount, make_cluster, tmp_path):  # noqa: F811
     before = "retain_versions = 1000000"
     volume = tmp_path / "volume"
@@ -43,8 +41,4 @@ def test_a_narrower_window_frees_a_volume_with_no_inodes(mount, make_cluster, tm
     use_up_inodes(volume)  # The neighbour takes that of the reserve too.
     edit(config, f"^{before}", "retain_versions = 10")
     cluster.start("f0")
-    deadline = time.monotonic() + 15
-    while time.monotonic() < deadline and cluster.nodes()["f0"]["version"] != last:
-        time.sleep(0.5)
-    with promised():
-        assert cluster.nodes()["f0"]["version"] == last
+    wait_for(lambda: cluster.nodes()["f0"]["version"] == last, "f0 to commit again")

@@ -10,20 +10,34 @@ namespace {
 constexpr int kSpareInodes = 64;
 constexpr std::uint64_t kLargeSegmentBytes = 4 << 20;
 
-}  // namespace
+std::string FolderOf(const EngineOptions& options) {
+  return JoinPath(options.directory, "spare-inodes");
+}
 
-Status SettleSpareInodes(const EngineOptions& options, Disk& disk) {
-  const std::string folder = JoinPath(options.directory, "spare-inodes");
-  const bool holds = !options.prunes();
-  if (holds ? options.tuning.segment_bytes < kLargeSegmentBytes : !disk.Stat(folder).ok())
-    return {};
-  if (holds) TF_TRY(disk.CreateDirectory(folder));
-  for (int index = 0; index < kSpareInodes; ++index) {
+Status Hold(Disk& disk, const std::string& folder, int count) {
+  if (count > 0) TF_TRY(disk.CreateDirectory(folder));
+  for (int index = 0; index < 2 * kSpareInodes; ++index) {
     const std::string path = JoinPath(folder, fmt::format("inode-{}", index));
+    const bool holds = index < count;
     if (disk.Stat(path).ok() == holds) continue;
     TF_TRY(holds ? disk.Open(path, OpenMode::kCreate).status() : disk.Remove(path));
   }
-  return holds ? Status() : RemoveIfEmpty(disk, folder);
+  return count > 0 ? Status() : RemoveIfEmpty(disk, folder);
+}
+
+}  // namespace
+
+bool HasSpareInodes(const EngineOptions& options, Disk& disk) {
+  return disk.Stat(FolderOf(options)).ok();
+}
+
+Status SettleSpareInodes(const EngineOptions& options, Disk& disk) {
+  const std::string folder = FolderOf(options);
+  const bool needs_them = options.tuning.segment_bytes >= kLargeSegmentBytes;
+  if (!options.prunes()) return needs_them ? Hold(disk, folder, kSpareInodes) : Status();
+  if (needs_them && Hold(disk, folder, 2 * kSpareInodes).ok())
+    return Hold(disk, folder, kSpareInodes);
+  return HasSpareInodes(options, disk) ? Hold(disk, folder, 0) : Status();
 }
 
 }  // namespace tallyfold

@@ -151,9 +151,10 @@ Status Storage::Open() {
         ForgetOvertakenRestore(context_.disk, options_, view->genesis().IsValidator(view->self())));
     MeasurePausedArchive();
     // Pruning begins as the engine opens. Nothing is made until it has accepted the directory.
-    if (options_.prunes()) std::ignore = SettleSpareInodes(options_, context_.disk);
+    const bool settles_first = options_.prunes() && HasSpareInodes(options_, context_.disk);
+    if (settles_first) std::ignore = SettleSpareInodes(options_, context_.disk);
     TF_ASSIGN(owned_engine_, Engine::Open(options_, context_.disk, context_.runtime));
-    std::ignore = SettleSpareInodes(options_, context_.disk);
+    if (!settles_first) std::ignore = SettleSpareInodes(options_, context_.disk);
     if (directory_watch_ == nullptr) {
       TF_ASSIGN(directory_watch_, context_.disk.Watch(options_.directory));
     }
