@@ -14,5 +14,9 @@
 
 **Cost.** Such a discard needs room for those files.
 
-**Still open.** If a shard's base is lost, and neither the genesis nor a peer has the range's first state, its records stay but cannot be backed up. The shard's pages could have given its newest state, but only an open engine reads them.
+**A regression.** An independent model tester found that a store which had gone with its folder made the discard fail for good. The folders are now made first (`DamagedDiscard.AStoreMayHaveGoneWithItsFolder`).
+
+**Still open.** A sealed file needs each version's header and shards' roots. So records still go if the Merkle store and a shard are both lost, or the accumulator and the metadata. `DamagedDiscard.WholeRecordsOutlastTheMerkleStoreAndAShard` is expected to fail.
+
+If a shard's base is lost, and neither the genesis nor a peer has the range's first state, its records stay but cannot be backed up. The shard's pages could have given its newest state, but only an open engine reads them.
 That has not been tried. `SetAside.TheNewestStateOfAShardOutlastsItsBase` is expected to fail.

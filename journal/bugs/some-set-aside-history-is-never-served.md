@@ -10,5 +10,10 @@
 
 **Test.** `SetAside.ItIsServedAgainThoughEveryPeerHasPrunedItsLastVersion`, `SetAside.NotIfItMayBeOfAnotherHistory`, and `test_a_keeper_that_fell_behind_every_window_serves_what_it_held`.
 
-**Still open.** An operator's resync or restore may follow a fork within one era, and 0.4.0 did not note why it set history aside. Those ranges, and any from before a permit or a change of validators, can still only be backed up.
+**A regression.** An independent model tester showed given-up versions being served below a gap. A range was chained by the size of its bridge alone, which backups had proved later but reads did not. The bridge is now verified (`SetAside.NorIfItsBridgeLedIntoAHistoryThatWasGivenUp`).
+
+**Still open.** If a quorum is put back to old images with their pins, no era begins. A keeper that sleeps through that and past every window then serves the replaced versions, as it did while stranded. Nothing that is left tells the two histories apart.
+`test_versions_that_an_old_image_replaced_are_not_served` is expected to fail.
+
+An operator's resync or restore may follow a fork within one era, and 0.4.0 did not note why it set history aside. Those ranges, and any from before a permit or a change of validators, can still only be backed up.
 `SetAside.NorDoesAnOperatorsResyncKeepItFromBeingServed` is expected to fail.

@@ -347,6 +347,10 @@ class Recovery {
                                                   sealed::Catalog& catalog) {
     sealed::CatalogChange change;
     if (unsealed != nullptr) {
+      // A store may have gone with its folder.
+      TF_TRY(MakeFolders());
+      for (const std::string& store : StoreNames())
+        TF_TRY(CreateDirectories(site_.disk, site_.DirectoryOf(store)));
       TF_ASSIGN(change.added, SalvageLogs(site_, *unsealed, catalog, marker()));
     }
     TF_ASSIGN(sealed::Catalog next, catalog.With(change));
@@ -400,7 +404,7 @@ class Recovery {
     };
     // This is how an operator ends the halt of a node that is contradicted.
     if (request_.keeping == Keeping::kWhatIsWhole) {
-      for (const OlderRange& range : before.set_aside)
+      for (const OlderRange& range : marker().set_aside)
         TF_TRY(ForgetLeftBehind(site_, range.last_header));
     }
     const Status kept = keep_certificates();

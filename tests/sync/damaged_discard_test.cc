@@ -1,5 +1,7 @@
 // A discard of damaged or half-pruned stores costs only the versions that need the damaged bytes.
 
+#include <gtest/gtest-spi.h>
+
 #include "sync/range_rig.h"
 
 namespace tallyfold {
@@ -73,6 +75,35 @@ TEST(DamagedDiscard, TheTablesBelowAPrunedStartAreNotMissed) {
         rig.ExpectVerifies();
       },
       {.accounts = 3000, .versions = 8});
+}
+
+TEST(DamagedDiscard, AStoreMayHaveGoneWithItsFolder) {
+  WithRig([](RangeRig& rig) {
+    ASSERT_OK(rig.Hold(2, 6));
+    rig.node.Close();
+    rig.Remove("marker");
+    const EngineOptions& options = rig.node.options();
+    ASSERT_OK(RemoveAll(rig.node.disk(), options.directory + "/state_03"));
+    ASSERT_OK(
+        DiscardDirectory(options, rig.node.disk(), rig.node.runtime(), Keeping::kWhatIsWhole));
+    ASSERT_OK(rig.node.Open());
+    EXPECT_EQ(rig.statistics().set_aside, Spans{Span(2, 6)});
+  });
+}
+
+// Known issue: A resync or a restore deletes unsealed records that it cannot prove
+TEST(DamagedDiscard, WholeRecordsOutlastTheMerkleStoreAndAShard) {
+  WithRig([](RangeRig& rig) {
+    ASSERT_OK(rig.Hold(2, 6));
+    rig.node.Close();
+    rig.Remove("/merkle/");
+    rig.Remove("/state_03/");
+    ASSERT_OK(DiscardDirectory(rig.node.options(), rig.node.disk(), rig.node.runtime(),
+                               Keeping::kWhatIsWhole));
+    ASSERT_OK(rig.node.Open());
+    const bool is_kept = !rig.statistics().set_aside.empty();
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_kept), "is_kept");
+  });
 }
 
 }  // namespace

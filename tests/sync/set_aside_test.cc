@@ -262,6 +262,23 @@ TEST(SetAside, DamagedRecordsGiveWayToThoseOfAPeer) {
   });
 }
 
+TEST(SetAside, NorIfItsBridgeLedIntoAHistoryThatWasGivenUp) {
+  WithRig([](RangeRig& rig) {
+    ServingLedger given_up(rig.node.runtime(), {.seed = 77, .accounts = 10, .versions = 14});
+    ServingLedger* const real = std::exchange(rig.ledger, &given_up);
+    ASSERT_OK(rig.Hold(0, 1));
+    ASSERT_OK(rig.Rejoin(5, 5));
+    ASSERT_OK(rig.Bridge());
+    ASSERT_EQ(rig.engine().held(), (Spans{Span(0, 1), Span(5, 5)}));
+    ASSERT_OK(rig.engine().Discard(Keeping::kWhatIsWhole));
+    rig.ledger = real;
+    ASSERT_OK(rig.Hold(2, 8));
+    ASSERT_OK(rig.Rejoin(14, 14));
+    ASSERT_NO_FATAL_FAILURE(BridgeWithPrunedPeer(rig, true));
+    EXPECT_EQ(rig.engine().served(), (Spans{Span(2, 8), Span(14, 14)}));
+  });
+}
+
 TEST(SetAside, NotIfItMayBeOfAnotherHistory) {
   for (const bool was_resynced : {false, true}) {
     WithRig([&](RangeRig& rig) {

@@ -1,6 +1,7 @@
 #include "engine/history/set_aside_view.h"
 
 #include <algorithm>
+#include <numeric>
 #include <utility>
 
 #include "base/check.h"
@@ -68,10 +69,29 @@ class SetAsideView {
       } else if (!range.bridge.hashes.empty() && (!bridged || bridged->last < range.last) &&
                  start->accumulator_size <= range.bridge.tree_size &&
                  range.bridge.tree_size <= chain.back().end_leaf) {
-        bridged = range;
+        const Result<bool> leads = LeadsInto(range, chain);
+        if (!IsSealedDamage(leads.status())) TF_TRY(leads.status());
+        if (leads.ok() && *leads) bridged = range;
       }
     }
     return bridged;
+  }
+
+  // The bridge may lead into a history that has since been given up.
+  Result<bool> LeadsInto(const OlderRange& range, std::span<const OlderRange> chain) const {
+    const auto& [size, hashes] = range.bridge;
+    const OlderRange& above = *std::ranges::lower_bound(chain, size, {}, &OlderRange::end_leaf);
+    VersionSpan span{above.first, above.last};
+    while (span.first < span.last) {
+      const Version middle{std::midpoint(Number(span.first), Number(span.last))};
+      TF_ASSIGN(const Header probed, HeaderIn(above, middle));
+      span = probed.accumulator_size < size ? VersionSpan{Next(middle), span.last}
+                                            : VersionSpan{span.first, middle};
+    }
+    TF_ASSIGN(const Header anchor, HeaderIn(above, span.first));
+    return VerifyInclusion({anchor.accumulator_size, anchor.accumulator_root}, range.end_leaf,
+                           hashes.front(), std::span(hashes).subspan(1))
+        .ok();
   }
 
   // If it has lost its start, the state is known from its first whole set of snapshots on.

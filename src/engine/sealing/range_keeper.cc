@@ -14,6 +14,7 @@
 #include "engine/repair/sealed_scrub.h"
 #include "engine/sealing/seal_range.h"
 #include "engine/sealing/sealed_ledger.h"
+#include "engine/sealing/sealed_state.h"
 #include "stores/paged/repair/refetch.h"
 
 namespace tallyfold {
@@ -123,7 +124,10 @@ Status RangeKeeper::ExportShard(std::size_t shard, Version version,
   StateRepair logs;
   logs.fetch = [&](Version, const Prefix& part) -> Result<EntryList> {
     TF_ASSIGN(const Gate::Pass pass, gate_.EnterAt(version));
-    TF_ASSIGN(auto chunk, stores_.Watch(stores_.state().Export(version, part, kMostExportBytes)));
+    TF_ASSIGN(auto chunk,
+              pass->IsLogged(version)
+                  ? stores_.Watch(stores_.state().Export(version, part, kMostExportBytes))
+                  : SealedState(gate_, *pass).Export(version, part, kMostExportBytes));
     if (!chunk) return Error(Code::kOverloaded, "a part of the state is too large to export");
     return std::move(chunk->entries);
   };
