@@ -118,20 +118,27 @@ def seed_from_copy(world: World, random: Random) -> None:
     world.audit()
     with stopped(world, node):
         world.replace_data(node, copy, owed)
+        world.cold_copies[node] = cold
         world.give_cold_volume(node)
         world.holdings.mending.add(node)
     if node in world.holdings.windows:
         _let_prune(world, random, node)
-    asked = re.compile(r"waiting for (.*) to be moved to (.*), or copied")
-
-    def settled() -> bool:
-        storage = world.wait_until_serving(node).storage
-        if move := asked.search(storage.cold_error):
-            shutil.copytree(cold / Path(move[1]).name, move[2], dirs_exist_ok=True)
-        return bool(move) or not storage.cold_bytes
-
-    wait_for(settled, f"{node} to ask for its cold folder")
+    wait_for(
+        lambda: _supply_cold_folder(world, node)
+        or not world.wait_until_serving(node).storage.cold_bytes,
+        f"{node} to ask for its cold folder",
+    )
     world.reached["copied directory"] += 1
+
+
+def _supply_cold_folder(world: World, node: str) -> bool:
+    """Does so if a seeded node's status asks for it."""
+    error = world.wait_until_serving(node).storage.cold_error
+    move = re.search(r"waiting for (.*) to be moved to (.*), or copied", error)
+    if not move or node not in world.cold_copies or Path(move[2]).exists():
+        return False
+    (world.cold_copies.pop(node) / Path(move[1]).name).rename(move[2])
+    return True
 
 
 def _cold_keeper(world: World, random: Random) -> str:
@@ -143,6 +150,7 @@ def _cold_keeper(world: World, random: Random) -> str:
         world.audit()
 
     def is_cold() -> bool:
+        _supply_cold_folder(world, node)
         advance(world, random, 10)
         seal(world, node)
         return world.cluster.status(node).storage.cold_bytes > 0

@@ -7,14 +7,14 @@ from pathlib import Path
 from random import Random
 
 from .holdings import spans_of, versions_in
-from .inventory import restorable, take_inventory, unread
+from .inventory import back_up_set_aside, restorable, take_inventory
 from .node_steps import resync
 from .outages import harming, killed, stopped
 from .program import Exit
 from .rules import Transaction, Write
 from .submit_command import advance, judge_blocks, start_blocks
 from .verdicts import require, wait_for, watch
-from .world import WINDOW_VERSIONS, World
+from .world import WINDOW_VERSIONS, World, served_in
 
 BULK_BYTES = 64 << 10
 
@@ -113,6 +113,9 @@ def restore_past_windows(world: World, random: Random) -> None:
     with random.choice([stopped, killed])(world, node := leave_one_keeper(world, random)):
         _outrun_windows(world, random)
         restore_over(world, node, back_up_from(world, random.choice(world.well())))
+        complaints: list[str] = []
+        unsaved = world.holdings.owed(node) - back_up_set_aside(world, node, complaints)
+        require(not unsaved, "kept", f"{node} cannot back up {spans_of(unsaved)}: {complaints}")
 
 
 def leave_gap(world: World, random: Random) -> None:
@@ -154,7 +157,7 @@ def drop_history(world: World, random: Random) -> None:
 def back_up_every_span(world: World, random: Random) -> None:
     """Whatever a node serves, a backup saves."""
     node, backups = random.choice(sorted(world.holdings.keepers())), world.scratch("backups")
-    served = world.holdings.owed(node) - unread(world, node).keys()
+    served = served_in(world.wait_until_serving(node))
     command = ("backup", "create", "--to", backups, "--since", min(served))
     # Beside a gap it saves the rest, and exits with an error.
     if random.random() < 0.5:

@@ -93,13 +93,13 @@ def _account_for(world: World, node: str, missing: dict[int, str]) -> None:
         if set_aside.intersection(missing) and time.monotonic() > back_up_at:
             complaints.clear()
             with stopped(world, node):
-                saved = _back_up_set_aside(world, node, complaints)
+                saved = back_up_set_aside(world, node, complaints)
             world.audit()
             missing = unread(world, node, missing.keys() - saved)
             back_up_at = time.monotonic() + 10
 
 
-def _back_up_set_aside(world: World, node: str, complaints: list[str]) -> set[int]:
+def back_up_set_aside(world: World, node: str, complaints: list[str]) -> set[int]:
     """The backup of a range takes in those that lead up to it, so this begins with the newest."""
     data, saved = ("--data", world.cluster.data(node)), set[int]()
     found = world.program.run("inspect", *data, "--json").expect(Exit.OK).json()

@@ -33,6 +33,7 @@ class World:
         self.witness = Witness(self.history, self._sources)
         self.holdings = Holdings()
         self.cold_volumes: dict[str, Path] = {}
+        self.cold_copies: dict[str, Path] = {}  # Of the volume of the peer that seeded a node.
         self.reached: Counter[str] = Counter()  # How often each state worth testing came about.
         self.shelf = Shelf(directory / "backups")
         # The members that a step is harming. They need not answer, but may not answer wrongly.
@@ -151,7 +152,7 @@ class World:
         self.holdings.floors[node] = status.storage.floor
         # A node that loses its markers forgets its floor, and sets aside what pruning has left too.
         expired = set(range(self.holdings.expired.get(node, -1) + 1))
-        self.holdings.add(node, listed - (expired - _served_in(status)))
+        self.holdings.add(node, listed - (expired - served_in(status)))
         # A status is gathered piece by piece, so retention goes by a later one.
         self.holdings.expire(node, max(*listed, self.cluster.status(node).version))
         lost = spans_of((owed & self.holdings.owed(node)) - listed)
@@ -163,10 +164,10 @@ class World:
 
 def _listed_in(status: NodeStatus) -> set[int]:
     spans = status.history.set_aside
-    return _served_in(status) | versions_in((span.first, span.last) for span in spans)
+    return served_in(status) | versions_in((span.first, span.last) for span in spans)
 
 
-def _served_in(status: NodeStatus) -> set[int]:
+def served_in(status: NodeStatus) -> set[int]:
     spans = (status.history.held, *status.history.older)
     return versions_in((span.first, span.last) for span in spans)
 
