@@ -16,5 +16,4 @@ network mount, which can hang for ever or be missing at boot. None of the option
 Execution reads the stack at the logs' horizon, so that never moves. A key's history first opened all its tables, which made a recent statement depend on the cold
 volume. It now opens a cold table only when it gets that far.
 
-**What is left.** Cold files never merge, so a small `hot_versions` leaves many small files. A discard leaves the old folder for the operator. An embedded engine cannot close while
-a call hangs, which is a known issue.
+**What is left.** Cold files never merge, so a small `hot_versions` leaves many small files. A discard leaves the old folder for the operator.

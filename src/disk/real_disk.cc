@@ -1,3 +1,5 @@
+#include "disk/real_disk.h"
+
 #include <fcntl.h>
 #include <linux/fiemap.h>
 #include <linux/fs.h>
@@ -441,6 +443,8 @@ class RealDisk final : public Disk {
 };
 
 }  // namespace
+
+bool IsRealDisk(const Disk& disk) { return dynamic_cast<const RealDisk*>(&disk) != nullptr; }
 
 std::unique_ptr<Disk> NewRealDisk() { return std::make_unique<RealDisk>(); }
 

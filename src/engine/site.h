@@ -29,8 +29,7 @@ struct Site {
   EngineOptions options;
   mutable GuardedDisk disk;
   Runtime& runtime;
-  const std::shared_ptr<ColdVolume> cold =
-      options.cold_volume ? options.cold_volume : std::make_shared<ColdVolume>(disk, runtime);
+  const std::shared_ptr<ColdVolume> cold;
   // The marker's files go through the first of these, and the stores' files through both.
   mutable WatchedDisk watched_disk;
   mutable SalvagingDisk store_disk;

@@ -1,9 +1,16 @@
 // Old sealed files move to a second volume, whose troubles cost only the reads that need it.
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <filesystem>
+#include <fstream>
+#include <thread>
 
 #include "disk/files.h"
+#include "engine/site.h"
 #include "faults/cold_rig.h"
 
 namespace tallyfold::cold_rig {
@@ -71,8 +78,36 @@ TEST(ColdTier, AVolumeThatHangsOrFailsStopsNoStartCommitSealingOrRollback) {
   }
 }
 
-// Known issue: An embedded engine cannot close while its cold volume hangs
+// Opening a pipe hangs until it has a writer.
 TEST(ColdTier, AnEngineClosesWhileTheVolumeHangs) {
+  std::string root = testing::TempDir() + "cold-XXXXXX";
+  ASSERT_NE(mkdtemp(root.data()), nullptr);
+  std::unique_ptr<Disk> disk = NewRealDisk();
+  std::unique_ptr<Runtime> runtime = NewRealRuntime();
+  const std::string pipe = JoinPath(root, "pipe");
+  ASSERT_EQ(mkfifo(pipe.c_str(), 0600), 0);
+  {
+    // Destroying it is the last step of an engine's closing.
+    const Site site({.directory = root}, *disk, *runtime);
+    const auto hasty = site.cold->DiskUntil([](Duration waited) { return waited > 100ms; });
+    EXPECT_TRUE(HasCode(hasty->Open(pipe, OpenMode::kRead), Code::kUnavailable));
+  }
+  disk.reset();
+  runtime.reset();
+  // That would hang in turn if no call were left.
+  close(open(pipe.c_str(), O_WRONLY | O_CLOEXEC));
+  const auto is_cold = [](const std::filesystem::directory_entry& task) {
+    std::string name;
+    std::ifstream(task.path() / "comm") >> name;
+    return name.ends_with("cold");
+  };
+  while (std::ranges::any_of(std::filesystem::directory_iterator("/proc/self/task"), is_cold))
+    std::this_thread::sleep_for(10ms);
+  std::filesystem::remove_all(root);
+}
+
+// The host may destroy such a disk as soon as the engine has closed.
+TEST(ColdTier, ButNotWhileACallOfTheHostsOwnDiskHangs) {
   RunWithColdFiles([](CrashRig& rig) {
     rig.Stop();
     Inject(rig, "hold op=all path=/cold");
@@ -84,7 +119,7 @@ TEST(ColdTier, AnEngineClosesWhileTheVolumeHangs) {
       has_closed = true;
     });
     rig.runtime().Sleep(1min);
-    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_closed) << "it waits", "it waits");
+    EXPECT_FALSE(has_closed);
     rig.disk().ClearFaults();
     rig.disk().Release();
   });

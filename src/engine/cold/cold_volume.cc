@@ -2,11 +2,13 @@
 
 #include <algorithm>
 #include <optional>
+#include <thread>
 #include <utility>
 
 #include "base/aligned_buffer.h"
 #include "base/check.h"
 #include "disk/files.h"
+#include "disk/real_disk.h"
 
 namespace tallyfold {
 namespace {
@@ -205,6 +207,21 @@ ColdVolume::~ColdVolume() {
   }
   if (!threads_.empty()) changed_->NotifyAll();
   threads_.clear();
+}
+
+std::shared_ptr<ColdVolume> ColdVolume::For(const Disk& hosts, Disk& guarded, Runtime& runtime) {
+  if (!IsRealDisk(hosts)) return std::make_shared<ColdVolume>(guarded, runtime);
+  struct Standalone {
+    std::unique_ptr<Disk> disk = NewRealDisk();
+    std::unique_ptr<Runtime> runtime = NewRealRuntime();
+    ColdVolume volume{*disk, *runtime};
+  };
+  auto own = std::make_shared<Standalone>();
+  ColdVolume* const volume = &own->volume;
+  return {volume, [own = std::move(own)](ColdVolume*) mutable {
+            if (!own->volume.Drain()) std::thread([left = std::move(own)] {}).detach();
+            own = nullptr;
+          }};
 }
 
 std::unique_ptr<Disk> ColdVolume::DiskUntil(Patience gives_up) {

@@ -29,6 +29,9 @@ class ColdVolume {
   ColdVolume(Disk& below, Runtime& runtime);
   // Waits for the calls that are under way.
   ~ColdVolume();
+  // One on `guarded`, which leads to the host's disk. If that is the machine's own, it needs
+  // nothing of the host's, and its last owner leaves a call that hangs behind after a few seconds.
+  static std::shared_ptr<ColdVolume> For(const Disk& hosts, Disk& guarded, Runtime& runtime);
 
   // Its calls give up after a few seconds.
   Disk& disk() { return *disk_; }
