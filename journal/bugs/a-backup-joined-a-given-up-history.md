@@ -11,6 +11,7 @@
 An independent model tester of the fix took the manifest away instead, which leaves nothing to compare. `backup create` now refuses such a last backup if an era has begun since the one before it.
 Nothing can tell it of a folder that is wholly away. So `restore` refuses versions for which a backup of a later era has other headers. It used to restore them.
 That first judged only the route that was tried first, and an independent model tester of the fix got past it in three ways. Such backups are now marked unusable before any route is sought.
+The same tester showed that this took a lagging node's confirmed version for a going back, and that deleting the backups before a full one hid a change of era. Both are mended. The first has no test here.
 
 **Test.** `test_a_damaged_backup_of_given_up_versions_still_refuses_the_new`, and the rest of `test_backups_after_going_back.py`.
 

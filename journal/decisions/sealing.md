@@ -86,7 +86,7 @@ be right too, but a program that always disagrees would have its whole history r
 
 ## What is left
 
-- Once logs are deleted, reads of pieces over 64 KiB must borrow their memory, or large values must have pieces to themselves.
+- Reads of pieces over 64 KiB borrow no memory, but take turns. Fifty readers beside records of 3 MiB took a node of 192 MiB to 108 in one run of `test_large_sealed_values.py`.
 - A long merge holds sealing back, and a rollback or restart begins it again.
 - The scrub checks sectors and parity, but only `verify` proves a whole file again. [Reads check what they give](../bugs/a-changed-sealed-value-is-served.md).
 - A version of more than about a hundredth of the memory is sealed on borrowed memory, for which a very large block may wait if such blocks [go on for over a minute](../bugs/sealing-held-up-a-burst-of-large-blocks.md).

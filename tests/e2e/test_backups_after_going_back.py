@@ -113,3 +113,9 @@ def test_no_route_leads_through_a_given_up_backup(make_cluster, tmp_path):
     pay(cluster, "more", 6)
     cluster.run("backup", "create", "--to", tmp_path / "above")
     expect_refusal(tmp_path / "above", 20)
+
+    for name, options in (("deleted", ()), ("full", ("--full",))):
+        pay(cluster, name, 12)
+        cluster.run("backup", "create", "--to", tmp_path / "thinned", *options)
+    shutil.rmtree(*tmp_path.glob("thinned/backup-*33"))
+    expect_refusal(tmp_path / "thinned", 20)

@@ -1,6 +1,7 @@
 #include "sync/filler.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "base/check.h"
 #include "disk/files.h"
@@ -745,6 +746,34 @@ Interceptor ForgesMarks(const std::function<void(sealed::MarksPiece&)>& forge) {
     if (!piece.replaced.empty()) forge(piece);
     return piece.Encode();
   };
+}
+
+// Known issue: Marks that are lost or withheld are never fetched again
+TEST(Filler, MarksThatOnePeerWithheldComeFromAnother) {
+  bool has_marks = false;
+  Simulate(1, [&](Runtime& runtime) {
+    LedgerShape shape{.accounts = 12'000, .versions = 5};
+    shape.engine.tuning = {.bucket_keys = 3};
+    ServingLedger ledger(runtime, shape);
+    TestNode node(runtime, 1);
+    node.options().tuning = {};
+    ASSERT_NO_FATAL_FAILURE(SyncAt(node, ledger, Version{4}));
+    const auto withhold = [](sealed::MarksPiece& piece) {
+      piece.depth = sealed::MarksDepth::kNone;
+      piece.marks.clear();
+      piece.replaced.clear();
+      std::ranges::fill(piece.ends, 0);
+    };
+    ASSERT_OK(FillIn(node, ledger.Peers(1, ForgesMarks(withhold))));
+    ASSERT_OK(FillIn(node, ledger.Peers(1)));
+    has_marks = true;
+    for (std::uint8_t shard = 0; shard < std::uint8_t{kShardCount}; ++shard) {
+      const sealed::MarksRequest request{shard, Version{2}, Version{3}, 1 << 20};
+      if (*node.engine().ExportMarks(request) != *ledger.node().engine().ExportMarks(request))
+        has_marks = false;
+    }
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_marks), "has_marks");
 }
 
 TEST(Filler, TakesMarksFromLogsAndFilesAndForgedOnesCostARetry) {

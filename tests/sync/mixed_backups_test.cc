@@ -143,6 +143,19 @@ TEST(MixedBackups, NorDoesItsSnapshotHideTheBlocksThatItLacks) {
   });
 }
 
+TEST(MixedBackups, AFileThatNeverReadsStopsNoLaterBackup) {
+  for (const bool is_plan : {false, true}) {
+    WithAnUnfinishedBackup([&](TestNode& node, ServingLedger& ledger) {
+      const auto contents = Contents(node.disk(), FolderOf(38));
+      const std::string path = std::prev(contents.end(), is_plan ? 1 : 2)->first;
+      node.disk().Inject({.operations = Operations::kRead, .path = path, .times = Fault::kForever});
+      EXPECT_TRUE(HasCode(Create(node, ledger), is_plan ? Code::kPruned : Code::kOk));
+      EXPECT_TRUE(Restores(node, ledger.model(), Version{50}));
+      EXPECT_TRUE(is_plan || node.disk().Stat(path).ok());
+    });
+  }
+}
+
 TEST(MixedBackups, NorDoesAPlanThatCannotBeRead) {
   WithAnUnfinishedBackup([](TestNode& node, ServingLedger& ledger) {
     node.disk().Inject(

@@ -212,6 +212,20 @@ TEST(Spans, TheVersionsJustBelowALostFileAreSavedAndCopied) {
   }
 }
 
+TEST(Spans, ABadSectorInTheSeamsCostsNoLaterFileItsOwn) {
+  Simulate(1, [](Runtime& runtime) {
+    ServingLedger ledger(runtime, {.accounts = 20, .versions = 5});
+    TestNode& node = ledger.node();
+    ASSERT_OK(node.engine().Compact());
+    const std::string path = JoinPath(node.options().directory, "seams");
+    const std::size_t bytes = ReadRawFile(node.disk(), path)->size();
+    ASSERT_OK(node.disk().SpoilStoredSector("/seams"));
+    ledger.Grow(5);
+    ASSERT_OK(node.engine().Compact());
+    EXPECT_GT(ReadRawFile(node.disk(), path)->size(), bytes);
+  });
+}
+
 // Release 0.4.0 kept no seams.
 TEST(Spans, OneThatCannotBeProvedHoldsUpNoLaterOne) {
   Simulate(1, [&](Runtime& runtime) {

@@ -23,7 +23,8 @@ std::string PathIn(const Site& site) { return JoinPath(site.options.directory, k
 SeamEnds EndsOf(const sealed::Description& file) { return {file.parent_header, file.last_header}; }
 
 Result<Seams> ReadSeams(const Site& site) {
-  const Result<std::string> bytes = ReadCheckedFile(site.disk, PathIn(site));
+  // That disk makes a bad sector a wrong checksum.
+  const Result<std::string> bytes = ReadCheckedFile(site.store_disk, PathIn(site));
   const Code code = bytes.status().code();
   Seams seams;
   if (code == Code::kNotFound || code == Code::kCorrupt) return seams;

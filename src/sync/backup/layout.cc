@@ -7,7 +7,9 @@
 
 #include "base/check.h"
 #include "base/coding.h"
+#include "disk/checked_pieces.h"
 #include "disk/files.h"
+#include "disk/salvaging_disk.h"
 #include "sync/chunk_plan.h"
 #include "sync/wire.h"
 
@@ -67,7 +69,7 @@ Result<Manifest> ReadManifest(Disk& disk, const Folder& folder) {
   const std::string path = folder.PathOf(folder.finished ? kManifestFile : kPlanFile);
   const Result<std::string> bytes = ReadCheckedFile(disk, path);
   if (bytes.status().code() == Code::kNotFound) return Missing(path);
-  TF_TRY(bytes.status());
+  TF_TRY(DamageIfLasting(disk, path, bytes.status()));
   Result<Manifest> manifest = DecodeManifest(*bytes);
   TF_TRY(manifest.status().During(path));
   if (manifest->version() != folder.version) {
@@ -234,6 +236,17 @@ std::string FolderName(Version version, std::uint64_t number) {
 Status WriteFile(Disk& disk, const std::string& path, std::string_view contents) {
   const Status written = WriteCheckedFile(disk, path, contents);
   return written.code() == Code::kIo ? WriteCheckedFile(disk, path, contents) : written;
+}
+
+Status DamageIfLasting(Disk& disk, const std::string& path, const Status& error) {
+  if (error.code() != Code::kIo || !NeighbourReads(disk, path)) return error;
+  for (int tries = 0; tries < 2; ++tries) {
+    const Result<std::unique_ptr<File>> file = disk.Open(path, OpenMode::kRead);
+    const Status read =
+        file.ok() ? ReadCheckedPieces(**file, [](std::string_view) {}) : file.status();
+    if (read.code() != Code::kIo || !NeighbourReads(disk, path)) return error;
+  }
+  return {Code::kCorrupt, error.message()};
 }
 
 Status Missing(std::string_view path) { return Error(Code::kCorrupt, "{} is missing", path); }

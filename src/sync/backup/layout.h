@@ -96,6 +96,9 @@ std::string FolderName(Version version, std::uint64_t number = 1);
 // Durable on return, and read back.
 Status WriteFile(Disk& disk, const std::string& path, std::string_view contents);
 
+// Makes an I/O error kCorrupt if the file fails twice more while others beside it read.
+Status DamageIfLasting(Disk& disk, const std::string& path, const Status& error);
+
 // The damage of a backup that lacks this file.
 Status Missing(std::string_view path);
 

@@ -27,14 +27,20 @@ bool HasHeader(const Folder& folder, Version version) {
 
 // The last backup below the gap that the folder follows. Null if it follows none, or if a later run
 // has filled it. A folder that has lost its manifest still shows by its name that there was no gap.
-const Folder* BelowGap(std::span<const Folder> folders, const Folder& folder) {
+const Folder* BelowGap(const BackupContext& context, std::span<const Folder> folders,
+                       const Folder& folder) {
   const Manifest& manifest = *folder.manifest;
-  if (!manifest.snapshot || manifest.snapshot->header.version != manifest.after) return nullptr;
+  if (!manifest.snapshot) return nullptr;
   const Folder* below = nullptr;
   for (const Folder& other : std::span(folders.data(), &folder)) {
     if (other.finished) below = &other;
   }
   if (below == nullptr || manifest.after <= Next(below->version)) return nullptr;
+  // The backups before a full one may be deleted, which matters only if an era began among them.
+  const bool crosses_eras =
+      context.era_of && below->manifest &&
+      context.era_of(below->manifest->newest) != context.era_of(manifest.newest);
+  if (manifest.snapshot->header.version != manifest.after && !crosses_eras) return nullptr;
   const bool filled = std::ranges::any_of(folders, [&](const Folder& other) {
     return IsReadable(other) && other.manifest->after <= Next(below->version) &&
            other.version >= folder.version;
@@ -61,7 +67,9 @@ Status CheckNoneGoneBackOn(const BackupContext& context, std::span<Folder* const
       const bool is_above = old->version > next->version;
       const Result<bool> linked =
           is_above ? IsLinked(context, *old, *next) : IsLinked(context, *next, *old);
-      if (is_above ? linked.ok() && *linked : linked.status().code() != Code::kMismatch) continue;
+      // A confirmation has the era of a later version than the one that it confirms.
+      const bool needs_link = is_above && HasOwnCertificate(context, *next->manifest);
+      if (needs_link ? linked.ok() && *linked : linked.status().code() != Code::kMismatch) continue;
       return Error(Code::kMismatch, "{} has a history that {} has gone back on: move it elsewhere",
                    old->path, next->name());
     }
@@ -108,7 +116,7 @@ Status CheckNoUnprovedGapAbove(const BackupContext& context, std::span<const Fol
                                Version version) {
   if (context.accept_unproved_gap) return {};
   for (const Folder& folder : folders | std::views::filter(IsReadable) | std::views::reverse) {
-    const Folder* const below = BelowGap(folders, folder);
+    const Folder* const below = BelowGap(context, folders, folder);
     if (below == nullptr || below->version < version) continue;
     return Error(Code::kMismatch,
                  "a gap follows {}, and nothing shows that the ledger kept its history. If you "

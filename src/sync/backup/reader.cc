@@ -17,8 +17,9 @@ constexpr Duration kShowEvery = std::chrono::milliseconds(250);
 
 template <typename T>
 Result<T> ReadFile(Disk& disk, const std::string& path, Result<T> (*decode)(std::string_view)) {
-  TF_ASSIGN(const std::string bytes, ReadContents(disk, path));
-  Result<T> decoded = decode(bytes);
+  const Result<std::string> bytes = ReadContents(disk, path);
+  TF_TRY(DamageIfLasting(disk, path, bytes.status()));
+  Result<T> decoded = decode(*bytes);
   TF_TRY(decoded.status().During(path));
   return decoded;
 }
