@@ -21,7 +21,8 @@ Model developers who had not made those changes tried each in its old form. All 
 ## Put back, and failing until the system was fixed
 
 - [`members submit` with no retry](../bugs/a-slow-validator-made-a-change-invalid.md).
-- [The drop and 20 payments on a small disk](../bugs/status-advised-a-drop-with-nothing-to-drop.md).
+- [The drop and 20 payments on a small disk](../bugs/status-advised-a-drop-with-nothing-to-drop.md). The payments also showed that [filling took the reserve](../bugs/filling-took-the-reserve-of-a-full-disk.md).
+  They are out of that test again: it fetches nothing that a drop could free, and with sectors of 4 KiB they need 1.8 MB of its 0.7. `History.FillingInLeavesTheSpaceOfDroppedHistoryToCommits` commits 100 versions after a real drop.
 
 ## Left as they are
 

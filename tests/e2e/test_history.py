@@ -2,6 +2,7 @@
 
 import re
 import shutil
+import time
 
 import pytest
 from harness import DENIED, MISMATCH, NOT_FOUND, NOT_READY, PRUNED, spawn, tallyfold, wait_for
@@ -169,7 +170,7 @@ def test_of_two_keepers_asked_at_once_one_keeps_the_history(make_cluster):
     wait_for(reads_the_first_payment, "the first payment")
 
 
-def test_filling_in_history_leaves_a_small_disk_to_the_commits(cluster):
+def pause_filling_on_a_small_disk(cluster):
     open_accounts(cluster)
     pay_bob(cluster, 300)
     last = cluster.converge()["version"]
@@ -191,14 +192,28 @@ def test_filling_in_history_leaves_a_small_disk_to_the_commits(cluster):
         return status_of(cluster, "f0")["history"]["obstacle"]
 
     wait_for(lambda: "space that commits need" in obstacle(), "f0 to pause")
+    return last
+
+
+def test_filling_in_history_leaves_a_small_disk_to_the_commits(cluster):
+    pause_filling_on_a_small_disk(cluster)
     pay_bob(cluster, 3)
     cluster.converge()
     is_advised = "history drop" in cluster.run("status", "--node", "f0").stdout
     cluster.run("history", "drop", "--node", "f0", "--yes", code=0 if is_advised else NOT_FOUND)
-    pay_bob(cluster, 20)
-    cluster.converge()
     assert "disk_full" not in cluster.log("f0")
     cluster.fault("f0", "quota")
+    wait_for(lambda: floor_of(cluster, "f0") == 0, "the older history")
+
+
+def test_filling_in_history_does_not_take_the_reserve_of_a_full_disk(cluster):
+    floor = pause_filling_on_a_small_disk(cluster)
+    pay_bob(cluster, 200)
+    wait_for(lambda: "disk_full" in cluster.log("f0"), "the disk to fill")
+    time.sleep(15)  # Filling looks for room every ten seconds.
+    assert cluster.nodes()["f0"]["state"] != "disk_full" or floor_of(cluster, "f0") == floor
+    cluster.fault("f0", "quota")
+    cluster.converge()
     wait_for(lambda: floor_of(cluster, "f0") == 0, "the older history")
 
 

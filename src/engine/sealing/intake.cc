@@ -50,6 +50,8 @@ Result<std::uint64_t> Intake::ShareOfRoom(std::uint64_t more_bytes) {
     free_bytes = std::min(free_bytes, own_bytes);
   }
   const EngineStatistics statistics = lifecycle_.statistics();
+  // A full disk has given up its reserve, and commits wait until twice that is free.
+  if (statistics.error.code() == Code::kDiskFull) more_bytes += 2 * ReserveBytes(site_.options);
   const std::uint64_t needed_bytes =
       MarginBytes(free_bytes + statistics.disk_bytes, statistics.stores) + more_bytes;
   if (free_bytes < needed_bytes) return LacksRoom(needed_bytes);
