@@ -226,6 +226,32 @@ TEST(Spans, ABadSectorInTheSeamsCostsNoLaterFileItsOwn) {
   });
 }
 
+TEST(Spans, ABackupWaitsForItsSourceToNoticeTheDamageThatItMet) {
+  Simulate(1, [](Runtime& runtime) {
+    LedgerShape shape{.accounts = 20, .versions = 0};
+    shape.engine.scrub_bytes_per_second = 0;
+    shape.engine.tuning.logged_versions = 0;
+    shape.engine.tuning.seal_interval_ms = UINT32_MAX;
+    ServingLedger ledger(runtime, shape);
+    TestNode& node = ledger.node();
+    for (int files = 0; files < 3; ++files) {
+      ledger.Grow(4);
+      ASSERT_OK(node.engine().Compact());
+    }
+    const std::string& directory = node.options().directory;
+    const Hash hash = MarkerFiles::Read(node.disk(), directory)->found()->catalog;
+    const sealed::Identity middle =
+        ReadCatalog(node.disk(), directory, hash)->Series(sealed::Kind::kRecords)[1].identity;
+    ASSERT_OK(node.Open());
+    runtime.Sleep(std::chrono::milliseconds(2100));
+    ASSERT_OK(WriteRawFile(node.disk(), directory + "/transactions/" + NameOf(middle), "noise"));
+
+    TestNode keeper(runtime, 2);
+    EXPECT_FALSE(CreateBackup(ContextOf(keeper), Serve({&node}), {.since = Version{0}}).ok());
+    EXPECT_TRUE(Restores(keeper, ledger.model(), Version{12}));
+  });
+}
+
 // Release 0.4.0 kept no seams.
 TEST(Spans, OneThatCannotBeProvedHoldsUpNoLaterOne) {
   Simulate(1, [&](Runtime& runtime) {

@@ -325,6 +325,10 @@ class Writer {
         attempts == 0 || IsWorthAnotherPlan(failure) ? origin_.AsTheRestSeeIt(failure) : failure;
     if (!IsWorthAnotherPlan(cause)) return failure;
     origin_.NotePlanFailed();
+    // A running source offers a damaged file until it has checked it, which it begins within a
+    // second.
+    if (failure.code() == Code::kCorrupt && context_.sync.pool.patience > Duration::zero())
+      context_.runtime->Sleep(std::chrono::seconds(1));
     if (planned_cut_ && failure.code() == Code::kCorrupt) origin_.PassOver(*planned_cut_);
     return !folders_.empty() && !folders_.back().finished ? GiveUpLast() : Status();
   }
