@@ -19,3 +19,16 @@ with the model, or else backed up from where it is set aside.
 - **Adding the new steps to every simulated seed.** It would have changed what the existing seeds play, and an inventory makes a run several times as long. The seeds from 800 in each thousand have them instead.
   Those runs leave out doubled keys, wrong execution and flipped bits.
 - **Reading set-aside versions as served ones are read.** A range that was split has no state of its own, so that failed on ranges which a backup saves whole.
+
+## What the first runs found
+
+About 150 episodes and 600 simulated seeds found these, after the testers' bugs had been fixed. Each of the first four has been fixed.
+
+- A discard beside a lost sealed file left a hole that nothing mended.
+- A restore listed files that pruning had deleted.
+- A backup of a set-aside range with no certificate did not restore, even with no damage.
+- A leaver took along the last copy of what it had set aside.
+- [A catalog that is lost in mid-pruning](../bugs/a-catalog-lost-in-mid-pruning-strands-whole-tables.md) makes whole shards count as damaged.
+- A node that prunes, is restored to an earlier version and at once takes a snapshot, can list versions whose state it lacks. That was seed 1939.
+
+The simulation still has a false alarm in about one seed of 600, such as 2910. It owes the versions of a destroyed file of records, though a resync had nothing to prove their starting state by.

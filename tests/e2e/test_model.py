@@ -10,7 +10,13 @@ from harness import BINARY, ROOT
 SHARES = 6
 RISKS_TO_HISTORY = (
     *("go_cold", "leave_gap", "lose_catalog", "lose_markers", "outgrow_size", "replace_validator"),
-    *("restore_past_windows", "resync_last_copy", "run_clone", "seed_from_copy"),
+    *(
+        "lose_sealed_file",
+        "restore_past_windows",
+        "resync_last_copy",
+        "run_clone",
+        "seed_from_copy",
+    ),
 )
 
 

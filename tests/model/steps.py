@@ -124,6 +124,4 @@ _ON_HISTORY = {each.__name__ for each in (file_steps, history_steps, member_step
 HISTORY_KINDS = [kind for kind, step in STEPS.items() if step.take.__module__ in _ON_HISTORY]
 
 # The kinds that meet one of the README's known issues, with its title. Only `--kinds` draws them.
-LEFT_OUT = {
-    "lose_sealed_file": "A resync or a restore beside a lost sealed file leaves a hole",
-}
+LEFT_OUT: dict[str, str] = {}

@@ -1,6 +1,9 @@
 #include "sim/simulation.h"
 
+#include "disk/files.h"
+#include "sim/clients.h"
 #include "sim/scenario.h"
+#include "support/sim_runtime.h"
 
 namespace tallyfold::sim {
 namespace {
@@ -9,6 +12,7 @@ class Seeded : public testing::TestWithParam<int> {};
 INSTANTIATE_TEST_SUITE_P(Simulation, Seeded, testing::Range(1, 101));
 INSTANTIATE_TEST_SUITE_P(Further, Seeded, testing::Range(250, 280));
 INSTANTIATE_TEST_SUITE_P(Settling, Seeded, testing::Range(300, 330));
+INSTANTIATE_TEST_SUITE_P(History, Seeded, testing::Range(800, 830));
 // Seeds that once failed. What a seed plays changes whenever the protocol or the faults do.
 INSTANTIATE_TEST_SUITE_P(Rare, Seeded, testing::Values(603135, 1000722));
 
@@ -25,26 +29,51 @@ TEST(Simulation, OneSeedReplaysARun) {
   EXPECT_EQ(first.tallies, second.tallies);
 }
 
-TEST(Simulation, ReachesTheRarePaths) {
-  std::set<std::string> unreached = {"blocks replaced",
-                                     "halts: root_mismatch",
-                                     "reads from sealed files",
-                                     "nodes whose logs sealed files replaced",
-                                     "repairs",
-                                     "restores that finished",
-                                     "retries given their first receipt",
-                                     "rollbacks",
-                                     "rounds of forgetting that finished",
-                                     "shards lost, damaged or forged",
-                                     "snapshot syncs",
-                                     "superseded processes that came back",
-                                     "versions fetched"};
-  for (std::uint64_t seed = 1; seed <= 100 && !unreached.empty(); ++seed) {
+void ExpectReached(std::uint64_t first_seed, std::set<std::string> unreached) {
+  for (std::uint64_t seed = first_seed; seed < first_seed + 100 && !unreached.empty(); ++seed) {
     for (const auto& [name, count] : Simulate({.seed = seed}).tallies) {
       if (count > 0) unreached.erase(name);
     }
   }
   EXPECT_EQ(unreached, std::set<std::string>());
+}
+
+TEST(Simulation, ReachesTheRarePaths) {
+  ExpectReached(1, {"blocks replaced", "halts: root_mismatch", "reads from sealed files",
+                    "nodes whose logs sealed files replaced", "repairs", "restores that finished",
+                    "retries given their first receipt", "rollbacks",
+                    "rounds of forgetting that finished", "shards lost, damaged or forged",
+                    "snapshot syncs", "superseded processes that came back", "versions fetched"});
+}
+
+TEST(Simulation, ReachesEveryRiskToHistory) {
+  ExpectReached(800,
+                {"backups of what was set aside", "changes of retention", "changes of validators",
+                 "copied directories", "inventories beside a gap", "inventories with cold files",
+                 "lost catalogs", "lost sealed files", "restores over history", "resyncs"});
+}
+
+TEST(Simulation, TheInventoryCatchesTheLossOfAFileThatNothingGaveUp) {
+  const std::unique_ptr<SimRuntime> runtime = SimRuntime::Create({.seed = 1});
+  runtime->Run([&] {
+    Cluster cluster(*runtime, {.validators = 1});
+    cluster.StartAll();
+    Clients clients(cluster, 1, std::chrono::milliseconds(500));
+    runtime->Sleep(std::chrono::seconds(3));
+    clients.Stop();
+    runtime->Sleep(std::chrono::seconds(30));
+    Tallies tallies;
+    Inventory inventory(cluster, tallies);
+    inventory.Take();
+    EXPECT_OK(cluster.oracle().verdict());
+
+    cluster.Stop(kA, Cluster::Ending::kClean);
+    std::vector<std::string> files = *ListFiles(cluster.files(kA), "/data/transactions");
+    std::erase_if(files, [](const std::string& file) { return !file.ends_with(".sealed"); });
+    cluster.Destroy(kA, files);
+    inventory.Take();
+    EXPECT_EQ(cluster.oracle().verdict().message().substr(0, 2), "H1");
+  });
 }
 
 // The oracle is worth nothing unless it can fail.
