@@ -1,7 +1,7 @@
 // A sealed file that was written anew, with good checksums and other contents, gives no wrong
 // answer.
 
-#include <gtest/gtest.h>
+#include <gtest/gtest-spi.h>
 
 #include "disk/files.h"
 #include "engine/marker.h"
@@ -56,7 +56,8 @@ Answers AskEverything(CrashRig& rig) {
 // `forge` writes the draft of each file of that kind, which then takes its place.
 using Forger = std::function<void(CrashRig&, const sealed::Records&, const sealed::Address&,
                                   const sealed::Description&)>;
-void ExpectNoWrongAnswer(Kind kind, const Forger& forge) {
+std::string FirstWrongAnswer(Kind kind, const Forger& forge) {
+  std::string wrong;
   const RigOptions options{.history = {.key_count = 12, .genesis_keys = 6, .max_transactions = 8},
                            .damages_files = true};
   CrashRig::Run(options, [&](CrashRig& rig) {
@@ -90,19 +91,23 @@ void ExpectNoWrongAnswer(Kind kind, const Forger& forge) {
     ASSERT_OK(rig.Open());
     const Answers given = AskEverything(rig);
     EXPECT_LT(given.size(), truth.size());
-    for (const auto& [question, answer] : given)
-      ASSERT_TRUE(truth.contains(question) && truth.at(question) == answer) << question;
+    for (const auto& [question, answer] : given) {
+      if (wrong.empty() && (!truth.contains(question) || truth.at(question) != answer))
+        wrong = question;
+    }
   });
+  return wrong;
 }
 
-TEST(ForgedFiles, TablesWithOtherValues) {
-  ExpectNoWrongAnswer(Kind::kTable, [](CrashRig& rig, const sealed::Records& records,
-                                       const sealed::Address& address,
-                                       const sealed::Description& table) {
+// With no value, the tables leave that version's writes out.
+std::string FirstWrongAnswerOfTables(const Value& forged) {
+  return FirstWrongAnswer(Kind::kTable, [&](CrashRig& rig, const sealed::Records& records,
+                                            const sealed::Address& address,
+                                            const sealed::Description& table) {
     sealed::TableBuilder builder;
     const auto add = [&](sealed::Entry entry) {
-      if (entry.position.version == kForged) entry.value = "forged";
-      builder.Add(entry);
+      if (entry.position.version == kForged) entry.value = forged;
+      if (entry.position.version != kForged || forged) builder.Add(entry);
     };
     ASSERT_OK(records.Prove(table.last_header, [&](const sealed::Slice& slice) {
       return sealed::ForEachEntry(slice.version, slice.first_index, slice.records.write_sets, add);
@@ -114,22 +119,32 @@ TEST(ForgedFiles, TablesWithOtherValues) {
   });
 }
 
+TEST(ForgedFiles, TablesWithOtherValues) { EXPECT_EQ(FirstWrongAnswerOfTables("forged"), ""); }
+
+// Known issue: A sealed table that was rewritten with its checksums can leave a change out
+TEST(ForgedFiles, TablesThatLackWrites) {
+  const std::string wrong = FirstWrongAnswerOfTables(std::nullopt);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(wrong, ""), "changes");
+}
+
 TEST(ForgedFiles, RecordsWithOtherTransactions) {
   for (const std::size_t piece_bytes : {std::size_t{1}, sealed::kRecordsPieceBytes}) {
-    ExpectNoWrongAnswer(Kind::kRecords, [&](CrashRig& rig, const sealed::Records& records,
-                                            const sealed::Address& address,
-                                            const sealed::Description& file) {
-      sealed::Compressor compressor;
-      auto writer = *sealed::RecordsWriter::Create(
-          rig.files(), address, *sealed::RecordsCursor(records).Start(), compressor, piece_bytes);
-      ASSERT_OK(records.Prove(file.last_header, [&](sealed::Slice slice) {
-        ByteList forged;
-        while (forged.size() < slice.size()) forged.Add("forged");
-        if (slice.version == kForged) slice.records.transactions = forged;
-        return writer.Add(slice);
-      }));
-      ASSERT_OK(writer.Finish());
-    });
+    const std::string wrong = FirstWrongAnswer(
+        Kind::kRecords, [&](CrashRig& rig, const sealed::Records& records,
+                            const sealed::Address& address, const sealed::Description& file) {
+          sealed::Compressor compressor;
+          auto writer = *sealed::RecordsWriter::Create(rig.files(), address,
+                                                       *sealed::RecordsCursor(records).Start(),
+                                                       compressor, piece_bytes);
+          ASSERT_OK(records.Prove(file.last_header, [&](sealed::Slice slice) {
+            ByteList forged;
+            while (forged.size() < slice.size()) forged.Add("forged");
+            if (slice.version == kForged) slice.records.transactions = forged;
+            return writer.Add(slice);
+          }));
+          ASSERT_OK(writer.Finish());
+        });
+    EXPECT_EQ(wrong, "");
   }
 }
 
