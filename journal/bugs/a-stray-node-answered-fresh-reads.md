@@ -8,6 +8,8 @@
 
 **Fix.** Within the limits on faults, no quorum reports less than a quorum's pins held before the question. A node that hears such answers refuses the read. The next certificate that it hears halts it, as before.
 
-Two histories of the very same length still look alike until that certificate. That takes [a fork beyond the limits](../decisions/losses-that-no-rule-prevents.md).
+For a history of the very same length, the question names the reader's header. A validator with another at that version says so, and its answer does not count. That adds a header to each question.
 
-**Test.** `DeadEnds.AProcessForgetsTheTermsAndAcknowledgementsOfAHistoryThatItGivesUp`.
+**Still open.** A follower that is resynced before it has halted keeps the dead history's term, and so passes over a stub with a lower one. No fix has been tried. It is a known issue.
+
+**Tests.** `DeadEnds.AProcessForgetsTheTermsAndAcknowledgementsOfAHistoryThatItGivesUp` and the two after it. The last is expected to fail.

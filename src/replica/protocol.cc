@@ -318,7 +318,7 @@ Time Protocol::DriveClients(Time now) {
   const Version committed = committer_.chain().base().version;
   pinned_.Drive(now,
                 {committed, submitter_.acknowledged(), own_pin, relay_.LiveStub(now).has_value()});
-  return reads_.Drive(now, std::move(own), committed, pinned_.version());
+  return reads_.Drive(now, std::move(own), committer_.committed()->header, pinned_.version());
 }
 
 bool Protocol::CommitsAreLate(Time now) const {

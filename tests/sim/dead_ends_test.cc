@@ -1,6 +1,7 @@
 // Runbooks that once left a sound quorum waiting for ever.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "disk/files.h"
 #include "sim/changes.h"
@@ -75,24 +76,30 @@ TEST(DeadEnds, AResyncGivesUpAContradictedValidatorsCommitPointThroughAnyPowerCu
   }
 }
 
+// The follower runs on, cut off, with 21 versions. The validators are put back, and commit a
+// second.
+void LeaveAStray(Scenario& s) {
+  s.Bring({kA, kB, kC, kStub});
+  const Version shared = s.Pay(kA);
+  s.StopAll(Ending::kClean);
+  for (const NodeId one : kQuorum) s.SaveImage(one);
+  s.Bring({kA, kB, kC, kFollower});
+  for (int term = 0; term < 5; ++term) {
+    s.Start(kStub);
+    for (int block = 0; block < 4; ++block) Write(s, kFollower);
+    s.Stop(kStub, Ending::kClean);
+  }
+  for (const NodeId one : kQuorum) s.Stop(one, Ending::kClean);
+  for (const NodeId one : kQuorum) s.RestoreImage(one);
+  s.oracle().GiveUpAbove(shared, {kFollower});
+  s.Isolate({kFollower});
+  s.Bring({kA, kB, kC, kStub});
+  s.Pay(kA);
+}
+
 TEST(DeadEnds, AProcessForgetsTheTermsAndAcknowledgementsOfAHistoryThatItGivesUp) {
   Scenario::Run([](Scenario& s) {
-    s.Bring({kA, kB, kC, kStub});
-    const Version shared = s.Pay(kA);
-    s.StopAll(Ending::kClean);
-    for (const NodeId one : kQuorum) s.SaveImage(one);
-    s.Bring({kA, kB, kC, kFollower});
-    for (int term = 0; term < 5; ++term) {
-      s.Start(kStub);
-      for (int block = 0; block < 4; ++block) Write(s, kFollower);
-      s.Stop(kStub, Ending::kClean);
-    }
-    for (const NodeId one : kQuorum) s.Stop(one, Ending::kClean);
-    for (const NodeId one : kQuorum) s.RestoreImage(one);
-    s.oracle().GiveUpAbove(shared, {kFollower});
-    s.Isolate({kFollower});
-    s.Bring({kA, kB, kC, kStub});
-    s.Pay(kA);
+    LeaveAStray(s);
     s.Heal();
     s.Sleep(2s);
     EXPECT_TRUE(HasCode(s.replica(kFollower)->ReadFresh(2s), Code::kUnavailable));
@@ -104,6 +111,32 @@ TEST(DeadEnds, AProcessForgetsTheTermsAndAcknowledgementsOfAHistoryThatItGivesUp
     EXPECT_LE(s.StatusOf(kFollower).acknowledged, acknowledged);
     EXPECT_LE(s.replica(kFollower)->pinned(), acknowledged);
     EXPECT_EQ(Write(s, kFollower), Next(acknowledged));
+  });
+}
+
+TEST(DeadEnds, AStrayOfTheSameLengthRefusesFreshReads) {
+  Scenario::Run([](Scenario& s) {
+    LeaveAStray(s);
+    ASSERT_EQ(s.Pay(kA, 19), s.CommittedAt(kFollower));
+    s.Stop(kStub, Ending::kClean);
+    s.Sleep(1s);
+    s.Heal();
+    EXPECT_TRUE(HasCode(s.replica(kFollower)->ReadFresh(2s), Code::kUnavailable));
+    s.Stop(kFollower, Ending::kClean);
+    s.Wipe(kFollower);
+  });
+}
+
+// Known issue: A follower that leaves a dead history without halting passes on no submissions
+TEST(DeadEnds, AStrayThatIsResyncedBeforeItHaltsHearsTheStub) {
+  Scenario::Run([](Scenario& s) {
+    LeaveAStray(s);
+    ASSERT_OK(s.replica(kFollower)->Resync({.last_copy = true}));
+    s.Sleep(1s);
+    s.Heal();
+    s.AwaitServing({kFollower}, Version{2});
+    const bool is_paid = s.replica(kFollower)->Submit(NextWrite(s, kFollower), 5s).ok();
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_paid) << "old term", "old term");
   });
 }
 

@@ -25,12 +25,14 @@ void FreshReads::OnAnswer(NodeId from, const wire::Answer& answer) {
   for (Question& question : questions_) Record(question, from, answer);
 }
 
-Time FreshReads::Drive(Time now, wire::Answer own, Version committed, Version pinned) {
+Time FreshReads::Drive(Time now, wire::Answer own, const Header& header, Version pinned) {
+  const Version committed = header.version;
   const Timing& timing = context_.timing;
   const Version shown = std::min(committed, pinned);
   const auto is_asking = [this] { return !questions_.empty() && !questions_.back().target; };
   if (!unasked_.empty() && !is_asking() && now >= ask_at_) {
-    const wire::Ask ask{.nonce = context_.runtime.Random(), .seats_mark = seats_.mark()};
+    const wire::Ask ask{
+        .nonce = context_.runtime.Random(), .own = header, .seats_mark = seats_.mark()};
     questions_.push_back(
         {{context_.genesis, context_.self(), ask, 2 * timing.retry, timing.takeover / 4},
          std::exchange(unasked_, {}),
@@ -109,6 +111,7 @@ void FreshReads::Record(Question& question, NodeId from, const wire::Answer& ans
       return seats_.IsSuperseded(validator, earlier.seat);
     });
   }
+  if (answer.evidence) return;  // Its sender has another history.
   if (!question.canvass.Add(from, answer) || question.canvass.replies().size() < quorum) return;
   std::vector<Version> markers;
   std::vector<Version> pins;

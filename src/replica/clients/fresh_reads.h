@@ -27,9 +27,9 @@ class FreshReads {
   void AwaitVersion(Version version, Time deadline, Replica::VersionCallback done);
   void OnAnswer(NodeId from, const wire::Answer& answer);
 
-  // `own` is what this node would answer. It can read `committed`, and a quorum's pins hold
+  // `own` is what this node would answer. It has committed `header`, and a quorum's pins hold
   // `pinned`. Returns when it next needs to run.
-  Time Drive(Time now, wire::Answer own, Version committed, Version pinned);
+  Time Drive(Time now, wire::Answer own, const Header& header, Version pinned);
   // Its questions will be put again, to the new validators.
   void Enter();
   void FailAll(const Status& error);

@@ -130,7 +130,9 @@ wire::Answer Voter::AnswerOf(const wire::Ask& ask) {
   answer.committed = header.version;
   answer.pinned = Pinned(/*for_fresh_read=*/ask.seats_mark.has_value());
   answer.certified_in = TermOf(*record_.committed);
-  if (ask.wants_evidence && header.version != Version{0} && header != ask.own) {
+  // A reader is told only of a rival to its own commit point.
+  const bool is_asked = ask.wants_evidence || (ask.own && ask.own->version == header.version);
+  if (is_asked && header.version != Version{0} && header != ask.own) {
     answer.evidence = record_.committed;
   }
   return answer;
