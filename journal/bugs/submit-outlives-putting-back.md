@@ -11,6 +11,8 @@ A node that denies the link must prove the other history, so that no false one s
 
 If the nodes that answer have pruned the earlier version, there is no proof, for a sound run either. The run then goes on, and a note says what is unproved. After a new era it still stops.
 
+That is a known issue, since such a run exits 0 though its lines may be gone. An independent model tester of the fix noted that for numbered lines, a proved read of the client's last number would often show it. That was not built, and cannot help whole blocks.
+
 **Cost.** One more read for each request, unless its version directly follows the last.
 
 **Test.** `tests/e2e/test_submit_across_putting_back.py`.

@@ -16,6 +16,7 @@ from harness import (
     transfer,
     wait_for,
 )
+from known_issues import known_issue, promised
 from relay import Relay
 from tallyfold import Identity, Network
 from test_access import edit
@@ -99,3 +100,14 @@ def test_a_run_that_retention_overtakes_goes_on_and_says_what_is_unproved(begin,
     lines, errors = run.communicate(timeout=PATIENCE_SECONDS)
     assert (run.returncode, len(json_lines(lines))) == (0, 5001)
     assert errors.count("nothing can show whether the ledger went back") == 1
+
+
+@known_issue("`submit` misses a putting back that pruning hides")
+def test_a_run_stops_though_the_versions_of_its_lost_lines_are_pruned(begin, tmp_path):
+    cluster, run = begin("--retain", 4)
+    put_back(cluster, tmp_path / "image", 30)
+    wait_for(lambda: floor_of(cluster, "v0") > 4, "those versions to be pruned")
+    errors = run.communicate(timeout=PATIENCE_SECONDS)[1]
+    assert run.returncode == UNAVAILABLE or "nothing can show" in errors
+    with promised():
+        assert run.returncode == UNAVAILABLE
