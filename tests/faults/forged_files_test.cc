@@ -127,6 +127,29 @@ TEST(ForgedFiles, TablesThatLackWrites) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(wrong, ""), "changes");
 }
 
+TEST(ForgedFiles, OneLargeTransactionDoesNotMakeEachChangeCostAValue) {
+  CrashRig::Run({}, [](CrashRig& rig) {
+    rig.engine_options().tuning.seal_interval_ms = UINT32_MAX;
+    rig.engine_options().tuning.logged_versions = 0;
+    ASSERT_OK(rig.Boot());
+    for (int number = 0; number <= 20; ++number) {
+      TestBlock block;
+      block.AddTransaction({{"small", std::to_string(number)}});
+      if (number == 0) block.AddTransaction({{"large", std::string(150'000, 'z')}});
+      ASSERT_OK(rig.Commit(block));
+    }
+    ASSERT_OK(rig.engine().Compact());
+    rig.Settle();
+    int reads_of_shards = 0;
+    rig.observe = [&](Operations operation, const std::string& path) {
+      if (operation == Operations::kRead && path.starts_with(PathOf("state_"))) ++reads_of_shards;
+    };
+    EXPECT_EQ((*rig.engine().ReadAt(Version{20}))->Changes("small", 100)->size(), 20);
+    rig.observe = nullptr;
+    EXPECT_LT(reads_of_shards, 20);
+  });
+}
+
 TEST(ForgedFiles, RecordsWithOtherTransactions) {
   for (const std::size_t piece_bytes : {std::size_t{1}, sealed::kRecordsPieceBytes}) {
     const std::string wrong = FirstWrongAnswer(

@@ -9,6 +9,7 @@
 namespace tallyfold {
 
 Status CheckSealedChanges(const Gate& gate, const View& view, const SealedChanges& claim) {
+  constexpr std::uint64_t kUsualReadingBytes = 3 * sealed::kRecordsPieceBytes;
   SealedLedger files(view);
   const auto denied = [](Version version) {
     return Error(Code::kCorrupt, "the sealed files disagree on a key's value at version {}",
@@ -32,7 +33,7 @@ Status CheckSealedChanges(const Gate& gate, const View& view, const SealedChange
   for (const auto& [version, value] : claim.changes) {
     if (version == first) return check_value(version, value);
     // Nobody has found the memory for a large transaction, whereas a value has its turn.
-    if (view.IsLogged(version) || files.LargeTransactionBytes(version) > 0) {
+    if (view.IsLogged(version) || files.LargeTransactionBytes(version) > kUsualReadingBytes) {
       TF_TRY(check_value(version, value));
       continue;
     }
