@@ -20,3 +20,5 @@
 
 If a shard's base is lost, and neither the genesis nor a peer has the range's first state, its records stay but cannot be backed up. The shard's pages could have given its newest state, but only an open engine reads them.
 That has not been tried. `SetAside.TheNewestStateOfAShardOutlastsItsBase` is expected to fail.
+
+The simulation's seed 1939 loses a start with no damage: a node with a window is restored to within its history, and at once takes a snapshot. The later versions are then listed as held, and lack their state. That has not been traced, and has no test of its own.

@@ -91,6 +91,29 @@ TEST(DamagedDiscard, AStoreMayHaveGoneWithItsFolder) {
   });
 }
 
+// Known issue: A table that is lost with the catalog is not made again after a discard
+TEST(DamagedDiscard, ATableThatIsLostWithTheCatalogIsMadeAgainToo) {
+  WithRig(
+      [](RangeRig& rig) {
+        rig.node.options().tuning.logged_versions = 0;
+        ASSERT_OK(rig.node.Open());
+        ASSERT_OK(rig.Hold(2, 6));
+        ASSERT_OK(rig.engine().Compact());
+        rig.node.Close();
+        rig.Remove(NameOf(rig.Catalog().Series(sealed::Kind::kTable, 3).front().identity));
+        rig.Remove("catalog");
+        EngineOptions options = rig.node.options();
+        ASSERT_OK(
+            DiscardDirectory(options, rig.node.disk(), rig.node.runtime(), Keeping::kWhatIsWhole));
+        options.set_aside_through = Version{5};
+        const auto reader = Engine::OpenReadOnly(options, rig.node.disk(), rig.node.runtime());
+        ASSERT_OK(reader);
+        const bool has_state = MatchesAt(**reader, rig.ledger->model(), Version{5});
+        EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_state), "has_state");
+      },
+      kShape);
+}
+
 // Known issue: A resync or a restore deletes unsealed records that it cannot prove
 TEST(DamagedDiscard, WholeRecordsOutlastTheMerkleStoreAndAShard) {
   WithRig([](RangeRig& rig) {

@@ -279,6 +279,26 @@ TEST(SetAside, NorIfItsBridgeLedIntoAHistoryThatWasGivenUp) {
   });
 }
 
+// Known issue: History that is served while set aside needs a restart after it is mended
+TEST(SetAside, ATableThatIsMadeAgainIsServedAtOnce) {
+  WithRig(
+      [](RangeRig& rig) {
+        ASSERT_OK(rig.Hold(0, 3));
+        ASSERT_OK(rig.engine().Compact());
+        const sealed::Identity lost =
+            rig.Catalog().Series(sealed::Kind::kTable, 3).front().identity;
+        ASSERT_OK(rig.Rejoin(14, 14));
+        ASSERT_NO_FATAL_FAILURE(BridgeWithPrunedPeer(rig, true));
+        rig.Remove(NameOf(lost));
+        rig.node.runtime().Sleep(std::chrono::minutes(3));
+        ASSERT_EQ(std::ranges::count(rig.Catalog().listed(), lost, &sealed::ListedFile::identity),
+                  0);
+        const bool is_served = MatchesAt(rig.engine(), rig.ledger->model(), Version{2});
+        EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_served), "is_served");
+      },
+      {.accounts = 100, .versions = 14});
+}
+
 TEST(SetAside, NotIfItMayBeOfAnotherHistory) {
   for (const bool was_resynced : {false, true}) {
     WithRig([&](RangeRig& rig) {

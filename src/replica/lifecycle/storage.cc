@@ -276,7 +276,7 @@ Status Storage::Discard() {
 Status Storage::EmptyStores() {
   StopBackfill();
   TF_ASSIGN(const bool keeps_all, MustKeepAll());
-  if (!keeps_all || engine() == nullptr || engine()->phase() != Phase::kLive)
+  if (!keeps_all || engine() == nullptr || !engine()->committed())
     return EmptyStoreFiles(options_, context_.disk);
   TF_TRY(RemoveFile(context_.disk, JoinPath(options_.directory, kReserveName)));
   const VersionSpan held = engine()->held().back();
