@@ -120,6 +120,7 @@ each design decision, with the options that lost and their figures. Both record 
 - [Where a transfer's processor time goes](decisions/processor-time.md)
 - [Comparing with the peers and the RocksDB layout](decisions/comparison.md)
 - [One-node runs of 0.4.0](decisions/one-node-runs.md)
+- [What the correctness fixes cost one node](decisions/cost-of-the-fixes.md)
 - [Performance of earlier releases](decisions/performance-of-earlier-releases.md)
 - [The first cluster](decisions/first-cluster.md)
 - [Running on separate machines](decisions/network-runs.md)

@@ -1,0 +1,38 @@
+# What the correctness fixes cost one node
+
+The main job ran at ecd5e9e6, before the fixes, and at 49954542, 170 commits later. **At 70,000 transfers a second these runs show no cost:** the median p99 was 99 ms before and 98 after.
+**Flat out the median fell by 10%,** from 127,000 to 114,000 a second, just below the earlier build's range. The later build also had the fastest run and led in two rounds of four, so a loss is neither shown nor ruled out.
+
+## Method
+
+An otherwise idle virtual machine with an AMD EPYC of 32 cores, held to 16, on ext4 over a virtual disk. Its processors waited under 0.4 s for their host in each row below.
+Each build loaded its own state of the full size once, and ran 15 s flat out on it. Then the builds took turns for four rounds of these two commands, and the states aged from run to run.
+
+    job="taskset -c 0-15 build/tallyfold bench --data $PWD/large --accounts 100000000 --memory 1GiB
+         --name-digits 64 --block 2000 --warmup 15 --json"
+    $job --rate 70000 --seconds 20
+    $job --seconds 8
+
+[The documented command](../../docs/evidence/performance.md#running-it) warms up for 20 s and measures for 30. No control group limited the memory here. The process peaked at 791 MiB in both builds.
+
+## Every run, in order
+
+| Round | Build | Achieved of 70,000 | p50, ms | p99, ms | Cores | Flat out, a second | Its p99, ms |
+|---|---|---|---|---|---|---|---|
+| 1 | Before | 69,884 | 41.9 | 140.7 | 4.3 | 115,401 | 266 |
+| 1 | After | 69,875 | 46.3 | 107.8 | 4.9 | 115,592 | 297 |
+| 2 | Before | 69,807 | 59.4 | 114.2 | 6.4 | 130,545 | 254 |
+| 2 | After | 69,857 | 55.3 | 89.0 | 6.2 | 141,425 | 238 |
+| 3 | Before | 69,838 | 47.3 | 84.3 | 5.3 | 129,772 | 276 |
+| 3 | After | 69,881 | 45.1 | 70.6 | 5.7 | 109,666 | 312 |
+| 4 | Before | 69,865 | 46.2 | 79.8 | 5.1 | 125,079 | 264 |
+| 4 | After | 69,825 | 53.3 | 114.7 | 5.7 | 112,872 | 314 |
+| **Median** | Before | 69,852 | 46.8 | 99.2 | 5.2 | 127,426 | 265 |
+| **Median** | After | 69,866 | 49.8 | 98.4 | 5.7 | 114,232 | 304 |
+
+## What it does not show
+
+- **The wait for the pins.** The benchmark's replica writes its pin, but the stand-in for the network counts each certified version as acknowledged. [Four validators](../bugs/a-pin-lacked-an-acknowledged-payment.md) measured that wait.
+- **A small cost.** Each build's p99 spread over 44 ms or more, and a run's p99 rests on about seven of its 700 blocks. The later build's 3 ms more at p50 and half a core more are within the earlier one's range.
+- **The published p99 of 76 ms.** Neither build's median matched it, and each went over 100 ms in two runs of four.
+- Long runs, other workloads, gRPC, networks, recovery, or any commit after 49954542.
