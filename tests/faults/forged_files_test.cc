@@ -150,6 +150,30 @@ TEST(ForgedFiles, OneLargeTransactionDoesNotMakeEachChangeCostAValue) {
   });
 }
 
+TEST(ForgedFiles, ValuesAreCheckedWithoutMarksThatAreAway) {
+  CrashRig::Run(
+      {.history = {.key_count = 12'000, .genesis_keys = 12'000, .large_value_bytes = 100}},
+      [](CrashRig& rig) {
+        rig.engine_options().tuning = {.bucket_keys = 3};
+        rig.engine_options().tuning.logged_versions = 0;
+        ASSERT_OK(rig.Boot(3));
+        ASSERT_OK(rig.engine().Compact());
+        const Hash hash = MarkerFiles::Read(rig.files(), CrashRig::kDirectory)->found()->catalog;
+        const sealed::Catalog catalog = *ReadCatalog(rig.files(), CrashRig::kDirectory, hash);
+        for (const sealed::ListedFile& file : catalog.listed()) {
+          if (file.description.kind != Kind::kMarks) continue;
+          rig.disk().Inject({.operations = Operations::kRead,
+                             .path = NameOf(file.identity),
+                             .times = Fault::kForever,
+                             .error = Code::kUnavailable});
+        }
+        const std::vector<std::string> names = rig.model().Keys();
+        EXPECT_OK((*rig.engine().ReadAt(Version{1}))
+                      ->Get(std::vector<std::string_view>(names.begin(), names.begin() + 100)));
+        rig.disk().ClearFaults();
+      });
+}
+
 TEST(ForgedFiles, RecordsWithOtherTransactions) {
   for (const std::size_t piece_bytes : {std::size_t{1}, sealed::kRecordsPieceBytes}) {
     const std::string wrong = FirstWrongAnswer(

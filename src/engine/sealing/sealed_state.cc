@@ -20,6 +20,9 @@ class FileSource final : public sealed::StateSource {
 
   Result<std::vector<Hash>> MarksOf(std::size_t shard) override {
     Result<std::vector<Hash>> marks = reads_.MarksOf(shard);
+    // Marks go to the cold volume before the tables do.
+    if (purpose_ == For::kValues && marks.status().code() == Code::kUnavailable)
+      marks = std::vector<Hash>();
     has_failed_ = !marks.ok();
     return marks;
   }
