@@ -75,7 +75,9 @@ Status HorizonRaiser::RaiseNow(Version committed) {
     TF_ASSIGN(const Version checkpointed, stores_.state().PrepareHorizon(wanted));
     // A checkpoint waits for its version to be committed, and that may be for the caller to do.
     if (checkpointed < wanted && committer_.prepared() == gate_.marker()->commit_point()) continue;
-    TF_TRY(RaiseTo(std::min(wanted, checkpointed)));
+    // Pruning may overtake it.
+    const Status raised = RaiseTo(std::min(wanted, checkpointed));
+    if (raised.code() != Code::kPruned) TF_TRY(raised);
     break;
   }
   if (Lowest() >= Highest(committed)) return {};

@@ -278,9 +278,9 @@ void Link::WatchDeparture(LaneState& state) {
 }
 
 void Link::OnHeard(Strand& strand) {
-  silent_ticks_.reset();
   const Lane lane = LaneOf(strand);
-  if (lane == Lane::kVotes) return;
+  // Answers come on that lane, and the others may pass while it is silenced.
+  if (lane == Lane::kVotes) return silent_ticks_.reset();
   LaneState& state = lanes_[Index(lane)];
   const auto last = state.last_numbers.find(&strand);
   if (last == state.last_numbers.end() || last->second < state.reader.next_number()) {

@@ -76,6 +76,7 @@ class NarrowPath {
   void set_pause(Duration pause) { pause_ = pause; }
   // The first connection, which carries votes, is then never frozen.
   void spare_votes() { spares_votes_ = true; }
+  void freeze_only_votes() { frozen_ = freezes_only_votes_ = true; }
   void set_frozen(bool frozen) { frozen_ = frozen; }
 
  private:
@@ -92,7 +93,7 @@ class NarrowPath {
       for (std::size_t from = 0; from < ends.size(); ++from) {
         if (ends[from].revents == 0 || ends[from].fd < 0) continue;
         const bool comes_back = from % 2 == 1;
-        const bool is_spared = from == 1 && spares_votes_;
+        const bool is_spared = from == 1 ? spares_votes_ : freezes_only_votes_;
         if ((comes_back && frozen_ && !is_spared) || !PassPiece(ends[from].fd, ends[from ^ 1].fd)) {
           std::this_thread::sleep_for(1ms);
         } else if (comes_back) {
@@ -120,6 +121,7 @@ class NarrowPath {
   std::atomic<Duration> pause_ = Duration{};
   std::atomic<bool> frozen_ = false;  // Nothing that comes back is read.
   std::atomic<bool> spares_votes_ = false;
+  std::atomic<bool> freezes_only_votes_ = false;
   std::jthread thread_;
 };
 
@@ -408,6 +410,21 @@ TEST_F(PeerTransportTest, ALinkEndsIfOnlyItsCallsFallSilent) {
   EXPECT_LT(runtime_->Now(), deadline) << "the link lasted";
   path.set_frozen(false);
   EXPECT_OK(first.transport().Call(kSecond, "", kPatience));
+}
+
+TEST_F(PeerTransportTest, ALinkEndsIfOnlyItsVotesFallSilent) {
+  TestMember second(OptionsOf(kSecond), *runtime_);
+  NarrowPath path(members_[1].address);
+  members_[1].address = path.address();
+  TestMember first(OptionsOf(kFirst), *runtime_);
+  ASSERT_OK(first.transport().Call(kSecond, "open the link", kPatience));
+  path.freeze_only_votes();
+  auto waiting = std::async([&] { return first.transport().Call(kSecond, "wait", 20s); });
+  while (waiting.wait_for(200ms) != std::future_status::ready) second.Send(kFirst, "block");
+  EXPECT_THAT(waiting.get().status().message(), testing::HasSubstr("fallen silent"));
+  ASSERT_OK(first.transport().Call(kSecond, "", kPatience));
+  first.Send(kSecond, "go on");
+  second.Await(1);
 }
 
 TEST_F(PeerTransportTest, RepliesToASlowFollowerAreRefusedOnceTheyFillTheBacklog) {
