@@ -10,7 +10,7 @@
 
 If damage to another file, or to another part of the same one, prevents the check of a record or a change, that is given on its checksums, since it may be the only copy. Nor can any read show that a table has left out a change between two others: no root commits to a key's list of changes. `verify` finds that. It stays a known issue, and `ForgedFiles.TablesThatLackWrites` is expected to fail.
 
-Three attempts failed existing tests. Sharing the proofs' turns let a peer's sync hold up plain reads, so values have their own. Descending to each key's leaf cost a scan for each key of a batch. A change in a large transaction is checked as a value, since nobody had found the memory to read it. An independent model tester showed that this first held for every change in such a file, which made a statement 24 times as slow. Large versions in such a file still pay that price. The same tester showed that values failed while their marks were on an absent cold volume, so they now do without.
+Three attempts failed existing tests. Sharing the proofs' turns let a peer's sync hold up plain reads, so values have their own. Descending to each key's leaf cost a scan for each key of a batch. A change in a large transaction is checked as a value, since nobody had found the memory to read it. An independent model tester showed that this first held for every change in such a file, which made a statement 24 times as slow. Large versions in such a file still pay that price. The same tester showed that values failed while their marks were on an absent cold volume, so they now do without. A ledger of over a million keys still answers `unavailable` then, since hashing a whole shard would hold up other reads. No test covers that bound.
 
 **Cost.** A sealed value now costs about as much as its proof, and hashes its neighbours' large values too. With a million accounts and 2,000 versions, the first attempt took `old_values_benchmark`'s p50 from 0.09 to 4.0 ms and its p99 from 0.7 to 12 ms. That was one run each, in memory, on a busy machine. The final code was not timed on that data.
 

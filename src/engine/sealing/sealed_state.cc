@@ -9,19 +9,26 @@ namespace tallyfold {
 namespace {
 
 constexpr std::size_t kEntriesBetweenLooks = 4096;
+// With more, hashing a whole shard would hold up every other read of values.
+constexpr std::uint64_t kMostKeysWithoutMarks = 1 << 20;
 
 class FileSource final : public sealed::StateSource {
  public:
   enum class For : std::uint8_t { kTree, kValues };
   FileSource(const Gate& gate, const View& view, Version version, For purpose = For::kTree)
-      : gate_(gate), files_(view.stores->sealed()), reads_(view, version), purpose_(purpose) {}
+      : gate_(gate),
+        files_(view.stores->sealed()),
+        state_(view.stores->state()),
+        reads_(view, version),
+        purpose_(purpose) {}
 
   bool has_failed() const { return has_failed_; }
 
   Result<std::vector<Hash>> MarksOf(std::size_t shard) override {
     Result<std::vector<Hash>> marks = reads_.MarksOf(shard);
     // Marks go to the cold volume before the tables do.
-    if (purpose_ == For::kValues && marks.status().code() == Code::kUnavailable)
+    if (purpose_ == For::kValues && state_.key_count() <= kMostKeysWithoutMarks &&
+        marks.status().code() == Code::kUnavailable)
       marks = std::vector<Hash>();
     has_failed_ = !marks.ok();
     return marks;
@@ -45,6 +52,7 @@ class FileSource final : public sealed::StateSource {
  private:
   const Gate& gate_;
   SealedFiles& files_;
+  State& state_;
   SealedReads reads_;
   const For purpose_;
   bool has_failed_ = false;
