@@ -24,6 +24,9 @@ def test_versions_that_are_set_aside_during_the_question_stay(make_cluster, clea
         wait_for(lambda: floor_of(cluster, "v0") > last + 350, "v0 to prune")
         cluster.fault("f0", "heal")
         cluster.converge()
+        # A lease that outlasted the next cut would keep v0 from pruning.
+        wait_for(lambda: floor_of(cluster, "f0") <= floor_of(cluster, "v0"), "f0 to fill in")
+        wait_for(lambda: not status_of(cluster, "v0")["history"]["leases"], "its lease to end")
 
     pay(10)
     leave_behind()
