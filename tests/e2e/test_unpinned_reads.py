@@ -1,5 +1,6 @@
 """No client is shown a commit that old data directories could take back with no permit."""
 
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -26,7 +27,10 @@ def test_a_payment_is_shown_only_once_it_is_pinned(make_cluster, cleanup):
     cluster.run("get", "account", "bob", "--version", paid, "--node", "v0", code=NOT_YET_COMMITTED)
     assert not streamed.done()
 
+    waiting = pool.submit(cluster.balance, "bob", "--version", paid, "--node", "v0")
+    time.sleep(1)
     cluster.fault("v0", "clear")
+    assert waiting.result(PATIENCE_SECONDS) == 7
     streamed.result(PATIENCE_SECONDS)
     assert cluster.balance("bob") == 7
     assert reader.receipt(1, client="payer").ok

@@ -15,6 +15,8 @@ using namespace std::chrono_literals;
 constexpr Duration kLongestWait = 30s;
 // A quorum may acknowledge a version a moment before this node commits it.
 constexpr Duration kLagAllowance = 500ms;
+// A node that has just started must first ask what the pins hold, even of its oldest versions.
+constexpr Duration kPinAllowance = 5s;
 // How often a waiting read looks whether its caller is still there.
 constexpr Duration kCallerStep = 100ms;
 
@@ -54,7 +56,8 @@ Result<SnapshotPointer> ReadFor(const ServerCall& call, Replica& replica, Commit
   if (snapshot.status().code() != Code::kNotYetCommitted) return snapshot;
   TF_TRY(call.caller().RequirePresentNode());
   if (*version > replica.status().ordered) return snapshot;
-  TF_TRY(replica.WaitForVersion(*version, std::min(kLagAllowance, TimeLeft(call))).status());
+  const Duration allowance = replica.ReadAt(*version).ok() ? kPinAllowance : kLagAllowance;
+  TF_TRY(replica.WaitForVersion(*version, std::min(allowance, TimeLeft(call))).status());
   return replica.ReadAt(*version);
 }
 
