@@ -109,8 +109,12 @@ def test_replies_that_a_follower_takes_slowly_do_not_pile_up(make_cluster):
     node = Connection(cluster)
     node.call("Submit", transactions=documents(6, value_at(1)))
     taken = 0
-    with open_strand(cluster, "f0", 1, VOTES), open_strand(cluster, "f0", 1, CALLS) as calls:
+    with (
+        open_strand(cluster, "f0", 1, VOTES) as votes,
+        open_strand(cluster, "f0", 1, CALLS) as calls,
+    ):
         for number in range(6):
+            votes.sendall(frame(PIECE, varint(number) + b"\0"))  # As every member answers.
             header = struct.pack(">BQII", REQUEST, number + 1, 600_000, len(RECORDS_OF_VERSION_1))
             calls.sendall(frame(PIECE, varint(number) + b"\0" + header + RECORDS_OF_VERSION_1))
             # Longer than a read waits for the links.
