@@ -2,6 +2,7 @@
 
 import time
 
+import pytest
 from harness import block_lines, open_account, tallyfold
 from revival import STUBS, empty, open_one, start
 
@@ -29,7 +30,7 @@ def begin_again(cluster, fresh):
 
 def contradict(make_cluster, *odd, followers=0):
     """The odd ones keep a trial of 20 versions, and the rest have a ledger of 10."""
-    cluster = make_cluster(followers=followers)
+    cluster = make_cluster("--allow-faults", followers=followers)
     cluster.submit([[open_account(f"t{n}", 1)] for n in range(20)], "--as-blocks")
     cluster.converge()
     fresh = [name for name in cluster.nodes() if name not in odd]
@@ -48,8 +49,11 @@ def contradict(make_cluster, *odd, followers=0):
     return cluster
 
 
-def test_the_ledger_goes_on_after_a_resync(make_cluster):
+@pytest.mark.parametrize("discards_slowly", [False, True])
+def test_the_ledger_goes_on_after_a_resync(make_cluster, discards_slowly):
     cluster = contradict(make_cluster, "v3")
+    if discards_slowly:
+        cluster.fault("v3", "slow delay=5s op=write path=.sealed times=1")
     cluster.run("resync", "--node", "v3", "--last-copy", "--yes")
     assert commits(cluster, 60)
     cluster.wait_for_state("v3", "serving")

@@ -76,8 +76,8 @@ Status HorizonRaiser::RaiseNow(Version committed) {
     // A checkpoint waits for its version to be committed, and that may be for the caller to do.
     if (checkpointed < wanted && committer_.prepared() == gate_.marker()->commit_point()) continue;
     // Pruning may overtake it.
-    const Status raised = RaiseTo(std::min(wanted, checkpointed));
-    if (raised.code() != Code::kPruned) TF_TRY(raised);
+    const Status outcome = RaiseTo(std::min(wanted, checkpointed));
+    if (outcome.code() != Code::kPruned) TF_TRY(outcome);
     break;
   }
   if (Lowest() >= Highest(committed)) return {};

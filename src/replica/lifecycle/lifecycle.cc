@@ -97,7 +97,12 @@ void Lifecycle::Drive(Time now) {
   if (Is<state::Serving>()) Settle(now);
   if (IsRunning(state_) && !drop_.under_way() && !std::exchange(has_run_, true))
     jobs_.Post([this] { storage_.BeginImport(); });
-  storage_.SetSharing(IsOpen(state_) && !halt());
+  // A resync lifts the halt first, and a contradicted history would halt whoever fetched it.
+  const auto* const discarding = std::get_if<state::Discarding>(&state_);
+  const auto* const vetting = std::get_if<state::Vetting>(&state_);
+  const bool gives_up = voter_.gives_up() || (vetting != nullptr && vetting->request.gives_up) ||
+                        (discarding != nullptr && discarding->request.gives_up);
+  storage_.SetSharing(IsOpen(state_) && !halt() && !gives_up);
 }
 
 void Lifecycle::ClearHalt(Done done) {
