@@ -10,6 +10,7 @@
 
 For a history of the very same length, the question names the reader's header. A validator with another at that version says so, and its answer does not count. That adds a header to each question.
 
-**Still open.** A follower that is resynced before it has halted keeps the dead history's term, and so passes over a stub with a lower one. No fix has been tried. It is a known issue.
+**A follower that was resynced before it had halted** kept the dead history's term, and so passed over a stub with a lower one, and passed on no submissions. A follower promises nothing, so every resync of one now forgets
+its term, its commit point and its newest certificate, as a restart would. It hears them again from a quorum. A sound follower may meet the same stub again, so it begins a new stream of offers: the old stream's numbers would have fetched old placements.
 
-**Tests.** `DeadEnds.AProcessForgetsTheTermsAndAcknowledgementsOfAHistoryThatItGivesUp` and the two after it. The last is expected to fail.
+**Tests.** `DeadEnds.AProcessForgetsTheTermsAndAcknowledgementsOfAHistoryThatItGivesUp` and the three after it.

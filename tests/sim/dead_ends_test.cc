@@ -1,7 +1,6 @@
 // Runbooks that once left a sound quorum waiting for ever.
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "disk/files.h"
 #include "sim/changes.h"
@@ -127,16 +126,32 @@ TEST(DeadEnds, AStrayOfTheSameLengthRefusesFreshReads) {
   });
 }
 
-// Known issue: A follower that leaves a dead history without halting passes on no submissions
 TEST(DeadEnds, AStrayThatIsResyncedBeforeItHaltsHearsTheStub) {
+  for (const int payments : {1, 30}) {
+    Scenario::Run([&](Scenario& s) {
+      LeaveAStray(s);
+      const Version paid = s.Pay(kA, payments);
+      ASSERT_OK(s.replica(kFollower)->Resync({.last_copy = true}));
+      s.Sleep(1s);
+      s.Heal();
+      s.AwaitServing({kFollower}, paid);
+      EXPECT_OK(s.replica(kFollower)->Submit(NextWrite(s, kFollower), 5s));
+    });
+  }
+}
+
+TEST(DeadEnds, ASoundFollowerThatIsResyncedSubmitsInTheSameTerm) {
   Scenario::Run([](Scenario& s) {
-    LeaveAStray(s);
-    ASSERT_OK(s.replica(kFollower)->Resync({.last_copy = true}));
-    s.Sleep(1s);
-    s.Heal();
-    s.AwaitServing({kFollower}, Version{2});
-    const bool is_paid = s.replica(kFollower)->Submit(NextWrite(s, kFollower), 5s).ok();
-    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_paid) << "old term", "old term");
+    s.BringAll();
+    for (int round = 0; round < 3; ++round) {
+      const auto written = s.replica(kFollower)->Submit(NextWrite(s, kFollower), 5s);
+      ASSERT_OK(written);
+      EXPECT_EQ(Number(written->version), round + 1);
+      s.Sleep(2s);
+      ASSERT_OK(s.replica(kFollower)->Resync({.last_copy = round == 0}));
+      s.Sleep(1s);
+      s.AwaitServing({kFollower}, written->version);
+    }
   });
 }
 

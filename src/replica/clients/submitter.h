@@ -63,7 +63,10 @@ class Submitter {
   // What waits goes to the new epoch's stub, which also acknowledges the change (M6).
   void Enter();
   // These are for a history that was given up with no fence.
-  void ForgetStub() { BeginStream(Term{0}, NodeId{}); }
+  void ForgetStub() {
+    stream_id_ = context_.runtime.Random();  // It may meet the same term again.
+    BeginStream(Term{0}, NodeId{});
+  }
   void ForgetAcknowledged();
 
   Version acknowledged() const { return acknowledged_; }
@@ -160,7 +163,7 @@ class Submitter {
   Context& context_;
   const Committer& committer_;
   const Relay& relay_;
-  const std::uint64_t stream_id_;
+  std::uint64_t stream_id_;
 
   std::map<std::uint64_t, EntryPointer> live_;  // All that await an answer, by serial.
   std::map<std::uint64_t, EntryPointer> unsent_;

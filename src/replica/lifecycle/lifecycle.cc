@@ -355,7 +355,9 @@ void Lifecycle::Do(const action::WithdrawRequest& /*action*/) {
 }
 
 void Lifecycle::Do(const action::DiscardHistory& action) {
-  const bool gives_up = action.licence.gives_up && voter_.open() && voter_.GiveUpHistory();
+  // A follower has promised nothing, and its history may be a dead one though it never halted.
+  const bool gives_up = (action.licence.gives_up || !context_.is_validator()) && voter_.open() &&
+                        voter_.GiveUpHistory();
   if (!voter_.open() || voter_.SecureCommitPoint()) {
     return RunPlainJob([this] { return storage_.Discard(); },
                        [this, gives_up](event::JobEnded& /*ended*/) {
