@@ -80,6 +80,11 @@ class ReaderSearch {
       }
       one.marker_at_start = one.marker;
     });
+    if (!world.loses_pins) return;
+    step([this](Validator& one) {
+      one.pin = false;
+      one.marker_at_start = one.marker && Has(kPinCoversHealing);
+    });
   }
 
   ReaderHarm HarmIn(const World& world) const {

@@ -15,6 +15,7 @@ TEST(ReaderModel, EachClauseIsNeeded) {
   EXPECT_EQ(SearchReaders(kReadAwaitsPin), kTakenBackUnasked);
   EXPECT_EQ(SearchReaders(kQuorumOfPins), kTakenBackUnasked);
   EXPECT_EQ(SearchReaders(kPinCoversStart), kStaleRead);
+  EXPECT_EQ(SearchReaders(kPinCoversHealing), kStaleRead);
 }
 
 }  // namespace

@@ -86,6 +86,28 @@ TEST(PinnedReads, AreNotStaleThoughThePinsHaveGone) {
   });
 }
 
+TEST(PinnedReads, AreNotStaleThoughDisksAreEmptiedInTurnBesideFailingPins) {
+  for (const bool keeps_pins : {true, false}) {
+    Scenario::Run([&](Scenario& s) {
+      s.Bring({kA, kB, kC, kD, kStub});
+      const Version paid = s.Pay(kA);
+      s.Sleep(1s);
+      for (const NodeId one : {kA, kB, kC}) {
+        s.Stop(one, Ending::kClean);
+        s.Wipe(one);
+        if (!keeps_pins) ASSERT_OK(RemoveFile(s.disk(one), kPinPath));
+        s.disk(one).Inject(
+            {.operations = Operations::kWrite, .path = ".pin", .times = Fault::kForever});
+        s.Bring({one});
+      }
+      s.Stop(kD, Ending::kClean);
+      const auto fresh = s.replica(kC)->ReadFresh(5s);
+      EXPECT_TRUE(fresh.ok() ? (*fresh)->header().version == paid
+                             : fresh.status().code() == Code::kUnavailable);
+    });
+  }
+}
+
 TEST(PinnedReads, EveryNodeSoonHearsOfAnIdleLedgersLastAcknowledgement) {
   Scenario::Run([](Scenario& s) {
     s.BringAll();

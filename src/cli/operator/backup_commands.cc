@@ -445,7 +445,8 @@ class BackupCommand {
     if (!arguments_.go_back || !arguments_.data.empty()) return std::uint64_t{0};
     TF_ASSIGN(const NodeConfig config, LoadNodeConfig(*target_->config));
     if (config.pin.empty()) return std::uint64_t{0};
-    return replica::MarkPinToOverride(*disk_, *runtime_, config.pin);
+    TF_ASSIGN(const Path pin, FindPin(config, target_->network));
+    return replica::MarkPinToOverride(*disk_, *runtime_, pin);
   }
 
   // That damage has been replaced. Any other halt is evidence, and stays for the operator.

@@ -15,6 +15,7 @@
 #include "cli/operator/reach.h"
 #include "lab/cluster/layout.h"
 #include "node/config/member_setup.h"
+#include "node/config/storage_checks.h"
 #include "node/host/console.h"
 #include "protocol/era.h"
 #include "protocol/status.h"
@@ -235,9 +236,11 @@ Result<NodeConfig> LoadChecked(const Path& config_path) {
   return setup.config;
 }
 
-Status GivePermit(const NodeConfig& validator, const replica::Permit& permit) {
-  TF_TRY(replica::WritePermitOverPin(*NewRealDisk(), *NewRealRuntime(), validator.data_dir,
-                                     validator.pin, permit));
+Status GivePermit(const Network& network, const NodeConfig& validator,
+                  const replica::Permit& permit) {
+  TF_ASSIGN(const Path pin, FindPin(validator, network));
+  TF_TRY(replica::WritePermitOverPin(*NewRealDisk(), *NewRealRuntime(), validator.data_dir, pin,
+                                     permit));
   PrintLine(fmt::format("{} may {} once it holds version {}", validator.name,
                         permit.closes ? "close the epoch" : "go on", Number(permit.version)));
   return {};
@@ -272,7 +275,7 @@ Status PermitValidator(const Path& config_path, Version version, const PermitOpt
                  Number(permit.version));
   }
   inquiry.WarnOfLosses(permit);
-  return GivePermit(validator, permit);
+  return GivePermit(target.network, validator, permit);
 }
 
 Status PermitCluster(const Path& directory, Network network, const PermitOptions& options) {
@@ -306,7 +309,7 @@ Status PermitCluster(const Path& directory, Network network, const PermitOptions
       PrintNote(fmt::format("{} runs on another host: give it its permit there", name));
     }
   }
-  for (const NodeConfig& validator : validators) TF_TRY(GivePermit(validator, permit));
+  for (const NodeConfig& validator : validators) TF_TRY(GivePermit(network, validator, permit));
   return {};
 }
 

@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "engine/directory/restore_record.h"
 #include "node/config/member_setup.h"
+#include "node/config/storage_checks.h"
 #include "protocol/handover_store.h"
 #include "replica/lifecycle/given_up.h"
 #include "replica/side_files.h"
@@ -109,25 +110,29 @@ Status ReadNotes(Disk& disk, const std::string& directory, const Hash& ledger, c
   return {};
 }
 
-// The node makes nothing of a pin that it cannot read either.
-std::optional<replica::Pin> PinOf(const Network& network, const Member& member,
-                                  const NodeConfig& config) {
-  if (!member.key || config.pin.empty()) return std::nullopt;
-  const Result<replica::Pin> pin =
-      replica::ReadPin(*NewRealDisk(), config.pin, {.ledger_id = network.ledger_id}, *member.key);
-  return pin.ok() ? std::optional(*pin) : std::nullopt;
+// A damaged pin, or another key's, tells the node nothing either. One that is out of reach may.
+Result<replica::Pin> PinOf(const Network& network, const Member& member, const NodeConfig& config) {
+  if (!member.key || config.pin.empty()) return replica::Pin{};
+  TF_ASSIGN(const Path path, FindPin(config, network));
+  if (!Exists(path)) TF_TRY(CheckPinHasPlace(config));
+  auto pin = replica::ReadPin(*NewRealDisk(), path, {.ledger_id = network.ledger_id}, *member.key);
+  const Code code = pin.status().code();
+  if (code == Code::kCorrupt || code == Code::kMismatch) return replica::Pin{};
+  return pin;
 }
 
-void NotePin(Disk& disk, const NodeConfig& config, const Network& network, const Member& member,
-             const Fences& fences, const replica::FenceRecord& own, Reach& reach) {
-  const std::optional<replica::Pin> pin = PinOf(network, member, config);
-  if (member.role != Role::kValidator || !pin) return;
-  reach.term = std::max(reach.term, pin->term);
-  if (pin->epoch < fences.chain.epoch()) return;
-  if (!fences.Voids(pin->version, pin->certified_in)) reach.pinned = pin->version;
-  if (own.intended <= own.agreed || !own.intended.Voids(pin->version, pin->certified_in)) return;
-  const Result<std::uint64_t> mark = replica::MarkOfPin(disk, config.pin);
+Status NotePin(Disk& disk, const NodeConfig& config, const Network& network, const Member& member,
+               const Fences& fences, const replica::FenceRecord& own, Reach& reach) {
+  if (member.role != Role::kValidator) return {};
+  TF_ASSIGN(const replica::Pin pin, PinOf(network, member, config));
+  reach.term = std::max(reach.term, pin.term);
+  if (pin.epoch < fences.chain.epoch()) return {};
+  if (!fences.Voids(pin.version, pin.certified_in)) reach.pinned = pin.version;
+  if (own.intended <= own.agreed || !own.intended.Voids(pin.version, pin.certified_in)) return {};
+  TF_ASSIGN(const Path path, FindPin(config, network));
+  const Result<std::uint64_t> mark = replica::MarkOfPin(disk, path);
   reach.outlived_going_back = !mark.ok() || *mark != own.pin_mark;
+  return {};
 }
 
 Identity IdentityOf(const MemberChain& chain) {
@@ -192,7 +197,7 @@ News HandoversInFiles(const Network& network, const Member& member, const Path& 
       ReadStoredHandovers(*NewRealDisk(), config->data_dir, IdentityOf(network.cards->chain()));
   News news;
   if (stored.ok()) news.handovers = stored->encoded;
-  if (const auto pin = PinOf(network, member, *config); pin && pin->handover) {
+  if (const auto pin = PinOf(network, member, *config); pin.ok() && pin->handover) {
     news.handovers.push_back(EncodeHandover(*pin->handover));
   }
   return news;
@@ -233,12 +238,12 @@ Result<std::optional<Handover>> FindClosing(const Network& network, const Sighti
   if (told.ok() && counts(*told)) return std::optional(*told);
   if (!config_path) return std::nullopt;
   TF_ASSIGN(const NodeConfig config, LoadNodeConfig(*config_path));
-  const std::optional<replica::Pin> pin = PinOf(network, *sighting.member, config);
-  if (!pin || pin->first_open_epoch() <= chain.epoch()) return std::nullopt;
-  if (pin->closing && counts(*pin->closing)) return pin->closing;
+  TF_ASSIGN(const replica::Pin pin, PinOf(network, *sighting.member, config));
+  if (pin.first_open_epoch() <= chain.epoch()) return std::nullopt;
+  if (pin.closing && counts(*pin.closing)) return pin.closing;
   return Error(Code::kDenied,
                "its pin knows of epoch {}, and the handovers after epoch {} are missing",
-               Number(pin->first_open_epoch()), Number(chain.epoch()));
+               Number(pin.first_open_epoch()), Number(chain.epoch()));
 }
 
 Status CheckNotBelowHandover(Version floor, Version version) {
@@ -274,7 +279,7 @@ Result<Reach> FindReach(const Network& network, const Sighting& sighting,
   TF_TRY(reach.status());
   // Below the fence's version, a history that an earlier fence voided could pass for the ledger.
   if (fences.own == fence) reach->heard = std::max(reach->heard, fence.version);
-  NotePin(*disk, config, network, *sighting.member, fences, own, *reach);
+  TF_TRY(NotePin(*disk, config, network, *sighting.member, fences, own, *reach));
   const Status read = ReadNotes(*disk, options.directory, chain.founders().ledger, fences, *reach);
   // A running node may replace its vote log under the reader, and tells its peers what that holds.
   if (sighting.status.name().empty()) TF_TRY(read);

@@ -8,6 +8,7 @@
 
 #include "base/check.h"
 #include "disk/files.h"
+#include "disk/mount_id.h"
 #include "engine/directory/folders.h"
 #include "engine/directory/placed_folders.h"
 #include "node/config/mounts.h"
@@ -28,6 +29,10 @@ Status TryWritingBesidePin(const NodeConfig& config) {
   if (faccessat(AT_FDCWD, folder.c_str(), R_OK | W_OK | X_OK, AT_EACCESS) != 0) {
     const Code code = errno == ENOENT ? Code::kNotFound : Code::kDenied;
     return {code, SystemError("write", folder).message()};
+  }
+  if (const auto own = MountIdOf(config.pin); own && own != MountIdOf(folder)) {
+    return Error(Code::kInvalid, "{} is mounted by itself, so it cannot be replaced",
+                 config.pin.string());
   }
   const Path trial = folder / fmt::format("{}.trial.{}", config.name, getpid());
   unlink(trial.c_str());
@@ -91,6 +96,16 @@ Status CheckStorageOf(const NodeConfig& config, const Network* network) {
   return CheckFoldersAreOwn(places, *disk, found);
 }
 
+std::optional<PublicKey> KeyOf(const NodeConfig& config, const Network& network) {
+  const Result<NodeId> place = network.Find(config.name);
+  return place.ok() ? network.members[Number(*place)].key : std::nullopt;
+}
+
+auto ProgressOf(const replica::Pin& pin) {
+  return std::tuple(pin.first_open_epoch(), pin.epoch, EraOf(pin.term), pin.version,
+                    pin.damage_stamp);
+}
+
 }  // namespace
 
 EngineOptions StorePlacesOf(const NodeConfig& config) {
@@ -107,14 +122,22 @@ Status CheckStorage(const NodeConfig& config, const Network& network) {
   return CheckStorageOf(config, &network);
 }
 
+Status CheckPinHasPlace(const NodeConfig& config) {
+  if (!config.pin_is_unsure) return {};
+  return Error(Code::kInvalid,
+               "a link leads to the signing key, so a deployment may replace its folder or its "
+               "target's: set keys.pin to {0} if that folder lasts, or else to a file in one that "
+               "does, and move any {0} and {1}.* there",
+               config.pin.string(), config.name);
+}
+
 Status CheckPin(const NodeConfig& config, const Network& network) {
-  if (config.pin_is_unsure) {
-    return Error(
-        Code::kInvalid,
-        "a link leads to the signing key, so a deployment may replace its folder or its "
-        "target's: set keys.pin to {0} if that folder lasts, or else to a file in one that "
-        "does, and move any {0} and {1}.* there",
-        config.pin.string(), config.name);
+  TF_TRY(CheckPinHasPlace(config));
+  // Loading has followed any link that keys.pin names, unless it leads nowhere.
+  if (std::error_code ignored; std::filesystem::is_symlink(config.pin, ignored)) {
+    return Error(Code::kInvalid,
+                 "the pin {} is a link, which a write would replace: set keys.pin to its target",
+                 config.pin.string());
   }
   if (IsWithin(config.pin, config.data_dir)) {
     return Error(Code::kInvalid, "the pin {} must be outside data_dir, which may be put back",
@@ -130,23 +153,41 @@ Status CheckPin(const NodeConfig& config, const Network& network) {
   TF_ASSIGN(const NodeId place, network.Find(config.name));
   const PublicKey& key = *network.members[Number(place)].key;
   const Status read = replica::ReadPin(*NewRealDisk(), config.pin, genesis, key).status();
-  return read.code() == Code::kCorrupt ? Status() : read;
+  if (read.code() != Code::kCorrupt) TF_TRY(read);
+  return FindPin(config, network).status();
 }
 
-Status CarryPinOver(const NodeConfig& config, const Genesis& genesis, const PublicKey& key) {
+Result<Path> FindPin(const NodeConfig& config, const Network& network) {
+  const std::optional<PublicKey> key = KeyOf(config, network);
+  if (!key || config.signing_key.empty() || config.pin == config.default_pin()) return config.pin;
   const std::unique_ptr<Disk> disk = NewRealDisk();
-  Result<replica::Pin> left = replica::ReadPin(*disk, config.default_pin(), genesis, key);
-  const Result<replica::Pin> pin = replica::ReadPin(*disk, config.pin, genesis, key);
-  const auto progress = [](const replica::Pin& one) {
-    return std::tuple(one.first_open_epoch(), one.epoch, EraOf(one.term), one.version,
-                      one.damage_stamp);
+  const auto read = [&](const Path& path) -> Result<replica::Pin> {
+    auto pin = replica::ReadPin(*disk, path, {.ledger_id = network.ledger_id}, *key);
+    if (pin.status().code() == Code::kCorrupt) return replica::Pin{.damage_stamp = 1};
+    return pin;
   };
-  if (left.status().code() == Code::kCorrupt)
-    left = replica::Pin{.damage_stamp = NewRealRuntime()->Random() | 1};
-  if (!left.ok() || !pin.ok() || pin->damage_stamp != 0 || progress(*left) <= progress(*pin))
-    return {};
-  TF_TRY(replica::WritePin(*disk, config.pin, genesis, key, *left));
-  static_cast<void>(RemoveFile(*disk, config.default_pin()));  // Its folder may be read-only.
+  const Result<replica::Pin> left = read(config.default_pin());
+  if (left.status().code() == Code::kMismatch) return config.pin;
+  TF_TRY(left.status());
+  if (*left == replica::Pin{}) return config.pin;
+  TF_ASSIGN(const replica::Pin named, read(config.pin));
+  const bool is_later = named.damage_stamp == 0 && ProgressOf(*left) > ProgressOf(named);
+  return is_later ? config.default_pin() : config.pin;
+}
+
+Status CarryPinOver(const NodeConfig& config, const Network& network) {
+  TF_ASSIGN(const Path present, FindPin(config, network));
+  if (present == config.pin) return {};
+  const std::unique_ptr<Disk> disk = NewRealDisk();
+  // A permit names the pin that it overrides by its bytes, so they stay as they are.
+  const Result<std::string> contents = ReadCheckedFile(*disk, present);
+  if (contents.status().code() == Code::kCorrupt) {
+    TF_TRY(replica::WriteDamagedPin(*disk, *NewRealRuntime(), config.pin));
+  } else {
+    TF_TRY(contents.status());
+    TF_TRY(WriteCheckedFile(*disk, config.pin, *contents));
+  }
+  static_cast<void>(RemoveFile(*disk, present));  // Its folder may be read-only.
   return {};
 }
 

@@ -20,9 +20,14 @@ Status CheckStorageIsWritable(const NodeConfig& config);
 // For a validator. It fails, with the way out, unless its pin is outside its data, is its own or
 // missing or damaged, and can be written by this process's user.
 Status CheckPin(const NodeConfig& config, const Network& network);
-// For a start. A process that began before keys.pin was set has gone on writing beside the key, so
-// a later pin there replaces the one at keys.pin.
-Status CarryPinOver(const NodeConfig& config, const Genesis& genesis, const PublicKey& key);
+// The file that holds the member's pin now, which whatever reads or overrides the pin must use. A
+// process that began before keys.pin was set has gone on writing beside the key, so a later pin
+// there counts instead. It fails if either place cannot be read.
+Result<Path> FindPin(const NodeConfig& config, const Network& network);
+// It fails, with the way out, if a deployment may have taken the pin's folder away.
+Status CheckPinHasPlace(const NodeConfig& config);
+// For a start. It moves that file's contents to keys.pin.
+Status CarryPinOver(const NodeConfig& config, const Network& network);
 
 // It fails, with the way out, unless this process's user could keep a halt outside data_dir. That
 // is a fallback, so a node warns and starts all the same.

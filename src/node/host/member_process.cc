@@ -206,6 +206,10 @@ class MemberProcess {
   Status StartReplica(Genesis genesis) {
     LogHowReadsAreBatched(runtime_);
     const NodeConfig& config = setup_.config;
+    if (setup_.member().role == Role::kValidator) {
+      TF_TRY(CheckPin(config, setup_.network));
+      TF_TRY(CarryPinOver(config, setup_.network));
+    }
     // A mistake that was met only while building version 0 would halt the node.
     if (const auto identity = ReadIdentity(config.data_dir, *real_disk_);
         identity.ok() && !*identity) {
@@ -223,10 +227,6 @@ class MemberProcess {
     options.self = setup_.self;
     options.key = setup_.signing_key;
     options.epochs = Epochs();
-    if (setup_.member().role == Role::kValidator) {
-      TF_TRY(CheckPin(config, setup_.network));
-      TF_TRY(CarryPinOver(config, options.genesis, *setup_.member().key));
-    }
     options.calling_time = kCallingTime;
     options.pin = config.pin;
     options.pin_writer = pin_writer_ = std::make_shared<replica::PinWriter>(disk(), runtime_);

@@ -88,14 +88,17 @@ Result<std::uint64_t> MarkOfPin(Disk& disk, const std::string& path) {
   return Checksum(bytes.ok() ? *bytes : "") | 1;
 }
 
+Status WriteDamagedPin(Disk& disk, Runtime& runtime, const std::string& path) {
+  // Its checksum is sound, so the next command leaves it alone, but it is too short for a pin.
+  std::string stamp;
+  PutByte(stamp, kFormatOfEpochZero);
+  PutFixed64(stamp, runtime.Random());
+  return WriteCheckedFile(disk, path, stamp).During("replacing a damaged pin");
+}
+
 Result<std::uint64_t> MarkPinToOverride(Disk& disk, Runtime& runtime, const std::string& path) {
-  if (ReadCheckedFile(disk, path).status().code() == Code::kCorrupt) {
-    // Its checksum is sound, so the next command leaves it alone, but it is too short for a pin.
-    std::string stamp;
-    PutByte(stamp, kFormatOfEpochZero);
-    PutFixed64(stamp, runtime.Random());
-    TF_TRY(WriteCheckedFile(disk, path, stamp).During("replacing a damaged pin"));
-  }
+  if (ReadCheckedFile(disk, path).status().code() == Code::kCorrupt)
+    TF_TRY(WriteDamagedPin(disk, runtime, path));
   return MarkOfPin(disk, path);
 }
 

@@ -56,10 +56,13 @@ Result<Pin> ReadPin(Disk& disk, const std::string& path, const Genesis& genesis,
 Status WritePin(Disk& disk, const std::string& path, const Genesis& genesis, const PublicKey& key,
                 const Pin& pin);
 
+// Writes a file that is unlike any other, and no pin.
+Status WriteDamagedPin(Disk& disk, Runtime& runtime, const std::string& path);
+
 // Stands for the file's bytes, even if it is damaged. It is 0 for a missing one.
 Result<std::uint64_t> MarkOfPin(Disk& disk, const std::string& path);
 // The same, for a command that overrides the pin. Damage may leave the same bytes twice, so it
-// first replaces a damaged file with one that is unlike any other, and still no pin.
+// first replaces a damaged file by WriteDamagedPin.
 Result<std::uint64_t> MarkPinToOverride(Disk& disk, Runtime& runtime, const std::string& path);
 // Writes a permit that overrides the pin at `path` until the validator next heals, and no longer.
 Status WritePermitOverPin(Disk& disk, Runtime& runtime, const std::string& directory,

@@ -135,7 +135,8 @@ CommitPoint PinKeeper::Vouched(const Committed& committed, bool for_fresh_read) 
   CommitPoint covered = Covered(version, TermOf(committed));
   // A node that starts on a full disk must still be read.
   if (covered && failing_) covered = std::max(*covered, std::min(held_at_start_, loaded_.version));
-  if (for_fresh_read && covered < std::min(held_at_start_, version)) return std::nullopt;
+  const Version reported = std::max(held_at_start_, healed_at_);
+  if (for_fresh_read && covered < std::min(reported, version)) return std::nullopt;
   return std::min(covered, CommitPoint(version));
 }
 

@@ -27,6 +27,8 @@ class PinKeeper {
 
   // Only for a validator that has healed, and so may lower its pin. Both values are durable.
   void Set(Term term, const Committed& committed);
+  // An earlier process may have reported this much, whatever its disk and its pin have lost.
+  void NoteHealedAt(Version version) { healed_at_ = version; }
   // It then stands for a damaged pin, so any disk is blank until the validator has healed.
   void ForgetCommitPoint();
   // Each of these is written at once, and must be in `saved` before anyone hears of it.
@@ -59,6 +61,7 @@ class PinKeeper {
   // Only Load writes these two.
   Pin loaded_;
   Version held_at_start_{};
+  Version healed_at_{};
   Pin pin_;
   Pin saved_;
   bool has_tried_ = false;

@@ -51,6 +51,7 @@ void Voter::LearnSeats(std::span<const wire::Seating> seatings) {
 
 void Voter::FinishHealing(const std::map<Version, VoteRecord::Voted>& adopted) {
   TrackCommitPoint();
+  pin_.NoteHealedAt(held());
   for (const auto& [version, vote] : adopted) {
     const auto own = record_.voted.find(version);
     if (record_.committed && version <= record_.committed->header.version) continue;
@@ -94,7 +95,7 @@ void Voter::ForgetGivenUp() {
 }
 
 void Voter::ForgetCommitPoint() {
-  context_.Log(Severity::kWarning, "it forgets version {}, which the network has given up",
+  context_.Log(Severity::kWarning, "it forgets version {}, which has been given up",
                Number(record_.committed->header.version));
   record_.committed.reset();
   record_.voted.clear();
