@@ -290,6 +290,21 @@ TEST(Discard, AWindowFreesWhatIsSetAsideAsSoonAsASyncBegins) {
   });
 }
 
+TEST(Discard, FilesThatWentWhileTheRestWasSetAsideAreNotMissedOnceItIsServed) {
+  WithRig([](RangeRig& rig) {
+    ASSERT_OK(rig.Hold(0, 3));
+    ASSERT_OK(rig.engine().Compact());
+    ASSERT_OK(rig.ledger->Feed(rig.engine(), Version{8}));
+    ASSERT_OK(rig.engine().Discard(Keeping::kEveryVersion));
+    rig.node.options().retained_versions = 3;
+    ASSERT_OK(rig.node.Open());
+    ASSERT_OK(rig.Hold(8, 8));
+    ASSERT_TRUE(rig.Await([&] { return rig.statistics().set_aside.empty(); }));
+    EXPECT_EQ(rig.engine().held(), Spans{Span(6, 8)});
+    rig.ExpectVerifies();
+  });
+}
+
 TEST(Discard, WholeVersionsThatFollowDamageInTheLogsAreKept) {
   WithRig([](RangeRig& rig) {
     ASSERT_OK(rig.Hold(0, 14));

@@ -31,6 +31,11 @@ bool HasStart(const sealed::Catalog& catalog, const OlderRange& range) {
   return ShardsWithNoStart(catalog, range).empty();
 }
 
+void Expire(const ListedFile& file, sealed::CatalogChange& change) {
+  change.retired.push_back(file.identity);
+  change.expired_through = std::max(change.expired_through, Next(file.description.last));
+}
+
 // The first header whose accumulator has that size or more, unless it may be of one that is not
 // held.
 Result<std::optional<Header>> HeaderOfSize(const View& view, std::uint64_t size) {
@@ -438,7 +443,10 @@ Status RangeKeeper::Adopt(const OlderRange& aside, const Header& last, const Hea
   sealed::CatalogChange change;
   const auto divide = [&]() -> Status {
     for (const ListedFile& file : part.files()) {
-      if (file.description.last <= range.last) {
+      // The discard may have deleted it, but could write no catalog.
+      if (sealed::IsOutside(part, file, aside.first, aside.last)) {
+        Expire(file, change);
+      } else if (file.description.last <= range.last) {
         change.moved.push_back(file);
       } else if (file.description.first <= range.last && file.description.kind != Kind::kMarks) {
         TF_ASSIGN(change.added.emplace_back(), Cut(part, file, range));
@@ -470,10 +478,7 @@ Status RangeKeeper::Drop() {
   if (!stores_.sealed().AreOnlyRangesRead(marker->older)) return {};
   const sealed::Catalog catalog = Current();
   sealed::CatalogChange change;
-  const auto retire = [&](const ListedFile& file) {
-    change.retired.push_back(file.identity);
-    change.expired_through = std::max(change.expired_through, Next(file.description.last));
-  };
+  const auto retire = [&](const ListedFile& file) { Expire(file, change); };
   std::set<std::uint64_t> kept = {sealed::kLiveRange};
   for (const std::vector<OlderRange>* ranges : {&marker->older, &marker->set_aside}) {
     for (const OlderRange& range : *ranges) {
