@@ -13,6 +13,18 @@ with the model, or else backed up from where it is set aside.
 | A size | Takes nothing of a history that fits | Takes only the oldest versions |
 | On 0.4.0 | `resync_last_copy`, `lose_markers`, `run_clone` and `lose_catalog` fail the rule `kept` | 11 of the seeds 800 to 819 failed rule H1 |
 
+## What the simulation excuses
+
+A model reviewer showed that the first excuses could hide losses. Each is now narrower, and a test plants a loss beside the first two.
+
+| After | It excuses | It once excused |
+|---|---|---|
+| A resync that a peer vouched for | The versions that the log says there was no room to seal | All since the last snapshot, and any damage meanwhile |
+| A destroyed file | A missing file of that store, until the node has the first again | Any missing file, for the rest of the run |
+| A disk that came without some files | Missing files, in the last `verify` | All of that `verify` |
+
+The model test owes no set-aside version that a window had already given up, which hides nothing that was owed.
+
 ## Options that lost
 
 - **Owing a version as a network, and not as a node.** That passes while any peer keeps everything, which is why the losses had gone unseen.

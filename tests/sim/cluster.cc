@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <mutex>
 #include <utility>
 
 #include "disk/files.h"
@@ -105,9 +106,17 @@ class Cluster::NamedRuntime final : public Runtime {
   std::unique_ptr<Condition> NewCondition() override { return base_.NewCondition(); }
   std::uint64_t Random() override { return base_.Random(); }
   void Log(Severity severity, std::string_view message) override {
+    if (severity == Severity::kWarning) {
+      const std::lock_guard lock(mutex_);
+      warnings_.emplace_back(message);
+    }
     if (!log_) return;
     const std::chrono::duration<double> elapsed = Now() - began_;
     log_(severity, fmt::format("{:8.4f} {}: {}", elapsed.count(), name_, message));
+  }
+  std::vector<std::string> TakeWarnings() {
+    const std::lock_guard lock(mutex_);
+    return std::exchange(warnings_, {});
   }
 
  private:
@@ -115,7 +124,13 @@ class Cluster::NamedRuntime final : public Runtime {
   const std::string name_;
   const LogSink log_;
   const Time began_;
+  std::mutex mutex_;
+  std::vector<std::string> warnings_;
 };
+
+std::vector<std::string> Cluster::TakeWarnings(NodeId member) {
+  return members_[Number(member)].runtime->TakeWarnings();
+}
 
 Cluster::Cluster(Runtime& runtime, ClusterOptions options)
     : runtime_(runtime),

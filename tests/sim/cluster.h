@@ -63,6 +63,8 @@ class Cluster {
   bool has_rules() const { return options_.more_state.contains("m/rules"); }
   Network& network() { return network_; }
   Oracle& oracle() { return oracle_; }
+  // Those that it has logged since the last call.
+  std::vector<std::string> TakeWarnings(NodeId member);
   const std::vector<NodeId>& replicas() const { return replicas_; }
   const std::vector<NodeId>& stubs() const { return stubs_; }
   static SigningKey KeyOf(NodeId member);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <regex>
 #include <vector>
 
 #include "disk/files.h"
@@ -31,6 +32,10 @@ std::vector<std::string> OneInEachShard(std::vector<std::string> keys) {
   return keys;
 }
 
+bool NamesAMissingFile(const Status& error) {
+  return error.message().ends_with(".sealed does not exist");
+}
+
 EngineOptions ReadingOptions() {
   return {.directory = std::string(kDataDirectory), .memory_bytes = 32 << 20, .threads = 1};
 }
@@ -48,7 +53,10 @@ void Inventory::Look(NodeId id) {
   if (!now.committed || !now.error.ok()) return;
   Expire(id, listed);
   account.own_floor = now.own_floor.value_or(Version{0});
-  if (now.own_floor > account.vouched_from) account.vouched_from.reset();
+  if (now.own_floor > account.vouched_from) {
+    account.vouched_from.reset();
+    account.lacks_room = false;
+  }
   std::vector<Version> lost;
   std::ranges::set_difference(account.owed, listed, std::back_inserter(lost));
   if (lost.empty()) return;
@@ -67,14 +75,13 @@ void Inventory::Take() {
     if (!found.ok()) {
       return cluster_.oracle().Report("H1: {} cannot be read: {}", name, found.status().ToString());
     }
-    // On a full disk such a resync begins by emptying the logs, and nothing opens until it goes on.
-    if (AccountOf(id).vouched_from && found->recovery.phase == Phase::kDamaged) continue;
+    GiveUpWhatHadNoRoom(id);
+    // Such a resync begins by emptying the logs, and nothing opens until it goes on.
+    if (AccountOf(id).lacks_room && found->recovery.phase == Phase::kDamaged) continue;
     Expire(id, ListedIn(*found));
     Failures left = Read(id, *copy, *found, owed);
     std::erase_if(left, [&](const auto& failure) {
-      const auto& [version, error] = failure;
-      return version <= AccountOf(id).damaged_through &&
-             error.message().ends_with(".sealed does not exist");
+      return NeedsLostFile(id, failure.first, failure.second);
     });
     tallies_["held versions read back"] += owed.size();
     if (found->held.size() > 1) ++tallies_["inventories beside a gap"];
@@ -96,14 +103,14 @@ void Inventory::GiveUp(NodeId id, VersionSpan versions) {
 }
 
 void Inventory::Spare(NodeId id, const std::string& path) {
-  Account& account = AccountOf(id);
-  account.spared.try_emplace(path, *ReadRawFile(cluster_.files(id), path));
-  if (path.ends_with(".sealed")) account.damaged_through = cluster_.oracle().certified();
+  AccountOf(id).spared[path] = {*ReadRawFile(cluster_.files(id), path),
+                                cluster_.oracle().certified()};
 }
 
 Status Inventory::Verify(NodeId id) {
-  if (!AccountOf(id).came_whole) return {};
-  return Verify(*CopyOf(id));
+  const bool came_whole = AccountOf(id).came_whole;
+  const Status verified = Verify(*CopyOf(id));
+  return !came_whole && NamesAMissingFile(verified) ? Status() : verified;
 }
 
 Status Inventory::Verify(Disk& copy) {
@@ -136,9 +143,33 @@ void Inventory::Expire(NodeId id, const Versions& listed) {
   if (const auto window = options.retained_versions; window && *window <= newest) {
     GiveUp(id, {Version{0}, Version{newest - *window}});
   }
-  if (const CommitPoint first = AccountOf(id).vouched_from) GiveUp(id, {*first, Version{newest}});
+  GiveUpWhatHadNoRoom(id);
   // A size takes only the oldest versions. The model test checks that it takes none that fit.
   if (options.retained_bytes && !listed.empty()) GiveUp(id, {{}, Previous(*listed.begin())});
+}
+
+void Inventory::GiveUpWhatHadNoRoom(NodeId id) {
+  static const std::regex kCost(
+      R"(^disk_full: discarding, which may cost versions (\d+) to (\d+))");
+  Account& account = AccountOf(id);
+  for (const std::string& warning : cluster_.TakeWarnings(id)) {
+    std::smatch named;
+    if (!account.vouched_from || !std::regex_search(warning, named, kCost)) continue;
+    account.lacks_room = true;
+    GiveUp(id, {std::max(*account.vouched_from, Version{std::stoull(named[1])}),
+                Version{std::stoull(named[2])}});
+  }
+}
+
+// Until it is mended, its store may list a lost file by another name, which no copy can supply.
+bool Inventory::NeedsLostFile(NodeId id, Version version, const Status& error) {
+  return NamesAMissingFile(error) &&
+         std::ranges::any_of(AccountOf(id).spared, [&](const auto& lost) {
+           const auto& [path, file] = lost;
+           const std::string folder = ParentOf(path);
+           return path.ends_with(".sealed") && version <= file.newest &&
+                  error.message().find(folder.substr(folder.rfind('/')) + "/") != std::string::npos;
+         });
 }
 
 std::unique_ptr<Disk> Inventory::CopyOf(NodeId id) {
@@ -147,9 +178,11 @@ std::unique_ptr<Disk> Inventory::CopyOf(NodeId id) {
     const Status copied = CopyAll(cluster_.files(id), path, *copy, path);
     TF_CHECK(copied.ok() || copied.code() == Code::kNotFound);
   }
-  for (const auto& [path, bytes] : accounts_[id].spared) {
+  std::erase_if(accounts_[id].spared,
+                [&](const auto& lost) { return ReadRawFile(*copy, lost.first).ok(); });
+  for (const auto& [path, file] : accounts_[id].spared) {
     TF_CHECK(CreateDirectories(*copy, ParentOf(path)).ok());
-    TF_CHECK(WriteRawFile(*copy, path, bytes).ok());
+    TF_CHECK(WriteRawFile(*copy, path, file.bytes).ok());
   }
   return copy;
 }

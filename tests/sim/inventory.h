@@ -30,22 +30,27 @@ class Inventory {
   void Look(NodeId replica);
   // Reads every version that each replica owes.
   void Take();
-  // Checks every byte of a replica's files, unless it was given a disk that lacked some.
+  // Checks every byte of a replica's files. Only a disk that came without some may lack any.
   Status Verify(NodeId replica);
 
   // Gives up what the replica's retention may have taken by now. Call it before that changes.
   void Expire(NodeId replica);
   void GiveUp(NodeId replica, VersionSpan versions);
-  // A peer has read back all from the replica's last snapshot on, so its resync may drop those.
+  // A peer has read back all from the replica's last snapshot on, so its resync may drop those
+  // that its log says it had no room to seal.
   void NoteVouchedResync(NodeId replica) {
     AccountOf(replica).vouched_from = AccountOf(replica).own_floor;
   }
-  // A file is about to be destroyed. The copies get it back, so only what needs it is excused.
+  // A file is about to be destroyed. The copies get it back until the replica has it again.
   void Spare(NodeId replica, const std::string& path);
 
  private:
   using Versions = std::set<Version>;
   using Failures = std::map<Version, Status>;
+  struct LostFile {
+    std::string bytes;
+    Version newest;  // Of the ledger, when it was lost.
+  };
   struct Account {
     std::uint64_t disk = 0;  // Counts its replacements.
     Versions owed;
@@ -55,14 +60,14 @@ class Inventory {
     Versions came_unreadable;
     Version own_floor{};       // At the last look.
     CommitPoint vouched_from;  // Until that resync has ended.
-    std::map<std::string, std::string> spared;
-    // Until it is mended, a lost file may be listed by another name, which the copies cannot
-    // supply.
-    CommitPoint damaged_through;
+    bool lacks_room = false;   // For that resync to seal in.
+    std::map<std::string, LostFile> spared;
   };
 
   Account& AccountOf(NodeId replica);
   void Expire(NodeId replica, const Versions& listed);
+  void GiveUpWhatHadNoRoom(NodeId replica);
+  bool NeedsLostFile(NodeId replica, Version version, const Status& error);
   std::unique_ptr<Disk> CopyOf(NodeId replica);
   Result<Inspection> Inspect(Disk& copy);
   Status Verify(Disk& copy);

@@ -53,7 +53,15 @@ TEST(Simulation, ReachesEveryRiskToHistory) {
                  "lost catalogs", "lost sealed files", "restores over history", "resyncs"});
 }
 
-TEST(Simulation, TheInventoryCatchesTheLossOfAFileThatNothingGaveUp) {
+std::vector<std::string> SealedFilesIn(Cluster& cluster, const std::string& folder) {
+  std::vector<std::string> files = *ListFiles(cluster.files(kA), folder);
+  std::erase_if(files, [](const std::string& file) { return !file.ends_with(".sealed"); });
+  EXPECT_FALSE(files.empty());
+  return files;
+}
+
+// The records are lost after `excuse` has told the inventory of something else.
+void ExpectLossIsCaught(const std::function<void(Cluster&, Inventory&)>& excuse) {
   const std::unique_ptr<SimRuntime> runtime = SimRuntime::Create({.seed = 1});
   runtime->Run([&] {
     Cluster cluster(*runtime, {.validators = 1});
@@ -65,14 +73,37 @@ TEST(Simulation, TheInventoryCatchesTheLossOfAFileThatNothingGaveUp) {
     Tallies tallies;
     Inventory inventory(cluster, tallies);
     inventory.Take();
+    cluster.Stop(kA, Cluster::Ending::kClean);
+    excuse(cluster, inventory);
+    inventory.Take();
     EXPECT_OK(cluster.oracle().verdict());
 
-    cluster.Stop(kA, Cluster::Ending::kClean);
-    std::vector<std::string> files = *ListFiles(cluster.files(kA), "/data/transactions");
-    std::erase_if(files, [](const std::string& file) { return !file.ends_with(".sealed"); });
-    cluster.Destroy(kA, files);
+    cluster.Destroy(kA, SealedFilesIn(cluster, "/data/transactions"));
     inventory.Take();
     EXPECT_EQ(cluster.oracle().verdict().message().substr(0, 2), "H1");
+  });
+}
+
+TEST(Simulation, TheInventoryCatchesTheLossOfAFileThatNothingGaveUp) {
+  ExpectLossIsCaught([](Cluster&, Inventory&) {});
+}
+
+TEST(Simulation, AVouchedResyncExcusesNoLossThatItsLogDoesNotName) {
+  ExpectLossIsCaught([](Cluster&, Inventory& inventory) { inventory.NoteVouchedResync(kA); });
+}
+
+TEST(Simulation, ADestroyedFileExcusesNoLossInAnotherStore) {
+  ExpectLossIsCaught([](Cluster& cluster, Inventory& inventory) {
+    const std::string table = SealedFilesIn(cluster, "/data/state_00").at(0);
+    inventory.Spare(kA, table);
+    cluster.Destroy(kA, {table});
+  });
+}
+
+TEST(Simulation, AFileThatHasComeBackExcusesNoSecondLoss) {
+  ExpectLossIsCaught([](Cluster& cluster, Inventory& inventory) {
+    for (const std::string& file : SealedFilesIn(cluster, "/data/transactions"))
+      inventory.Spare(kA, file);
   });
 }
 
