@@ -4,7 +4,6 @@
 
 | Issue | Cause, and why it is open | Test that is expected to fail |
 |---|---|---|
-| `inspect` can show one version less after a second power cut | On a full disk, recovery cannot replace the marker's stale copy before it rewrites the other. A fix needs a third copy set aside. This had been moved to the README's limits with no fix | `Marker.AnInterruptedRecoveryOnAFullDiskFallsBackNoFurtherThanTheOtherCopy` |
 | [A validator stands down for two dead processes](a-superseded-process-counted-again.md) | Their seats look like those of a live successor that has restarted, and healing again in that case forked the ledger | `Seats.NorDoTheSeatsOfTwoDeadProcessesMakeItStandDown` |
 | [A starved stub keeps its term](../decisions/high-rates-and-bare-quorums.md) | Short pauses keep its probes under the bar. In the simulation they raise the p99 from 285 to 474 ms | `WideArea.AStarvedStubGivesWay` |
 | [A catch-up in little memory barely gains](a-catch-up-was-slower-than-a-busy-ledger.md) | Memory bounds its requests. With 192 MiB at 80,000 tx/s, three simulated seconds away took from 6 to 29 s to make up. Six took over 8 s on all of eight seeds, and under 6 s with 1 GiB | `WideArea.AReturningValidatorWithLittleMemoryServesWithinSeconds` |

@@ -5,6 +5,5 @@ Each has a test that is expected to fail, and an entry in the README.
 | Issue | Found by | Why it is open |
 |---|---|---|
 | A halt that cannot be written is forgotten | [The chaos runs](halt-record.md) | No fix is possible on a disk that takes no change: the next process finds the same bytes as if there had been no halt. It must still match a certificate before it votes or serves |
-| The version that `inspect` shows can fall | [The fault sweeps](overall-marker.md) | `inspect` writes nothing, so it cannot make durable a copy that is only in a cache. On a full disk recovery cannot save the higher copy before it rewrites it. Showing the lower copy would be false in the usual case. Nothing above the lower was ever served |
 | A repair pauses its node | The project's own measurements | The stores are closed for a repair. Ending that needs another layout |
 | A long opening list passes the memory bound | An independent model tester of the operator's tools | The list is held three times while version 0 is built. It has not been tried |

@@ -45,8 +45,8 @@ certified and fetched again. But C2 says that recovery takes the higher copy, an
 | **Replace the stale copy by a rename, as an unreadable one is** | Chosen. It costs one small file, after a crash between the copies only |
 
 `Marker.AnInterruptedRecoveryKeepsTheCopyThatItAdopted` fails without it. A disk too full for the new file
-gets the old order, since C6 comes first. And a higher copy that was only in a cache can still go with the
-power, before any recovery has finished. In both cases the node has served nothing above what it keeps.
+has [a spare one](../bugs/inspect-can-fall-on-a-full-disk.md). A higher copy that was never synced is no commit, and can go with the
+power before any recovery has saved it. The node has then served nothing above what it keeps.
 
 `Gap19_AMarkerThatIsOnlyInCacheIsMadeDurable` expected a recovery to touch the marker's files four times.
 It now expects eight when a copy is stale, and cuts the power at each.

@@ -7,6 +7,7 @@
 #include "base/check.h"
 #include "base/coding.h"
 #include "disk/files.h"
+#include "engine/directory/spare_copy.h"
 
 namespace tallyfold {
 namespace {
@@ -17,6 +18,11 @@ constexpr std::string_view kMagic = "TFMARKER";
 constexpr std::size_t kLeadBytes = kMagic.size() + 4 + 4;
 constexpr std::size_t kChecksumBytes = 8;
 constexpr std::size_t kMaxCopyBytes = 2 * kMaxCertificateBytes;
+// A copy that was put in place by a rename. Being the lowest, it tells any later recovery that the
+// other is still the one in doubt.
+constexpr std::uint64_t kRenamedSequence = 0;
+// The spare may be deleted, or a snapshot may come to share its blocks.
+constexpr std::uint64_t kWritesPerLookAtSpare = 512;
 
 std::string PathOf(const std::string& directory, std::size_t copy) {
   return fmt::format("{}/marker.{}", directory, copy);
@@ -242,6 +248,7 @@ Result<MarkerFiles> MarkerFiles::Read(Disk& disk, const std::string& directory) 
   MarkerFiles files(disk, directory);
   std::optional<std::size_t> invalid;
   Status unreadable;
+  bool was_renamed = false;
   for (std::size_t index = 0; index < 2; ++index) {
     const std::string path = PathOf(directory, index);
     Result<MarkerCopy> copy = ReadCopy(disk, path);
@@ -257,6 +264,7 @@ Result<MarkerFiles> MarkerFiles::Read(Disk& disk, const std::string& directory) 
       continue;
     }
     if (copy->format != kDataFormat) files.has_earlier_format_ = true;
+    if (copy->sequence == kRenamedSequence) was_renamed = true;
     if (files.found_ && !AreAlike(*files.found_, copy->marker)) {
       files.second_copy_ = Condition::kStale;
     }
@@ -265,13 +273,16 @@ Result<MarkerFiles> MarkerFiles::Read(Disk& disk, const std::string& directory) 
       files.sequence_ = copy->sequence;
       files.format_ = copy->format;
       files.features_ = copy->features;
-      files.first_copy_ = index;
+      files.commit_point_ = files.found_->commit_point();
+      files.first_copy_ = files.found_copy_ = index;
     }
   }
   if (!files.found_) TF_TRY(unreadable);
   if (!unreadable.ok()) files.second_copy_ = Condition::kUnreadable;
   if (invalid && unreadable.ok()) files.first_copy_ = *invalid;
   files.copy_lost_ = files.found_ && invalid;
+  // No copy is written until the other has been synced, but a rename may yet be undone.
+  files.is_found_durable_ = !invalid && files.second_copy_ == Condition::kCurrent && !was_renamed;
   return files;
 }
 
@@ -282,30 +293,64 @@ bool MarkerFiles::FoundInBoth(const OverallMarker& marker) const {
 
 Status MarkerFiles::Write(const OverallMarker& marker) {
   if (error_.ok() && found_ && files_[first_copy_] == nullptr) error_ = SettleDoubt();
+  if (error_.ok()) error_ = KeepSpareFor(marker);
+  commit_point_ = marker.commit_point();
   if (error_.ok()) error_ = WriteCopy(first_copy_, marker);
   if (error_.ok()) error_ = WriteCopy(1 - first_copy_, marker);
   return error_.During("writing the overall marker");
 }
 
+bool MarkerFiles::SecureWithoutRoom(const OverallMarker& marker) {
+  if (!found_ || has_earlier_format_ || !AreAlike(*found_, marker)) return false;
+  return is_found_durable_ || (ReplaceOtherCopy().ok() && disk_->SyncDirectory(directory_).ok());
+}
+
 // Makes sure that the second copy is durable, before the first is overwritten.
 Status MarkerFiles::SettleDoubt() {
   if (second_copy_ != Condition::kCurrent) {
-    Status replaced = ReplaceSecondCopy();
-    // A full disk must not stop recovery (C6). A stale copy is durable, and nothing later than it
-    // has been served, so it is safe to fall back on.
+    Status replaced = ReplaceOtherCopy();
+    // A full disk must not stop recovery (C6), even if an earlier release has left no spare. A
+    // stale copy is durable, and nothing later than it has been served, so it is safe to fall back
+    // on.
     const bool can_stay = second_copy_ == Condition::kStale && replaced.code() == Code::kDiskFull;
     if (!replaced.ok() && !can_stay) return replaced;
+    if (replaced.ok()) second_copy_ = Condition::kCurrent;
   }
   // An earlier run may have been killed after that rename.
-  return disk_->SyncDirectory(directory_);
+  TF_TRY(disk_->SyncDirectory(directory_));
+  is_found_durable_ = second_copy_ == Condition::kCurrent && first_copy_ == found_copy_;
+  return {};
 }
 
-Status MarkerFiles::ReplaceSecondCopy() {
-  const std::string path = PathOf(directory_, 1 - first_copy_);
-  TF_ASSIGN(const std::unique_ptr<File> file, disk_->Open(DraftOf(path), OpenMode::kCreate));
-  // The lower sequence tells any later recovery that the other copy is still the one in doubt.
-  TF_TRY(WriteAndSync(*file, EncodeMarkerCopy(*found_, 0)));
-  return disk_->Rename(DraftOf(path), path);
+Status MarkerFiles::ReplaceOtherCopy() {
+  const std::string draft = DraftOf(PathOf(directory_, 1 - found_copy_));
+  const std::string spare = JoinPath(directory_, kSpareCopyName);
+  Status replaced = RenameOverOtherCopy(draft);
+  if (replaced.code() != Code::kDiskFull) return replaced;
+  replaced = RenameOverOtherCopy(spare);
+  if (replaced.code() != Code::kDiskFull) return replaced;
+  // A recovery that was cut short has had the spare's one free write, but its space will do.
+  TF_TRY(RemoveFile(*disk_, spare));
+  return RenameOverOtherCopy(draft);
+}
+
+Status MarkerFiles::RenameOverOtherCopy(const std::string& path) {
+  TF_ASSIGN(const std::unique_ptr<File> file, disk_->Open(path, OpenMode::kCreate));
+  TF_TRY(WriteAndSync(*file, EncodeMarkerCopy(*found_, kRenamedSequence)));
+  return disk_->Rename(path, PathOf(directory_, 1 - found_copy_));
+}
+
+// Only a commit waits for the spare, since any other change may be a step in freeing space.
+Status MarkerFiles::KeepSpareFor(const OverallMarker& marker) {
+  if (!marker.commit_point()) return {};
+  const std::uint64_t bytes = EncodeMarkerCopy(marker, kRenamedSequence).size();
+  if (bytes <= spare_bytes_ && sequence_ < spare_sequence_ + kWritesPerLookAtSpare) return {};
+  if (found_ && AreAlike(*found_, marker)) return {};
+  Status kept = KeepSpareCopy(*disk_, directory_, bytes);
+  spare_bytes_ = kept.ok() ? bytes : 0;
+  spare_sequence_ = sequence_;
+  if (kept.code() == Code::kDiskFull && marker.commit_point() <= commit_point_) return {};
+  return kept;
 }
 
 Status MarkerFiles::WriteCopy(std::size_t copy, const OverallMarker& marker) {

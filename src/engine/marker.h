@@ -13,6 +13,8 @@
 //   one valid          that one     the other
 //   one unreadable     the other    unknown, so the unreadable one is first replaced by a rename
 //   neither valid      nothing      (a new directory, or a halt if any store holds data)
+//
+// A disk too full for the file to rename has a spare one (directory/spare_copy.h).
 
 #include <algorithm>
 #include <array>
@@ -177,13 +179,15 @@ class MarkerFiles {
   std::uint64_t features() const { return features_; }
   std::uint64_t sequence() const { return sequence_; }
   bool copy_lost() const { return copy_lost_; }
-  // Whether Read found this marker in both copies, and in this release's format. It is then
-  // durable, since no copy is written until the other has been synced.
+  // Whether Read found this marker in both copies, and in this release's format.
   bool FoundInBoth(const OverallMarker& marker) const;
 
   // Durable in both copies on return. After an error the outcome is unknown, and every later
   // write fails: only reading the files again settles it (C4).
   Status Write(const OverallMarker& marker);
+  // For when the first Write finds the disk full. Says whether this is the marker that was found,
+  // in this release's format, and is now durable in at least one copy.
+  bool SecureWithoutRoom(const OverallMarker& marker);
 
  private:
   MarkerFiles(Disk& disk, std::string directory) : disk_(&disk), directory_(std::move(directory)) {}
@@ -191,7 +195,9 @@ class MarkerFiles {
   enum class Condition : std::uint8_t { kCurrent, kStale, kUnreadable };
 
   Status SettleDoubt();
-  Status ReplaceSecondCopy();
+  Status ReplaceOtherCopy();
+  Status RenameOverOtherCopy(const std::string& path);
+  Status KeepSpareFor(const OverallMarker& marker);
   Status WriteCopy(std::size_t copy, const OverallMarker& marker);
 
   Disk* disk_;
@@ -201,9 +207,14 @@ class MarkerFiles {
   std::uint64_t features_ = 0;
   bool copy_lost_ = false;
   bool has_earlier_format_ = false;
+  std::size_t found_copy_ = 0;
+  bool is_found_durable_ = false;
   std::size_t first_copy_ = 0;
   Condition second_copy_ = Condition::kCurrent;
   std::uint64_t sequence_ = 0;
+  CommitPoint commit_point_;  // Of the last marker that was found or written.
+  std::uint64_t spare_bytes_ = 0;
+  std::uint64_t spare_sequence_ = 0;  // When the spare was last seen to be of that size.
   std::array<std::unique_ptr<File>, 2> files_;
   Status error_;
 };

@@ -1,7 +1,5 @@
 #include "engine/marker.h"
 
-#include <gtest/gtest-spi.h>
-
 #include "disk/fault_disk.h"
 #include "disk/files.h"
 #include "disk/memory_disk.h"
@@ -153,30 +151,16 @@ std::unique_ptr<Disk> StopBetweenTheCopies(Runtime& runtime) {
   return memory;
 }
 
-// Known issue: The version that `inspect` shows after a crash on a full disk can fall
-TEST(Marker, AnInterruptedRecoveryOnAFullDiskFallsBackNoFurtherThanTheOtherCopy) {
-  const std::unique_ptr<Runtime> runtime = NewRealRuntime();
-  Version lowest{6};
-  for (std::uint64_t seed = 0; seed < 20 * kMostSteps; ++seed) {
-    const std::unique_ptr<Disk> memory = StopBetweenTheCopies(*runtime);
-    const std::unique_ptr<FaultDisk> disk = NewFaultDisk(*memory, *runtime, {.seed = seed});
-    ASSERT_OK(disk->SetQuota(*disk->Usage()));
-    disk->Inject({.kind = Fault::Kind::kPowerCut, .after = seed % kMostSteps});
-    if (MarkerFiles::Read(*disk, kDirectory)->Write(LiveAt(6)).ok()) disk->CutPower();
-    disk->Restart();
-    lowest = std::min(lowest, MarkerFiles::Read(*disk, kDirectory)->found()->version());
-  }
-  EXPECT_GE(lowest, Version{5});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lowest, Version{6}) << "it fell", "it fell");
-}
-
-TEST(Marker, AnInterruptedRecoveryKeepsTheCopyThatItAdopted) {
+void InterruptTwoRecoveries(bool full) {
   const std::unique_ptr<Runtime> runtime = NewRealRuntime();
   for (std::uint64_t seed = 0; seed < 20 * kMostSteps * kMostSteps; ++seed) {
     SCOPED_TRACE(seed);
     const std::unique_ptr<Disk> memory = StopBetweenTheCopies(*runtime);
     const std::unique_ptr<FaultDisk> disk = NewFaultDisk(*memory, *runtime, {.seed = seed});
     for (const std::uint64_t steps : {seed % kMostSteps, seed / kMostSteps % kMostSteps}) {
+      if (full) {
+        ASSERT_OK(disk->SetQuota(*disk->Usage()));
+      }
       disk->Inject({.kind = Fault::Kind::kPowerCut, .after = steps});
       if (MarkerFiles::Read(*disk, kDirectory)->Write(LiveAt(6)).ok()) disk->CutPower();
       disk->Restart();
@@ -185,9 +169,31 @@ TEST(Marker, AnInterruptedRecoveryKeepsTheCopyThatItAdopted) {
   }
 }
 
+TEST(Marker, AnInterruptedRecoveryKeepsTheCopyThatItAdopted) {
+  InterruptTwoRecoveries(/*full=*/false);
+}
+
+TEST(Marker, AnInterruptedRecoveryKeepsItOnAFullDiskToo) { InterruptTwoRecoveries(/*full=*/true); }
+
+TEST(Marker, OnlyACommitWaitsForRoomForTheSpare) {
+  const std::unique_ptr<Runtime> runtime = NewRealRuntime();
+  const std::unique_ptr<Disk> memory = StopBetweenTheCopies(*runtime);
+  const std::unique_ptr<FaultDisk> disk = NewFaultDisk(*memory, *runtime, {});
+  ASSERT_OK(disk->SetQuota(*disk->Usage()));
+  Result<MarkerFiles> files = MarkerFiles::Read(*disk, kDirectory);
+  ASSERT_OK(files->Write(LiveAt(6)));
+  ASSERT_OK(disk->SetQuota(*disk->Usage()));
+  OverallMarker pruned = LiveAt(6);
+  pruned.floor = Version{4};
+  ASSERT_OK(files->Write(pruned));
+  EXPECT_TRUE(HasCode(files->Write(LiveAt(7)), Code::kDiskFull));
+  EXPECT_TRUE(MarkerFiles::Read(*disk, kDirectory)->FoundInBoth(pruned));
+}
+
 TEST(Marker, AFullDiskDoesNotStopTheRewriteOfAStaleCopy) {
   const std::unique_ptr<Runtime> runtime = NewRealRuntime();
   const std::unique_ptr<Disk> memory = StopBetweenTheCopies(*runtime);
+  ASSERT_OK(RemoveFile(*memory, kDirectory + "/spare-copy"));  // Earlier releases kept none.
   const std::unique_ptr<FaultDisk> disk = NewFaultDisk(*memory, *runtime, {});
   ASSERT_OK(disk->SetQuota(*disk->Usage()));
   ASSERT_OK(MarkerFiles::Read(*disk, kDirectory)->Write(LiveAt(6)));

@@ -151,7 +151,7 @@ class Recovery {
     // Under a marker of an earlier format nothing may be written, even in the background.
     const Status written = WriteMarker();
     const bool can_read = written.code() == Code::kDiskFull && request_.reserve_spent &&
-                          plan_.damage.ok() && result_.marker_files.FoundInBoth(marker());
+                          plan_.damage.ok() && result_.marker_files.SecureWithoutRoom(marker());
     if (!can_read) TF_TRY(written);
     if (request_.floor > marker().floor) TF_TRY(RaiseFloor());
 

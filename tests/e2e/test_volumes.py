@@ -170,6 +170,39 @@ def test_a_validator_whose_files_are_deleted_votes_only_from_new_ones(make_clust
     assert cluster.balance("alice", "--node", "v3") == 100
 
 
+def fill(volume):
+    with open(volume / "filler", "ab") as filler:
+        for step in (1 << 20, 4096):
+            with contextlib.suppress(OSError):
+                while True:
+                    os.posix_fallocate(filler.fileno(), os.fstat(filler.fileno()).st_size, step)
+
+
+def test_a_full_btrfs_volume_recovers_from_a_crash_between_the_markers_copies(mount, tmp_path):
+    image, volume = tmp_path / "image", tmp_path / "volume"
+    volume.mkdir()
+    image.touch()
+    os.truncate(image, 130 << 20)
+    assert system("/sbin/mkfs.btrfs", "-q", image).returncode == 0
+    mount("-t", "btrfs", "-o", "loop", image, volume)
+    data, blocks = volume / "data", tmp_path / "blocks.jsonl"
+    blocks.write_text(block_lines([[open_account("alice", 100)]]))
+    tallyfold("replay", "--data", data, blocks)
+    older = (data / "marker.1").read_bytes()
+    blocks.write_text(block_lines([[open_account("alice", 100)], [open_account("bob", 1)]]))
+    tallyfold("replay", "--data", data, blocks)
+    (data / "marker.1").write_bytes(older)
+    (data / "reserve").unlink()
+    for _ in range(2):  # Freed space comes back only with a sync.
+        assert system("sync", "--file-system", volume).returncode == 0
+        fill(volume)
+
+    # It holds both blocks, so it has none to commit.
+    assert tallyfold("replay", "--data", data, blocks).stdout == ""
+    assert (data / "marker.1").read_bytes() != older
+    image.unlink()
+
+
 def test_a_full_disk_does_not_block_recovery_after_a_copy_by_reflinks(mount, tmp_path):
     image, volume = tmp_path / "image", tmp_path / "volume"
     volume.mkdir()
@@ -181,11 +214,7 @@ def test_a_full_disk_does_not_block_recovery_after_a_copy_by_reflinks(mount, tmp
     blocks.write_text(block_lines([[open_account("alice", 100)]]))
     tallyfold("replay", "--data", data, blocks)
     assert system("cp", "-a", "--reflink=always", data, volume / "copy").returncode == 0
-    with open(volume / "filler", "wb") as filler:
-        for step in (1 << 20, 4096):
-            with contextlib.suppress(OSError):
-                while True:
-                    os.posix_fallocate(filler.fileno(), os.fstat(filler.fileno()).st_size, step)
+    fill(volume)
 
     # It has to recover before it can check the block that it holds.
     tallyfold("replay", "--data", data, blocks)

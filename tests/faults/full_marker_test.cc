@@ -1,7 +1,5 @@
 // A copy-on-write file system, such as btrfs, needs space even to overwrite the overall marker.
 
-#include <gtest/gtest-spi.h>
-
 #include "disk/files.h"
 #include "engine/marker.h"
 #include "faults/scenarios.h"
@@ -48,19 +46,47 @@ TEST(FullDisk, AMarkerOfAnEarlierFormatIsRewrittenBeforeTheEngineRuns) {
   }
 }
 
-// Known issue: A full btrfs volume stops recovery if the marker's copies differ
+// Leaves version 5 in one copy, and in the other either version 4 or noise.
+void StopBetweenTheCopies(CrashRig& rig, bool is_torn) {
+  ASSERT_OK(Booted(4)(rig));
+  const std::string older = *ReadRawFile(rig.files(), PathOf("marker.1"));
+  ASSERT_OK(rig.CommitBlocks(1));
+  rig.Stop();
+  ASSERT_OK(WriteRawFile(rig.files(), PathOf("marker.1"), is_torn ? "noise" : older));
+}
+
+// The first write to space that was allocated beforehand needs no more.
 TEST(FullDisk, NorDoesOneWhoseCopiesDifferStopReads) {
-  CrashRig::Run({}, [](CrashRig& rig) {
-    ASSERT_OK(Booted(4)(rig));
-    const std::string older = *ReadRawFile(rig.files(), PathOf("marker.1"));
-    ASSERT_OK(rig.CommitBlocks(1));
-    rig.Stop();
-    ASSERT_OK(WriteRawFile(rig.files(), PathOf("marker.1"), older));
-    Inject(rig, "fail op=write path=marker error=full effect=none times=forever");
-    const Status opened = rig.Open();
-    ASSERT_TRUE(opened.ok() || opened.code() == Code::kDiskFull);
-    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(opened.ok()) << "no recovery", "no recovery");
-  });
+  for (const bool is_torn : {false, true}) {
+    CrashRig::Run({}, [&](CrashRig& rig) {
+      StopBetweenTheCopies(rig, is_torn);
+      for (int start = 0; start < 2; ++start) {
+        rig.Stop();
+        Inject(rig, "fail op=write path=marker error=full effect=none times=forever");
+        Inject(rig, "fail op=write path=spare-copy after=1 error=full effect=none times=forever");
+        ASSERT_OK(rig.Open());
+        EXPECT_OK(rig.engine().ReadAt(Version{5}));
+      }
+      EXPECT_TRUE(HasCode(rig.CommitBlocks(1), Code::kDiskFull));
+      rig.Stop();
+      ASSERT_OK(rig.files().Remove(PathOf("marker.0")));
+      Inject(rig, "clear");
+      rig.RecoverAndCheck();
+    });
+  }
+}
+
+TEST(FullDisk, ACopyThatMayBeOnlyInACacheIsNotServed) {
+  for (const bool is_torn : {false, true}) {
+    CrashRig::Run({}, [&](CrashRig& rig) {
+      StopBetweenTheCopies(rig, is_torn);
+      Inject(rig, "fail op=write path=marker error=full effect=none times=forever");
+      Inject(rig, "fail op=write path=spare-copy error=full effect=none times=forever");
+      EXPECT_TRUE(HasCode(rig.Open(), Code::kDiskFull));
+      Inject(rig, "clear");
+      rig.RecoverAndCheck();
+    });
+  }
 }
 
 }  // namespace

@@ -73,7 +73,7 @@ struct OwnFiles : SweepTest {
                     EXPECT_OK(rig.files().Stat(PathOf("archive/marker.0")));
                     ASSERT_OK(
                         RemoveArchive(options, rig.files(), {options.ledger, options.validators}));
-                    for (const char* own : {"marker.0", "marker.1", "reserve"}) {
+                    for (const char* own : {"marker.0", "marker.1", "spare-copy", "reserve"}) {
                       ASSERT_OK(rig.files().Remove(PathOf(own)));
                     }
                     EXPECT_THAT(*ListFiles(rig.files(), CrashRig::kDirectory),

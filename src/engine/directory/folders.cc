@@ -5,6 +5,7 @@
 #include "disk/files.h"
 #include "engine/cold/cold_folder.h"
 #include "engine/directory/reserve.h"
+#include "engine/directory/spare_copy.h"
 #include "engine/history/archive.h"
 #include "engine/history/certificates.h"
 #include "engine/history/opening_proof.h"
@@ -27,10 +28,12 @@ bool IsStoreOrSealedFileName(std::string_view name) {
   return IsStoreFileName(name) || IsSealedFileName(name);
 }
 
+bool IsSpareCopyName(std::string_view name) { return WithoutDraftSuffix(name) == kSpareCopyName; }
+
 bool IsTopFileName(std::string_view name) {
   return IsMarkerFileName(name) || name == kReserveName || name == kOpeningProofName ||
          name == kLostFilesName || name == kSeamsName || name == kColdTokenName ||
-         IsCatalogFileName(name) || IsCertificateFileName(name);
+         IsCatalogFileName(name) || IsCertificateFileName(name) || IsSpareCopyName(name);
 }
 
 // A link that leads nowhere is not a directory.
@@ -220,6 +223,7 @@ Status RemoveArchive(const EngineOptions& options, Disk& disk, const Identity& o
     TF_TRY(RemoveIfEmpty(disk, StoreFolderOf(archive, name)));
   }
   TF_TRY(RemoveFile(disk, JoinPath(archive.directory, kReserveName)));
+  TF_TRY(RemoveOwnFiles(disk, archive.directory, IsSpareCopyName));
   TF_TRY(RemoveFile(disk, JoinPath(archive.directory, kOpeningProofName)));
   TF_TRY(RemoveOwnFiles(disk, archive.directory, IsMarkerFileName));
   TF_TRY(RemoveFile(disk, JoinPath(archive.directory, kArchiveNoteName)));

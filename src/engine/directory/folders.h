@@ -5,7 +5,8 @@
 // The folders belong to the operator, who may have mounted or linked any of them, and may keep
 // other things in them. The engine knows its files by their exact names, and removes only those.
 //
-//   DIR/marker.0, DIR/marker.1, DIR/reserve, DIR/opening-proof, DIR/catalog-*, DIR/certificate-*
+//   DIR/marker.0, DIR/marker.1, DIR/spare-copy, DIR/reserve
+//   DIR/opening-proof, DIR/catalog-*, DIR/certificate-*
 //   DIR/STORE/, or another directory's STORE/    log segments, the state's files, and sealed files
 //   DIR/archive/                                 all of these again
 
