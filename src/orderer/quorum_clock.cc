@@ -12,6 +12,7 @@ namespace {
 constexpr Duration kRound = std::chrono::seconds(2);
 constexpr Duration kLongestCountedSilence = std::chrono::milliseconds(250);
 constexpr Duration kSweep = std::chrono::milliseconds(200);
+constexpr std::uint64_t kLeastJumpMs = 250;
 
 }  // namespace
 
@@ -32,6 +33,7 @@ void QuorumClock::Reports::LowerTo(const Reading& limit) {
 void QuorumClock::Note(NodeId validator, std::uint64_t clock_ms, Time now) {
   const Reading reading{clock_ms, now};
   awake_ += std::min(now - std::exchange(heard_at_, now), kLongestCountedSilence);
+  if (Jumps(validator, reading)) LowerTheSilent(Time::max(), now);
   const Reports fresh{reading, reading, reading, awake_};
   Reports& reports = reports_.try_emplace(validator, fresh).first->second;
   if (const Reading last = std::exchange(reports.last, reading); clock_ms < last.clock_ms) {
@@ -47,12 +49,23 @@ void QuorumClock::Note(NodeId validator, std::uint64_t clock_ms, Time now) {
   } else if (clock_ms > reports.best.AdvancedTo(now)) {
     reports.best = reading;
   }
-  if (awake_ >= next_sweep_) LowerTheSilent(now);
+  if (awake_ < next_sweep_) return;
+  next_sweep_ = awake_ + kSweep;
+  LowerTheSilent(std::exchange(swept_at_, now), now);
 }
 
-void QuorumClock::LowerTheSilent(Time now) {
-  next_sweep_ = awake_ + kSweep;
-  const Time since = std::exchange(swept_at_, now);
+// The last report is never lowered, so two clocks that stay ahead do not lower each other for ever.
+bool QuorumClock::Jumps(NodeId validator, const Reading& reading) const {
+  const auto known = reports_.find(validator);
+  const Time now = reading.heard_at;
+  const std::uint64_t expected_ms =
+      known == reports_.end()
+          ? NowMs(now)
+          : std::max(known->second.AdvancedTo(now), known->second.last.AdvancedTo(now));
+  return reading.clock_ms > expected_ms + kLeastJumpMs;
+}
+
+void QuorumClock::LowerTheSilent(Time since, Time now) {
   if (reports_.size() < quorum_) return;
   const Reading median{NowMs(now), now};
   for (auto& [validator, reports] : reports_) {

@@ -18,7 +18,8 @@ namespace tallyfold::orderer {
 //
 // Two clocks that are ahead in turn must not count as ahead together. So a clock that runs
 // backwards takes its earlier reports with it, and one that falls silent counts for no more than
-// the median. Each term needs a new one.
+// the median. When one jumps ahead, so does every other until it has reported again. Each term
+// needs a new one.
 class QuorumClock {
  public:
   explicit QuorumClock(std::size_t quorum) : quorum_(quorum) {}
@@ -45,7 +46,9 @@ class QuorumClock {
     void LowerTo(const Reading& limit);
   };
 
-  void LowerTheSilent(Time now);
+  bool Jumps(NodeId validator, const Reading& reading) const;
+  // Lowers to the median those that were last heard before `since`.
+  void LowerTheSilent(Time since, Time now);
 
   std::size_t quorum_;
   Time heard_at_{};

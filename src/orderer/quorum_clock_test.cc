@@ -71,6 +71,30 @@ TEST(QuorumClock, NorDoesOneThatWasAheadWhenItFellSilent) {
   EXPECT_EQ(clock.NowMs(At(600)), 5600U);
 }
 
+TEST(QuorumClock, NorDoesOneThatHasNotReportedSinceAnotherJumped) {
+  for (const NodeId jumper : {NodeId{1}, NodeId{3}}) {
+    QuorumClock clock(3);
+    for (const NodeId right : {NodeId{1}, NodeId{2}}) clock.Note(right, 5000, At(0));
+    clock.Note(NodeId{0}, 9'000'000, At(1));
+    for (int ms = 2; ms < 1000; ++ms) {
+      clock.Note(jumper, 9'000'000 + ms, At(ms));
+      ASSERT_EQ(clock.NowMs(At(ms)), 5000U + ms);
+    }
+  }
+}
+
+TEST(QuorumClock, ClocksThatJumpTogetherCountFromTheirNextReports) {
+  QuorumClock clock(3);
+  int ms = 0;
+  for (const int offset : {5000, 9'000'000, 9'000'000}) {
+    for (const NodeId each : {NodeId{0}, NodeId{1}, NodeId{2}}) {
+      ms += 30;
+      clock.Note(each, offset + ms, At(ms));
+    }
+  }
+  EXPECT_EQ(clock.NowMs(At(ms)), 9'000'000U + ms);
+}
+
 TEST(QuorumClock, AReportThatWasOvertakenDuringAPauseDoesNotCostThePause) {
   QuorumClock clock(1);
   clock.Note(NodeId{0}, 5000, At(0));
