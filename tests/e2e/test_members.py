@@ -176,7 +176,8 @@ def test_operators_replace_a_leaked_key_and_the_thief_is_shut_out(make_cluster, 
     members(cluster, "v1", "submit", tmp_path / "rash.toml", code=harness.INVALID)
 
 
-def test_a_change_waits_for_a_validator_that_is_paused(make_cluster, cleanup, tmp_path):
+@pytest.mark.parametrize("stub_dies", [False, True])
+def test_a_change_waits_for_a_validator_that_is_paused(make_cluster, cleanup, tmp_path, stub_dies):
     cluster = make_cluster()
     proposal = tmp_path / "remove.toml"
     members(cluster, "v0", "propose", "--remove", "v3", proposal)
@@ -187,6 +188,12 @@ def test_a_change_waits_for_a_validator_that_is_paused(make_cluster, cleanup, tm
     submitting = cleanup.enter_context(harness.spawn("members", "submit", *options))
     cleanup.callback(submitting.kill)
     assert "does not answer the ordering stub" in submitting.stderr.readline()
+    if stub_dies:
+        cluster.kill(cluster.ordering_stub())
+        # The first lines may be from before that.
+        lines = itertools.islice(submitting.stderr, 20)
+        in_doubt = next((line for line in lines if "may yet take effect" in line), "Trying again")
+        assert "Trying again" in in_doubt
     cluster.resume("v2")
     assert submitting.wait(harness.PATIENCE_SECONDS) == 0
     assert shown(cluster) == (1, ["v0", "v1", "v2"])

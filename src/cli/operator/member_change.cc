@@ -39,25 +39,27 @@ ClientOptions PreferringThoseWhoStay(const Target& target, const Proposal& propo
   return options;
 }
 
-Status Send(Client& client, const SignedChange& change) {
+// `in_doubt` says that an attempt may yet take effect, whatever a later one is told.
+Status Send(Client& client, const SignedChange& change, bool& in_doubt) {
   v1::SubmitRequest request;
   ToMessage(change, *request.add_transactions()->mutable_change());
   const Ending ending = Submit(client, request);
-  if (const auto* const refused = std::get_if<Refused>(&ending)) return refused->cause;
-  if (const auto* const doubt = std::get_if<InDoubt>(&ending)) {
-    return Error(Code::kUnavailable, "the change may yet take effect, so submit it again: {}",
-                 doubt->cause.message());
-  }
-  return {};
+  if (std::holds_alternative<Ran>(ending)) return {};
+  const auto* const refused = std::get_if<Refused>(&ending);
+  const Status& cause = refused != nullptr ? refused->cause : std::get<InDoubt>(ending).cause;
+  in_doubt = in_doubt || refused == nullptr;
+  if (!in_doubt) return cause;
+  return Error(Code::kUnavailable, "the change may yet take effect, so submit it again: {}",
+               cause.message());
 }
 
 // A validator may be slow or healing just now. The stub waits a while before each such refusal.
 Status SendOnceReady(Client& client, const SignedChange& change, Duration timeout) {
   const auto deadline = std::chrono::steady_clock::now() + timeout;
-  while (true) {
-    Status sent = Send(client, change);
-    const bool may_pass = sent.code() == Code::kInvalid &&
-                          sent.message().find(kUnreadyForChange) != std::string::npos;
+  for (bool in_doubt = false;;) {
+    Status sent = Send(client, change, in_doubt);
+    // After a change of stub, that refusal comes as a doubt.
+    const bool may_pass = sent.message().find(kUnreadyForChange) != std::string::npos;
     if (!may_pass || std::chrono::steady_clock::now() >= deadline) return sent;
     PrintNote(fmt::format("Trying again: {}", sent.message()));
   }
