@@ -213,6 +213,14 @@ def test_two_banks_cosign_a_swap_with_a_new_key(banks, keys, tmp_path):
     ]
 
 
+def test_a_signed_batch_may_cost_as_much_as_a_block(make_cluster, keys):
+    cluster = make_cluster(*RULES, "--memory", "256MiB", validators=1)
+    batch = numbered("/setup", 1, *[transfer("A/eur", "B/eur", 1)] * 60_000)
+    signing = ("--genesis", cluster.directory / "genesis.toml", "--key", keys["R"])
+    signed = tallyfold("sign", *signing, "-", input=block_lines([batch])).stdout
+    assert len(cluster.submit([json_lines(signed)[0]["txns"]])) == 60_001
+
+
 def test_time_expires_holds_and_finds_versions(banks, keys):
     def time_at(version):
         return banks.run("get", "--json", "--prove", "time", "--version", version)

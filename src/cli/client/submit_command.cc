@@ -55,7 +55,7 @@ Result<std::uint64_t> CheckNumbering(BlockSpool& spool, std::string_view client,
   std::uint64_t count = 0;
   bool numbered_by_hand = false;
   std::uint64_t batch_left = 0;
-  BlockCost cost;  // Of what cannot be split: a transaction, or a cover and its batch.
+  ByteList unit;  // What cannot be split: a transaction, or a cover and its batch.
   const auto check = [&](std::string_view bytes) -> Status {
     TF_ASSIGN(Transaction transaction, DecodeTransaction(bytes));
     if (const auto* cover = std::get_if<Cover>(&transaction.operation)) {
@@ -66,10 +66,9 @@ Result<std::uint64_t> CheckNumbering(BlockSpool& spool, std::string_view client,
     } else if (transaction.sender->client == client) {
       numbered_by_hand = true;
     }
-    cost += CostOf(EncodeTransaction(transaction));
-    TF_TRY(limit.Check(cost));
+    unit.Add(EncodeTransaction(transaction));
     if (batch_left > 0) --batch_left;
-    if (batch_left == 0) cost = {};
+    if (batch_left == 0) TF_TRY(limit.Check(CostOf(std::exchange(unit, {}))));
     if (!numbered_by_hand || count == 0) return {};
     return Error(Code::kInvalid, "{} numbers some transactions itself: give another --client",
                  Quote(client));
