@@ -9,10 +9,14 @@
 **Fix.** After it prints a request's lines, the run proves that they and the earlier ones are of one history. After a pause it also compares them with a fresh read, before it sends more. Terms cannot stand in for that proof, since machines that are put back use them again.
 A node that denies the link must prove the other history, so that no false one stops a sound run.
 
-If the nodes that answer have pruned the earlier version, there is no proof, for a sound run either. The run then goes on, and a note says what is unproved. After a new era it still stops.
+**Pruning hid it.** If the nodes that answer have pruned the earlier version, there is no such proof, for a sound run either. At first the run then went on with a note, and exited 0 though its lines were gone.
+An independent model tester of the fix suggested a proved read of the client's last number. The run now makes that read, and stops if a number that it saw used is free.
 
-That is a known issue, since such a run exits 0 though its lines may be gone. An independent model tester of the fix noted that for numbered lines, a proved read of the client's last number would often show it. That was not built, and cannot help whole blocks.
+That cannot help whole blocks, nor numbers that another history used again. But putting a machine back ends its process. So the run goes on only if a third of the validators, who share a member with every quorum, say that they have run since the earlier line was read.
+Otherwise it ends as `unavailable`. A machine that is put back with its memory reports less time than has passed only if it started shortly before, so there the numbers are the only check. After a new era the run still needs the proof.
 
-**Cost.** One more read for each request, unless its version directly follows the last.
+The Python and Go clients already compare the ledger's last number with their own, and needed no change.
+
+**Cost.** One more read for each request, unless its version directly follows the last. A sound run ends in doubt if it is held up while most validators restart and its versions are pruned.
 
 **Test.** `tests/e2e/test_submit_across_putting_back.py`.

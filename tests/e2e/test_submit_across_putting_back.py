@@ -6,6 +6,7 @@ import threading
 from contextlib import closing
 
 import pytest
+from client_drivers import Go, Python
 from harness import (
     PATIENCE_SECONDS,
     UNAVAILABLE,
@@ -16,7 +17,6 @@ from harness import (
     transfer,
     wait_for,
 )
-from known_issues import known_issue, promised
 from relay import Relay
 from tallyfold import Identity, Network
 from test_access import edit
@@ -28,15 +28,15 @@ from test_sync import floor_of
 def begin(make_cluster, tmp_path, cleanup):
     """Gives a run whose first lines fill the pipe, which holds it before its second request."""
 
-    def begin(*options, followers=0):
-        cluster = make_cluster(*options, validators=1, followers=followers)
+    def begin(*options, followers=0, validators=1, manner=("--as-blocks",)):
+        cluster = make_cluster(*options, validators=validators, followers=followers)
         file = tmp_path / "file"
         take_image(cluster, tmp_path / "image")
         file.write_text(
             block_lines([[transfer("alice", "bob", 1)] * 5000, [open_account("last", 0)]])
         )
         target = ("--cluster", cluster.directory, "--timeout", f"{PATIENCE_SECONDS}s")
-        run = spawn("submit", "--as-blocks", *target, file)
+        run = spawn("submit", *manner, *target, file)
         cleanup.callback(run.kill)
         assert select.select([run.stdout], [], [], PATIENCE_SECONDS)[0]
         return cluster, run
@@ -102,12 +102,43 @@ def test_a_run_that_retention_overtakes_goes_on_and_says_what_is_unproved(begin,
     assert errors.count("nothing can show whether the ledger went back") == 1
 
 
-@known_issue("`submit` misses a putting back that pruning hides")
-def test_a_run_stops_though_the_versions_of_its_lost_lines_are_pruned(begin, tmp_path):
-    cluster, run = begin("--retain", 4)
+def prune(cluster, *names):
+    cluster.submit([[]] * 30, "--as-blocks")
+    wait_for(lambda: all(floor_of(cluster, name) > 4 for name in names), "pruning")
+
+
+def test_so_does_one_during_which_a_validator_restarts(begin):
+    cluster, run = begin("--retain", 4, validators=4)
+    cluster.stop("v0")
+    cluster.up()
+    prune(cluster, "v0", "v1", "v2", "v3")
+    lines, errors = run.communicate(timeout=PATIENCE_SECONDS)
+    assert (run.returncode, len(json_lines(lines))) == (0, 5001), errors
+
+
+@pytest.mark.parametrize(
+    ("manner", "sign"),
+    [(["--as-blocks"], "too few validators have run"), (["--client", "c"], "is no longer used")],
+)
+def test_a_run_stops_though_the_versions_of_its_lost_lines_are_pruned(
+    begin, tmp_path, manner, sign
+):
+    cluster, run = begin("--retain", 4, manner=manner)
     put_back(cluster, tmp_path / "image", 30)
     wait_for(lambda: floor_of(cluster, "v0") > 4, "those versions to be pruned")
     errors = run.communicate(timeout=PATIENCE_SECONDS)[1]
-    assert run.returncode == UNAVAILABLE or "nothing can show" in errors
-    with promised():
-        assert run.returncode == UNAVAILABLE
+    assert run.returncode == UNAVAILABLE and "given up some of the" in errors and sign in errors
+
+
+@pytest.mark.parametrize(("kind", "name"), [(Python, None), (Python, "chosen"), (Go, "chosen")])
+def test_pruning_hides_no_putting_back_from_a_library(make_cluster, tmp_path, kind, name):
+    cluster = make_cluster("--retain", 4, validators=1)
+    take_image(cluster, tmp_path / "image")
+    payment = [transfer("alice", "bob", 1)]
+    with closing(kind(cluster, [])) as client:
+        client.submit(payment, name, None, "")
+        assert cluster.balance("bob") == 1
+        put_back(cluster, tmp_path / "image", 1)
+        prune(cluster, "v0")
+        assert client.submit(payment, name, None, "") in ("went back", "conflict")
+    assert cluster.balance("bob") == 0

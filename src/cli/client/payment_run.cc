@@ -448,7 +448,8 @@ Status PaymentRun::JudgeHistory(const Status& proof, bool needs_proof) {
   if (!std::exchange(has_noted_pruning_, true)) {
     PrintNote(
         "The nodes have pruned the versions of earlier lines. Each line was proved, but nothing "
-        "can show whether the ledger went back between them.");
+        "can show whether the ledger went back between them, except the validators' word that "
+        "they have run throughout.");
   }
   return {};
 }

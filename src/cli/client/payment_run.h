@@ -8,7 +8,8 @@
 // - Nor after a line whose own number is used and pruned, which may be a conflict, unless the
 //   caller says that an earlier run got past it.
 // - Nothing is sent after a line could not be printed, or the ledger has given one up.
-// - All lines are proved to be of one history, or a note says that no node holds the proof.
+// - All lines are proved to be of one history. If no node holds the proof, the validators must say
+//   that they have run throughout, and a note says so.
 // - A cover of the file's goes with its whole batch, even if that has run, unless it is pruned or
 //   vouched for.
 // - A cover that the run makes has no line. None is made for a client that the keys cannot sign

@@ -8,6 +8,8 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/text.h"
+#include "base/wall_clock.h"
 #include "merkle/ledger_leaves.h"
 #include "protocol/era.h"
 #include "rpc/messages.h"
@@ -88,6 +90,7 @@ Status CheckUnsigned(std::string_view cover, const v1::SubmitReply& reply, int i
 ProvedLedger::ProvedLedger(Genesis genesis, const ClientOptions& all, ClientOptions trusted)
     : book_(all.book),
       verifier_(std::move(genesis), all.book),
+      trusted_(trusted.nodes),
       sequences_(std::move(trusted)),
       receipts_(all),
       leaves_(all),
@@ -312,10 +315,11 @@ Status ProvedLedger::CheckShownAreOfOneHistory() {
   if (!newly_shown_) return {};
   const std::optional<Shown> earlier = std::exchange(shown_, std::exchange(newly_shown_, {}));
   if (!earlier) return {};
+  if (shown_->used.empty()) shown_->used = earlier->used;
   Header older = earlier->header;
   if (older.version > shown_->header.version) std::swap(older, shown_->header);
   links_.MoveTo(leaves_.current());
-  return CheckLeadsToIfHeld(older, shown_->header, leaves_.current_node());
+  return JudgeLink(*earlier, CheckLeadsToIfHeld(older, shown_->header, leaves_.current_node()));
 }
 
 Status ProvedLedger::CheckShownAreKept(bool era_has_ended) {
@@ -327,7 +331,42 @@ Status ProvedLedger::CheckShownAreKept(bool era_has_ended) {
   if (!fresh.header) return OtherHistory(fresh.version);
   if (era_has_ended) return CheckLeadsTo(shown_->header, *fresh.header);
   const Client& asked = denied_by_trusted_ ? entries_ : sequences_;
-  return CheckLeadsToIfHeld(shown_->header, *fresh.header, asked.current_node());
+  return JudgeLink(*shown_,
+                   CheckLeadsToIfHeld(shown_->header, *fresh.header, asked.current_node()));
+}
+
+Status ProvedLedger::JudgeLink(const Shown& earlier, Status proof) {
+  if (proof.code() != Code::kPruned) return proof;
+  for (const auto& [client, sequence] : earlier.used) {
+    const std::string_view name = client;
+    TF_TRY(JudgeNewest({&name, 1}, [&](const Sequences& fresh) {
+      if (fresh.last.front() >= sequence) return Status();
+      return Error(Code::kMismatch, "sequence {} of {} is no longer used", sequence, Quote(name));
+    }));
+  }
+  // Whole blocks may have no numbers, and another history may have used the same ones.
+  if (ValidatorsRanSince(earlier)) return proof;
+  return Error(Code::kUnavailable,
+               "version {} is pruned, and too few validators have run since it was read to say "
+               "that they were not put back",
+               Number(earlier.header.version));
+}
+
+// Putting a machine back ends its process, and every quorum includes one of this many.
+bool ProvedLedger::ValidatorsRanSince(const Shown& earlier) const {
+  using Seconds = std::chrono::duration<double>;
+  std::size_t lacking = denied_by_trusted_ ? 1 : (trusted_.size() + 2) / 3;
+  for (const Endpoint& node : denied_by_trusted_ ? asking_once_.nodes : trusted_) {
+    const Result<v1::NodeStatus> status =
+        Client(asking_once_.Only(node)).Call(&Ledger::GetStatus, v1::GetStatusRequest());
+    const Seconds passed = std::max<Seconds>(
+        std::chrono::steady_clock::now() - earlier.asked_at,
+        std::chrono::milliseconds(WallClockMs()) - std::chrono::milliseconds(earlier.asked_at_ms));
+    const bool ran_on = status.ok() && Seconds(status->process().uptime_seconds()) >= passed &&
+                        status->state() == StateName(ReplicaState::kServing);
+    if (ran_on && --lacking == 0) return true;
+  }
+  return false;
 }
 
 Status ProvedLedger::CheckBlockReply(const ByteList& transactions, Version after,
@@ -471,14 +510,24 @@ Status ProvedLedger::Fetch(Version version, std::uint32_t first_index, std::uint
     TF_ASSIGN(proved, verifier_.Check(page_request_, reply));
     return {};
   };
+  Shown shown{.asked_at = std::chrono::steady_clock::now(), .asked_at_ms = WallClockMs()};
   // Moving the reply leaves its strings where they are, and `proved` points into them.
   TF_ASSIGN(page_reply_, leaves_.Call(&Ledger::GetLeaves, page_request_, check));
   page_ = std::move(proved);
   const std::uint64_t era = EraOf(Term{page_reply_.confirmation().certificate().term()});
   if (!newly_shown_ ||
       std::pair(era, version) >= std::pair(newly_shown_->era, newly_shown_->header.version)) {
-    TF_ASSIGN(const Header header, FromMessage(page_reply_.confirmation().header()));
-    newly_shown_ = {era, header};
+    shown.era = era;
+    TF_ASSIGN(shown.header, FromMessage(page_reply_.confirmation().header()));
+    if (newly_shown_) shown.used = newly_shown_->used;
+    for (std::size_t offset = page_.records.size(); offset-- > 0;) {
+      TF_ASSIGN(const Recorded recorded, InPage(offset));
+      const std::optional<Sender> sender = SenderOf(recorded.transaction);
+      if (!sender || !UsesSequence(recorded.receipt.outcome)) continue;
+      shown.used = {{std::string(sender->client), sender->sequence}};
+      break;
+    }
+    newly_shown_ = std::move(shown);
   }
   return {};
 }
