@@ -9,13 +9,26 @@
 **Fix.** `config check` and a founder's first start refuse a file whose hold lacks two accounts of one asset. The check joins holds and accounts on disk, so the file may still be larger than memory.
 
 A ledger that already has such a hold keeps it, and its nodes still start on empty disks, except a founder that has lost its pin too, which needs a restore.
-Its stubs find the hold in the opening file, keep the list in `NAME.holds`, and order nothing that names it.
+Its stubs order nothing that would end it.
 
 **Why not in execution.** A ledger of 0.4.0 may have committed the very block that mints, and must replay to the same root. Nor can execution tell: once the accounts are open, the state equals that of a ledger whose hold was sound. A new number of rules would protect only those who switch it on, and would need the same list.
 
-**What remains** is a known issue: a stub whose opening file was deleted before the upgrade has no list, and warns. Where version 0 is pruned too, no member has anything to make one from. Such a stub could only refuse to start, or refuse every hold, and either would stop sound ledgers whose operators deleted the file as the manual allowed.
-An independent model tester of this fix found two more sides of it. An export lists the hold beside its later accounts, so a successor takes it for sound: the state cannot show otherwise. And a funded hold that took an ended orphan's name before the upgrade is barred, since a stub has no state.
+**A first fix had three holes.** Each stub listed the orphans of its opening file, and barred their names. An independent model tester of that fix showed that a stub without the file barred nothing, that an export listed the hold
+beside its later accounts, and that a funded hold which had taken an ended orphan's name was barred, which was a regression. All had one cause: a stub has no state.
 
-**Tests.** `tests/e2e/test_opening_holds.py`, with a ledger that 0.4.0 founded. An older test founded a ledger with such a hold, and now expects the refusal. `OrphanHold` shows that execution is unchanged.
+**The second fix** judges a hold where the state is. `FundingOf` calls it funded if it differs from the opening's, or if any held version wrote it. It is an orphan if the file lists it as one, or a held version has it without its accounts.
+The stub asks the validators about each hold that may be an orphan, while the offer keeps its place. One that knows is enough to bar it, and it takes more than a third to clear it. `export` marks the line, and no genesis takes a marked one.
 
-**Cost.** Checking a file that has holds reads its sorted copy twice more. A stub of a ledger with rules and an opening file sorts that file at its first start, and does not start if it lacks the room.
+| Option that lost | Why |
+|---|---|
+| The node that takes the request judges it, and vouches to the stub | The hold's owner may run that node, and it may be one that has pruned |
+| `export` leaves the line out | The mark is one node's word, so a false node could make a funded hold vanish unseen |
+
+**What remains** is a known issue. If neither the stub nor a validator that answers has the file or an old enough version, all that they hold could be a sound ledger's. Refusing every such hold would lock the money of sound ledgers whose operators deleted the file, as the manual allowed.
+An export knows only what its node knows. And a funded hold with an ended orphan's name, amount and expiry is barred once its placing is pruned, since nothing then tells the two apart.
+
+**Tests.** `tests/e2e/test_opening_holds.py`, with a ledger that 0.4.0 founded. Nine of its cases failed before the second fix. A model reviewer had called the earlier ones weak, since they took any exit code and read one balance.
+Each way of ending the hold must now be refused, and leave the whole state as it was. `OrphanHold` shows that execution is unchanged.
+
+**Cost.** Checking a file that has holds reads its sorted copy twice more. Each member of a ledger with rules and an opening file sorts that file once, and a stub does not start if it lacks the room.
+A stub without the file waits a round trip for each request that ends a hold, and later requests wait behind it. That is a second if a validator is down and the rest cannot clear the hold. The links have two more messages.

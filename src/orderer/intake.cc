@@ -4,7 +4,6 @@
 #include <iterator>
 #include <limits>
 
-#include "orderer/barred_holds.h"
 #include "protocol/era.h"
 #include "protocol/window.h"
 #include "settlement/block.h"
@@ -42,11 +41,6 @@ void Intake::OnOffer(NodeId from, wire::Offer offer) {
     return Refuse(waiter, {.over_limit = over_limit, .era_ended = era_ended});
   }
 
-  if (const Status sound = CheckNoBarredHold(offer.transactions, context_.options.barred_holds);
-      !sound.ok()) {
-    return Refuse(waiter, {.refusal = std::string(sound.message())});
-  }
-
   if (const std::shared_ptr<Original> original = originals_.Find(offer)) {
     ++context_.status.retries_shared;
     if (original->block) return Tell(waiter, *original, /*shared=*/true);
@@ -71,6 +65,37 @@ void Intake::OnOffer(NodeId from, wire::Offer offer) {
       std::make_shared<Original>(Original{std::move(offer), {waiter}, cost.memory_bytes}));
   bytes_ += SizeOf(*queue_.back());
   originals_.Add(queue_.back());
+  if (auto holds = HoldInquiry::For(context_, queue_.back()->offer.transactions)) {
+    const std::uint64_t nonce = holds->nonce();
+    queue_.back()->awaits_inquiry = true;
+    inquiries_.emplace(nonce, Inquiry{*std::move(holds), queue_.back()});
+  }
+}
+
+void Intake::OnHoldsJudged(NodeId from, const wire::HoldsJudged& answer) {
+  const auto found = inquiries_.find(answer.nonce);
+  if (found != inquiries_.end()) found->second.holds.OnAnswer(from, answer);
+}
+
+void Intake::DriveInquiries(Time now) {
+  for (auto each = inquiries_.begin(); each != inquiries_.end();) {
+    auto& [holds, original] = each->second;
+    const std::optional<Status> verdict = holds.Drive(now);
+    original->awaits_inquiry = !verdict;
+    if (verdict && !verdict->ok()) Withdraw(original, *verdict);
+    each = verdict ? inquiries_.erase(each) : std::next(each);
+  }
+}
+
+void Intake::Withdraw(const std::shared_ptr<Original>& original, const Status& why) {
+  std::erase(queue_, original);
+  transactions_ -= original->offer.transactions.size();
+  bytes_ -= SizeOf(*original);
+  has_made_room_ = true;
+  originals_.Remove(*original);
+  for (const Original::Waiter& waiter : original->waiters) {
+    Refuse(waiter, {.refusal = why.message(), .may_pass = why.code() == Code::kOverloaded});
+  }
 }
 
 void Intake::OnRecall(NodeId from, const wire::Recall& recall) {
@@ -103,15 +128,13 @@ Intake::NewBlock Intake::Cut(const wire::BlockId& parent) {
   ByteList transactions;
   if (front().keeps_time && !whole) AddTick(transactions);
   if (front().keeps_time && whole && !front_has_tick_ && context_.runtime.Now() >= tick_due_at_) {
-    AddTick(transactions);
     front_has_tick_ = true;
-    return {MakeBlock(Next(parent.version), parent.hash, std::move(transactions)),
-            {term_, Next(parent.version), std::nullopt, {Origin::Part{}}}};
+    return CutTick(parent);
   }
   const std::size_t ticks = transactions.size();
   std::uint64_t cost_bytes = 0;
   const auto next_fits = [&] {
-    return !whole && !empty() && !front().whole_block_after && (ticks > 0 || !front().keeps_time) &&
+    return !whole && CanCut() && !front().whole_block_after && (ticks > 0 || !front().keeps_time) &&
            transactions.size() - ticks + front().transactions.size() <=
                context_.options.block_transactions &&
            ListBytes(transactions) + ListBytes(front().transactions) <=
@@ -139,6 +162,24 @@ Intake::NewBlock Intake::Cut(const wire::BlockId& parent) {
   return {std::move(block), std::move(origin), cost_bytes};
 }
 
+std::optional<Intake::NewBlock> Intake::CutWantedTick(const wire::BlockId& parent,
+                                                      std::uint64_t after_ms) {
+  const Time now = context_.runtime.Now();
+  if (epoch_ends_ || context_.genesis.rules.number == 0 || now < wanted_tick_due_at_ ||
+      ticked_to_ms_ > after_ms || context_.clock.NowMs(now) <= after_ms) {
+    return std::nullopt;
+  }
+  wanted_tick_due_at_ = now + kLongestWithoutTick;
+  return CutTick(parent);
+}
+
+Intake::NewBlock Intake::CutTick(const wire::BlockId& parent) {
+  ByteList transactions;
+  AddTick(transactions);
+  return {MakeBlock(Next(parent.version), parent.hash, std::move(transactions)),
+          {term_, Next(parent.version), std::nullopt, {Origin::Part{}}}};
+}
+
 void Intake::PlaceFront(const wire::BlockId& block) { Place(*Pop(), block, /*is_new=*/false); }
 
 void Intake::RefuseChange(std::string reason) {
@@ -159,6 +200,7 @@ Intake::NewBlock Intake::CutChange(const wire::BlockId& parent) {
 
 void Intake::EndEpoch() {
   epoch_ends_ = true;
+  inquiries_.clear();
   for (auto* const waiting : {&queue_, &changes_}) {
     for (const std::shared_ptr<Original>& original : std::exchange(*waiting, {})) {
       originals_.Remove(*original);
@@ -219,7 +261,9 @@ Intake::Stream* Intake::StreamOf(NodeId from, const wire::Stream& named) {
 
 void Intake::AddTick(ByteList& transactions) {
   const Time now = context_.runtime.Now();
-  transactions.Add(EncodeTransaction({Tick{context_.clock.NowMs(now)}}));
+  const std::uint64_t time_ms = context_.clock.NowMs(now);
+  transactions.Add(EncodeTransaction({Tick{time_ms}}));
+  ticked_to_ms_ = std::max(ticked_to_ms_, time_ms);
   tick_due_at_ = now + kLongestWithoutTick;
 }
 

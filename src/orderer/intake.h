@@ -11,6 +11,7 @@
 #include <utility>
 #include <vector>
 
+#include "orderer/hold_inquiry.h"
 #include "orderer/originals.h"
 #include "orderer/stub_context.h"
 
@@ -27,7 +28,12 @@ class Intake {
   void OnOffer(NodeId from, wire::Offer offer);
   void OnRecall(NodeId from, const wire::Recall& recall);
 
+  // An offer that may end an orphan hold keeps its place in the queue until that is decided.
+  void OnHoldsJudged(NodeId from, const wire::HoldsJudged& answer);
+  void DriveInquiries(Time now);
+
   bool empty() const { return queue_.empty(); }
+  bool CanCut() const { return !empty() && !queue_.front()->awaits_inquiry; }
   std::size_t transactions() const { return transactions_; }
   const wire::Offer& front() const { return queue_.front()->offer; }
   std::uint64_t front_cost_bytes() const { return empty() ? 0 : queue_.front()->cost_bytes; }
@@ -42,6 +48,9 @@ class Intake {
   // Where the ledger keeps time, a tick leads those offers. A whole block stays as it is written,
   // so if the last tick is a second old, this first gives a block of only a tick.
   NewBlock Cut(const wire::BlockId& parent);
+  // A block of only a tick, if that would be the term's first to pass this time. Readers can cause
+  // these, so it gives one a second at most.
+  std::optional<NewBlock> CutWantedTick(const wire::BlockId& parent, std::uint64_t after_ms);
   // Answers the first offer with a block that is already ordered, or with version 0 to refuse it.
   void PlaceFront(const wire::BlockId& block);
 
@@ -72,10 +81,17 @@ class Intake {
     Version told{};                    // The last acknowledgement that it was sent.
   };
 
+  struct Inquiry {
+    HoldInquiry holds;
+    std::shared_ptr<Original> original;
+  };
+
   // Null for another term's stream, or one that has been forgotten.
   Stream* StreamOf(NodeId from, const wire::Stream& named);
   bool MayInvite(const Stream& stream);
   void AddTick(ByteList& transactions);
+  NewBlock CutTick(const wire::BlockId& parent);
+  void Withdraw(const std::shared_ptr<Original>& original, const Status& why);
   void Refuse(const Original::Waiter& waiter, Placement why);
   std::shared_ptr<Original> Pop();
   void Place(Original& original, const wire::BlockId& block, bool is_new);
@@ -90,6 +106,7 @@ class Intake {
   Originals originals_;
   std::deque<std::shared_ptr<Original>> queue_;
   std::deque<std::shared_ptr<Original>> changes_;
+  std::map<std::uint64_t, Inquiry> inquiries_;  // By nonce.
   bool epoch_ends_ = false;
   std::deque<std::shared_ptr<Original>> remembered_;          // Those that are in blocks, in order.
   std::multimap<Time, std::shared_ptr<Original>> lingering_;  // By when each is forgotten.
@@ -99,6 +116,8 @@ class Intake {
   bool has_news_ = false;
   bool has_made_room_ = false;  // Since it last invited a stream that had found none.
   Time tick_due_at_ = Time::min();
+  Time wanted_tick_due_at_ = Time::min();
+  std::uint64_t ticked_to_ms_ = 0;
   bool front_has_tick_ = false;  // However long it then waits for room, it gets no second one.
 };
 

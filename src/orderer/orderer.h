@@ -8,7 +8,6 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
-#include <set>
 #include <string>
 
 #include "base/transport.h"
@@ -17,6 +16,7 @@
 #include "protocol/genesis.h"
 #include "protocol/status.h"
 #include "protocol/timing.h"
+#include "settlement/orphan_holds.h"
 
 namespace tallyfold {
 
@@ -41,7 +41,7 @@ struct OrdererOptions {
   // For checking votes.
   std::size_t threads = 4;
   EpochHost epochs;
-  std::set<std::string> barred_holds;  // See barred_holds.h.
+  OpeningOrphans orphans = HoldList();
 };
 
 struct OrdererStatus {

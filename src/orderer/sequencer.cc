@@ -231,6 +231,13 @@ void Sequencer::OnTrace(NodeId from, const wire::Trace& trace) {
   }
 }
 
+// Whoever waits asks again, so a wish that cannot be met now is dropped.
+void Sequencer::OnWantTick(const wire::WantTick& want) {
+  const Time now = context_.runtime.Now();
+  if (ended_ || !inherited_.empty() || !WindowHasRoom(now)) return;
+  if (const auto tick = intake_.CutWantedTick(head_, want.after_ms)) Order(*tick, now);
+}
+
 Time Sequencer::Drive(Time now) {
   if (std::exchange(has_ballots_, false)) {
     CertifyHighest(now);
@@ -238,6 +245,7 @@ Time Sequencer::Drive(Time now) {
   }
   if (!inherited_.empty()) OrderInherited(now);
   if (inherited_.empty() && intake_.has_change()) DriveChange(now);
+  intake_.DriveInquiries(now);
   if (inherited_.empty()) CutBlocks(now);
   intake_.Report(acknowledged_);
   intake_.ForgetThrough(Answered(now), now);
@@ -256,7 +264,7 @@ Time Sequencer::Drive(Time now) {
   status.acknowledged = acknowledged_;
   status.queued_transactions = intake_.transactions();
 
-  const bool waits_to_cut = inherited_.empty() && !intake_.empty() && WindowHasRoom(now);
+  const bool waits_to_cut = inherited_.empty() && intake_.CanCut() && WindowHasRoom(now);
   return std::min({heartbeat_at_, review_at_, waits_to_cut ? NextCut() : Time::max()});
 }
 
@@ -330,7 +338,7 @@ void Sequencer::OrderInherited(Time now) {
 }
 
 void Sequencer::CutBlocks(Time now) {
-  while (!intake_.empty() && WindowHasRoom(now) && (now >= NextCut() || intake_.HasFullBlock())) {
+  while (intake_.CanCut() && WindowHasRoom(now) && (now >= NextCut() || intake_.HasFullBlock())) {
     if (AnswerRepeatedBlock()) continue;
     Order(intake_.Cut(head_), now);
     cut_at_ = now + BlockInterval();

@@ -46,6 +46,7 @@ void Protocol::Stop() {
   voter_.Stop();
   seat_probe_.Stop();
   submitter_.Stop();
+  holds_.Stop();
   fetcher_.reset();
 }
 
@@ -86,6 +87,20 @@ void Protocol::OnMessage(NodeId from, const wire::Message& message, const wire::
     if (context_.genesis.IsValidator(from)) OnClosing(closing->closing);
   } else if (const auto* muster = std::get_if<wire::Muster>(&message)) {
     OnMuster(from, *muster);
+  } else if (const auto* question = std::get_if<wire::JudgeHolds>(&message)) {
+    if (committer_.attached() && !lifecycle_.halt())
+      holds_.OnQuestion(from, *question, *storage_.engine());
+  } else if (const auto* tick = std::get_if<wire::WantTick>(&message)) {
+    if (context_.is_validator()) AskForTick(*tick);
+  }
+}
+
+void Protocol::AskForTick(const wire::WantTick& want) {
+  if (!context_.is_validator()) {
+    const std::size_t any = context_.runtime.Random() % context_.genesis.validators.size();
+    context_.messenger.Send(Genesis::Validator(any), want);
+  } else if (const std::optional<NodeId> stub = relay_.LiveStub(context_.runtime.Now())) {
+    context_.messenger.Send(*stub, want);
   }
 }
 

@@ -6,6 +6,7 @@
 
 #include "protocol/repair_budget.h"
 #include "replica/clients/fresh_reads.h"
+#include "replica/clients/hold_witness.h"
 #include "replica/clients/pinned_point.h"
 #include "replica/clients/submitter.h"
 #include "replica/commit/ancestor_check.h"
@@ -43,6 +44,9 @@ class Protocol {
   // Whether messages must wait, because its disk is not in the epoch yet.
   bool IsEntering() const { return voter_.open() && !voter_.has_entered(); }
   bool IsFull() const { return fetcher_->IsFull(); }
+
+  // A follower asks through a validator, since it may have no link to the stub.
+  void AskForTick(const wire::WantTick& want);
 
   Lifecycle& lifecycle() { return lifecycle_; }
   Submitter& submitter() { return submitter_; }
@@ -84,6 +88,7 @@ class Protocol {
   DeadEndWatch dead_end_watch_{context_, census_, committer_};
   Submitter submitter_;
   FreshReads reads_;
+  HoldWitness holds_{context_};
   PinnedPoint pinned_{context_};
   // These two are as of the last Drive.
   bool gives_up_ = false;

@@ -245,6 +245,10 @@ class ThreadedReplica final : public Replica {
     });
   }
 
+  void AskForTick(std::uint64_t after_ms) override {
+    context_.loop.Offer(0, [this, after_ms] { protocol_.AskForTick({after_ms}); });
+  }
+
   Status ClearHalt() override {
     if (!status().halt) return Error(Code::kInvalid, "the node is not halted");
     return Command([this](const Done& done) { protocol_.lifecycle().ClearHalt(done); });

@@ -23,6 +23,7 @@
 #include "replica/custody/drop_request.h"
 #include "replica/lifecycle/resync_request.h"
 #include "settlement/ledger_view.h"
+#include "settlement/orphan_holds.h"
 #include "tallyfold/engine.h"
 
 namespace tallyfold {
@@ -41,6 +42,7 @@ struct ReplicaOptions {
   // The replica sets `ledger`, `validators` and `await_repair`. It keeps its vote log and its halt
   // record in `directory` too, and its own queues within a share of `memory_bytes`.
   EngineOptions engine;
+  OpeningOrphans orphans = HoldList();
   // If set, a directory of this node's own, outside that one, for a halt that it will not take.
   std::string second_halt_directory;
   // If set, says whether the volumes are there. Any thread may call it, before the stores are
@@ -163,6 +165,9 @@ class Replica : public Receiver {
   // kNotYetCommitted after the timeout.
   virtual void WaitForVersion(Version version, Duration timeout, VersionCallback done) = 0;
   virtual Result<Version> WaitForVersion(Version version, Duration timeout) = 0;
+
+  // Asks the stub, once, for a version with a later ledger time than this. It never blocks.
+  virtual void AskForTick(std::uint64_t after_ms) = 0;
 
   // These start the node afresh, as ClearHaltRecord and RequestResync do for a stopped one. They
   // return once the request is durable. A resync first asks the peers, and fails with kDenied,

@@ -9,6 +9,7 @@ namespace tallyfold {
 Status Period::Narrow(const std::function<Result<TimeMark>(std::uint64_t time)>& find) {
   if (to_time) {
     TF_ASSIGN(const TimeMark last, find(*to_time));
+    if (last.version == newest) open_at = last.time;
     newest = last.version;
     needs_times = last.time == 0;
   }

@@ -5,6 +5,7 @@
 // - A version is in a period if its ledger time is, so adjoining periods share none and skip none.
 // - A version before the first tick is known only to be earlier than that tick. If that does not
 //   decide it, a statement that comes to a line of that version fails.
+// - A period is open, and can gain versions, until one with a later time has committed.
 // - The opening state counts as of its own time, which is usually 0.
 
 #include <cstdint>
@@ -30,6 +31,8 @@ struct Period {
   std::optional<std::uint64_t> to_time;
   // Whether some version from `since` to `newest` may lie outside the times.
   bool needs_times = false;
+  // Set if it has an end and is open: the time of `newest`.
+  std::optional<std::uint64_t> open_at;
 
   // Narrows the versions to the times. `find` searches up to `newest`, and fails as VersionAtTime.
   Status Narrow(const std::function<Result<TimeMark>(std::uint64_t time)>& find);

@@ -57,6 +57,11 @@ Status AddRecord(Element line, EntryList& entries) {
 }
 
 Status AddHold(Element line, EntryList& entries) {
+  if (line["orphan"].error() == simdjson::SUCCESS) {
+    return Error(Code::kInvalid,
+                 "the exported ledger opened with this hold and without its accounts, so nobody "
+                 "paid for it: delete the line");
+  }
   TF_ASSIGN(const auto fields, Fields(line, "a hold", "hold", "from", "to", "amount", "expires"));
   HoldName name;
   HoldValue hold;

@@ -4,12 +4,13 @@ import json
 import shutil
 
 import pytest
-from harness import INVALID, UNSETTLED, block_lines, tallyfold, wait_for
+from harness import INVALID, UNSETTLED, block_lines, json_lines, tallyfold, wait_for
 from known_issues import known_issue, promised
 from saved_data import install, unpack
 from test_opening_file import Ledger
 from test_operator import edit
-from test_sync import wipe
+from test_sync import floor_of, wipe
+from test_volumes import add_below
 
 
 def account(name, asset="EUR"):
@@ -66,21 +67,44 @@ def inherited(make_cluster, tmp_path):
 ORPHAN = {"id": "h", "from": "gone", "to": "lost"}
 
 
-def test_an_earlier_releases_orphan_hold_pays_nothing(inherited):
-    cluster = inherited.cluster
-    cluster.up()
-    cluster.down()
-    inherited.file.unlink()  # The stubs remember what it said.
-    cluster.up()
+def assert_only_funded_holds_pay(cluster):
+    """The ledger's hold from c to d is funded, and has the name of an orphan that 0.4.0 ended."""
     void, post = {"void": ORPHAN}, {"post": ORPHAN | {"amount": 5}}
+    before = cluster.run("export").stdout
     for operation in (void, post, {"group": {"reference": "", "steps": [void]}}):
         for options in ((), ("--as-blocks",)):
             lines = block_lines([[operation]])
             refused = cluster.run("submit", "-", *options, input=lines, code=UNSETTLED)
             assert "can never be used" in refused.stderr
+    assert cluster.run("export").stdout == before
     assert (cluster.balance("gone"), cluster.balance("lost")) == (0, 0)
-    cluster.submit([[{"void": {"id": "h", "from": "a", "to": "b"}}]])
-    assert cluster.balance("a") == 5
+    for payer, payee in ("ab", "cd"):
+        cluster.submit([[{"void": {"id": "h", "from": payer, "to": payee}}]])
+        assert cluster.balance(payer) == 5
+
+
+def prune(cluster):
+    add_below(cluster.directory / "v0/node.toml", "data_dir =", "retain_versions = 4")
+    cluster.up()
+    cluster.submit([[]] * 30, "--as-blocks")
+    wait_for(lambda: floor_of(cluster, "v0") > 20, "the accounts' openings to be pruned")
+
+
+@pytest.mark.parametrize(
+    ("unaware", "pruned"),
+    [("none", False), ("none", True), ("stub*", True), ("v0", True), ("v0", False)],
+)
+def test_an_earlier_releases_orphan_hold_pays_nothing(inherited, unaware, pruned):
+    cluster = inherited.cluster
+    if pruned:
+        prune(cluster)
+    cluster.up()
+    cluster.down()
+    inherited.file.unlink()  # The members remember what it said.
+    for listed in cluster.directory.glob(f"{unaware}/*.holds"):
+        listed.unlink()
+    cluster.up()
+    assert_only_funded_holds_pay(cluster)
 
 
 def test_a_stub_that_cannot_sort_the_file_orders_nothing(inherited, monkeypatch):
@@ -91,41 +115,55 @@ def test_a_stub_that_cannot_sort_the_file_orders_nothing(inherited, monkeypatch)
     assert refused.returncode != 0 and "TMPDIR" in refused.stderr
 
 
-@known_issue("Only the stubs know an old orphan hold, and only by its name")
 def test_nor_does_it_if_the_opening_file_went_before_the_upgrade(inherited):
     inherited.file.unlink()
     inherited.cluster.up()
-    assert "cannot bar" in inherited.cluster.log("stub0")
+    assert_only_funded_holds_pay(inherited.cluster)
+
+
+def test_one_validator_that_knows_is_enough(inherited):
+    cluster = inherited.cluster
+    prune(cluster)
+    for _ in range(3):
+        cluster.manage("add", "--role", "validator")
+    cluster.down()
+    inherited.file.unlink()
+    for listed in cluster.directory.glob("*/*.holds"):
+        if listed.stem != "v3":
+            listed.unlink()
+    cluster.up()
+    lines = block_lines([[{"void": ORPHAN}]])
+    refused = cluster.run("submit", "--node", "v0", "-", input=lines, code=UNSETTLED)
+    assert "can never be used" in refused.stderr
+    cluster.stop("v1")
+    cluster.submit([[{"void": {"id": "h", "from": "a", "to": "b"}}]])
+    assert (cluster.balance("gone"), cluster.balance("a")) == (0, 5)
+
+
+@pytest.mark.parametrize("known_by", ["the file", "version 0"])
+def test_no_ledger_opens_with_its_export(inherited, make_cluster, known_by):
+    if known_by == "the file":
+        prune(inherited.cluster)
+    else:
+        inherited.file.unlink()
+        inherited.cluster.up()
+    exported = inherited.cluster.run("export").stdout
+    new = Ledger(lambda **options: make_cluster("--rules", 1, **options))
+    new.open_with(exported.encode())
+    assert "nobody paid for it" in new.refusal(INVALID)
+    lines = json_lines(exported)
+    assert [line["from"] for line in lines if "orphan" in line] == ["gone"]
+    new.open_with(file_of(line for line in lines if "orphan" not in line))
+    new.start()
+    new.cluster.submit([[{"void": ORPHAN}, {"void": {"id": "h", "from": "c", "to": "d"}}]])
+    assert (new.cluster.balance("gone"), new.cluster.balance("c")) == (0, 5)
+
+
+@known_issue("An old orphan hold looks funded once the opening file and its versions are gone")
+def test_nor_does_it_pay_if_nothing_tells_of_it(inherited):
+    inherited.file.unlink()
+    prune(inherited.cluster)
     inherited.cluster.run("submit", "-", input=block_lines([[{"void": ORPHAN}]]), code=None)
     balance = inherited.cluster.balance("gone")
     with promised():
         assert balance == 0
-
-
-@known_issue("Only the stubs know an old orphan hold, and only by its name")
-def test_nor_in_a_ledger_that_opens_with_its_export(inherited, make_cluster):
-    inherited.cluster.up()
-    new = Ledger(lambda **options: make_cluster("--rules", 1, **options))
-    new.open_with(inherited.cluster.run("export").stdout.encode())
-    new.start()
-    new.cluster.run("submit", "-", input=block_lines([[{"void": ORPHAN}]]), code=None)
-    balance = new.cluster.balance("gone")
-    with promised():
-        assert balance == 0
-
-
-@known_issue("Only the stubs know an old orphan hold, and only by its name")
-def test_a_funded_hold_that_took_an_ended_orphans_name_can_be_voided(inherited):
-    cluster = inherited.cluster
-    void = block_lines([[{"void": {"id": "h", "from": "c", "to": "d"}}]])
-    cluster.up()
-    cluster.run("submit", "-", "--as-blocks", input=void, code=None)
-    balance = cluster.balance("c")
-    cluster.down()
-    for listed in cluster.directory.glob("stub*/*.holds"):
-        edit(listed, b"h/\x01c\x01dh".hex(), "")
-    cluster.up()
-    cluster.run("submit", "-", "--as-blocks", input=void)
-    assert cluster.balance("c") == 5
-    with promised():
-        assert balance == 5

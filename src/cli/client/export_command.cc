@@ -92,7 +92,7 @@ class Exporter {
   Status Run() {
     for (std::optional<Hash> from = printed_through_.value_or(Hash{}); from;) {
       TF_ASSIGN(const StatePage page, Fetch(*from));
-      TF_TRY(Print(page.entries));
+      TF_TRY(Print(page));
       from = page.next;
     }
     PrintNote(fmt::format("Exported and verified {} keys.", lines_));
@@ -141,7 +141,8 @@ class Exporter {
     return {};
   }
 
-  Status Print(const EntryList& entries) {
+  Status Print(const StatePage& page) {
+    const EntryList& entries = page.entries;
     std::string lines;
     for (std::size_t index = 0; index < entries.size(); ++index) {
       // A page may begin before the place that was asked for.
@@ -149,6 +150,7 @@ class Exporter {
       printed_through_ = entries.key_hashes[index];
       TF_ASSIGN(Json line, LineOf(entries.keys[index], entries.values[index], identity_));
       if (line.is_null()) continue;
+      if (line.contains("hold") && page.orphans.contains(index)) line["orphan"] = true;
       if (!lines.empty()) lines += '\n';
       lines += FormatJson(std::move(line));
       ++lines_;

@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "base/text.h"
+#include "base/wall_clock.h"
 #include "cli/client/proved_entries.h"
 #include "cli/client/proved_statement.h"
 #include "cli/client/read_output.h"
@@ -210,27 +211,11 @@ Status NarrowToTimes(const Target& target, Period& period, std::optional<Hash>& 
   return {};
 }
 
-Status Statement(const ReadArguments& arguments) {
-  if (arguments.entries && arguments.kind != "account") {
-    return Error(Code::kInvalid, "only an account has entries");
-  }
+Status ListStatement(const ReadArguments& arguments, const Target& target, const Genesis& genesis,
+                     const v1::Key& key, const Period& period, std::optional<Hash> newest_hash) {
+  if (period.from_time > 0 && period.since > period.newest) return {};
   v1::GetStatementRequest request;
-  TF_ASSIGN(*request.mutable_key(), KeyOf(arguments));
-  TF_ASSIGN(const TimeRange times, ParseTimeRange(arguments.from_time, arguments.to_time));
-  TF_ASSIGN(const Target target, ResolveTarget(arguments.target));
-  TF_ASSIGN(const Genesis genesis, target.network.ToGenesis());
-  std::optional<Hash> newest_hash;  // Of the header at the request's version.
-  if (arguments.version) {
-    request.set_version(*arguments.version);
-  } else {
-    TF_ASSIGN(const ProvedLedger::Sequences newest,
-              ProvedLedger(genesis, target.client, target.TrustedNodes()).LastSequences({}));
-    request.set_version(Number(newest.version));
-    newest_hash = newest.header_hash();
-  }
-  Period period{Version{arguments.since}, Version{request.version()}, times.from, times.to};
-  TF_TRY(NarrowToTimes(target, period, newest_hash));
-  if (times.from > 0 && period.since > period.newest) return {};
+  *request.mutable_key() = key;
   request.set_version(Number(period.newest));
 
   Client client(target.client);
@@ -267,6 +252,50 @@ Status Statement(const ReadArguments& arguments) {
     newest_hash = proved.parent;
   }
   return {};
+}
+
+Status AwaitLedgerTime(const Target& target, std::uint64_t time) {
+  v1::FindVersionRequest request;
+  request.set_time(time);
+  request.set_wait(true);
+  return Client(target.client).Call(&Ledger::FindVersion, request).status();
+}
+
+Status Statement(const ReadArguments& arguments) {
+  if (arguments.entries && arguments.kind != "account") {
+    return Error(Code::kInvalid, "only an account has entries");
+  }
+  TF_ASSIGN(const v1::Key key, KeyOf(arguments));
+  TF_ASSIGN(const TimeRange times, ParseTimeRange(arguments.from_time, arguments.to_time));
+  TF_ASSIGN(const Target target, ResolveTarget(arguments.target));
+  TF_ASSIGN(const Genesis genesis, target.network.ToGenesis());
+  Period period;
+  std::optional<Hash> newest_hash;  // Of the header at the period's newest version.
+  const auto find_period = [&]() -> Status {
+    period = {Version{arguments.since}, Version{arguments.version.value_or(0)}, times.from,
+              times.to};
+    if (!arguments.version) {
+      TF_ASSIGN(const ProvedLedger::Sequences newest,
+                ProvedLedger(genesis, target.client, target.TrustedNodes()).LastSequences({}));
+      period.newest = newest.version;
+      newest_hash = newest.header_hash();
+    }
+    return NarrowToTimes(target, period, newest_hash);
+  };
+  const bool has_ended = !arguments.version && times.to && *times.to <= WallClockMs();
+  TF_TRY(find_period());
+  Status waited;
+  if (has_ended && period.open_at) {
+    waited = AwaitLedgerTime(target, *times.to);
+    if (waited.ok()) TF_TRY(find_period());
+  }
+  TF_TRY(ListStatement(arguments, target, genesis, key, period, newest_hash));
+  // Only a ledger without rules has no time after the wait.
+  if (!has_ended || !period.open_at || (waited.ok() && *period.open_at == 0)) return {};
+  return Error(Code::kUnavailable,
+               "the statement may lack lines after version {}, since ledger time has yet to pass "
+               "its end: ask again once the ledger commits",
+               Number(period.newest));
 }
 
 Status ShowTransaction(const ReadArguments& arguments) {

@@ -130,18 +130,20 @@ GenesisState OpeningFile::AddTo(GenesisState rest) const {
 
 Status OpeningFile::Check(Holds holds) const {
   if (holds == Holds::kTakenAsListed) return CheckWith(nullptr);
-  return CheckWith([](std::string_view /*key*/, const Status& fault) { return fault; });
+  return CheckWith([](std::string_view /*key*/, std::string_view /*value*/, const Status& fault) {
+    return fault;
+  });
 }
 
-Result<std::set<std::string>> OpeningFile::FindUnsoundHolds() const {
+Result<HoldList> OpeningFile::FindUnsoundHolds() const {
   std::mutex mutex;
-  std::set<std::string> keys;
-  TF_TRY(CheckWith([&](std::string_view key, const Status& /*fault*/) {
+  HoldList holds;
+  TF_TRY(CheckWith([&](std::string_view key, std::string_view value, const Status& /*fault*/) {
     const std::lock_guard lock(mutex);
-    keys.emplace(key);
+    holds.emplace(key, value);
     return Status();
   }));
-  return keys;
+  return holds;
 }
 
 Status OpeningFile::CheckWith(const OpeningHolds::OnUnsound& on_unsound) const {

@@ -4,12 +4,12 @@
 #include <cstdint>
 #include <memory>
 #include <optional>
-#include <set>
 #include <string>
 
 #include "node/config/hash_sorter.h"
 #include "node/config/opening_holds.h"
 #include "node/config/toml_file.h"
+#include "settlement/orphan_holds.h"
 #include "settlement/state_lines.h"
 #include "tallyfold/engine.h"
 
@@ -36,8 +36,8 @@ class OpeningFile {
   // is under the roots, so reads never check those.
   enum class Holds : std::uint8_t { kChecked, kTakenAsListed };
   Status Check(Holds holds) const;
-  // The same, and gives the keys of the unsound holds.
-  Result<std::set<std::string>> FindUnsoundHolds() const;
+  // The same, and gives the unsound holds.
+  Result<HoldList> FindUnsoundHolds() const;
 
  private:
   // Without `on_unsound` it does not look at holds.

@@ -106,14 +106,16 @@ class MemberProcess {
     }
     genesis.block_limit = limit;
     genesis.peers = members_.peers();
-    TF_TRY(setup_.member().role == Role::kStub ? StartOrderer(std::move(genesis))
-                                               : StartReplica(std::move(genesis)));
+    TF_ASSIGN(const OpeningOrphans orphans, LoadOrphans(setup_, runtime_));
+    TF_TRY(setup_.member().role == Role::kStub ? StartOrderer(std::move(genesis), orphans)
+                                               : StartReplica(std::move(genesis), orphans));
     Receiver* receiver = replica_ ? static_cast<Receiver*>(replica_.get()) : orderer_.get();
     ServiceContext context{.replica = replica_.get(),
                            .memory_bytes = setup_.config.memory_bytes,
                            .block_limit = limit,
                            .headroom = &headroom_,
                            .book = setup_.network.cards.get(),
+                           .orphans = orphans,
                            .status = [this] { return Describe(); },
                            .ready = [this] { return IsReady(); },
                            .reload = [this] { return Reload(); }};
@@ -203,7 +205,7 @@ class MemberProcess {
     return !pin.ok() || pin->version == Version{0};
   }
 
-  Status StartReplica(Genesis genesis) {
+  Status StartReplica(Genesis genesis, const OpeningOrphans& orphans) {
     LogHowReadsAreBatched(runtime_);
     const NodeConfig& config = setup_.config;
     if (setup_.member().role == Role::kValidator) {
@@ -227,6 +229,7 @@ class MemberProcess {
     options.self = setup_.self;
     options.key = setup_.signing_key;
     options.epochs = Epochs();
+    options.orphans = orphans;
     options.calling_time = kCallingTime;
     options.pin = config.pin;
     options.pin_writer = pin_writer_ = std::make_shared<replica::PinWriter>(disk(), runtime_);
@@ -264,7 +267,7 @@ class MemberProcess {
     return {};
   }
 
-  Status StartOrderer(Genesis genesis) {
+  Status StartOrderer(Genesis genesis, const OpeningOrphans& orphans) {
     const NodeConfig& config = setup_.config;
     OrdererOptions options;
     options.genesis = std::move(genesis);
@@ -275,7 +278,7 @@ class MemberProcess {
     options.block_interval = config.block_interval;
     options.block_transactions = config.block_transactions;
     options.fan_out = config.fan_out;
-    TF_ASSIGN(options.barred_holds, LoadUnsoundHolds(setup_, runtime_));
+    options.orphans = orphans;
     options.queue_bytes = std::min<std::size_t>(options.queue_bytes, config.memory_bytes / 32);
     options.threads = config.threads.value_or(DefaultThreads(config.memory_bytes));
     TF_ASSIGN(orderer_, Orderer::Start(std::move(options), runtime_, transport()));

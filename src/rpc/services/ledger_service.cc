@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "base/check.h"
+#include "base/wall_clock.h"
 #include "rpc/memory/read_room.h"
 #include "rpc/memory/turnstile.h"
 #include "rpc/messages.h"
@@ -12,6 +13,7 @@
 #include "rpc/services/entries.h"
 #include "rpc/services/leaves.h"
 #include "rpc/services/node_status.h"
+#include "rpc/services/period_end.h"
 #include "rpc/services/services.h"
 #include "rpc/services/state_pages.h"
 #include "rpc/services/statement.h"
@@ -42,6 +44,18 @@ CommitPoint VersionOf(const v1::GetTransactionRequest& request) {
 CommitPoint VersionOf(const EncodedBatch& batch) { return batch.version(); }
 
 CommitPoint VersionOf(const v1::GetLeavesRequest& request) { return Version{request.version()}; }
+
+// The time that the ledger's must have passed before a request is answered.
+std::optional<std::uint64_t> AwaitedTime(const auto& /*request*/) { return std::nullopt; }
+
+std::optional<std::uint64_t> AwaitedTime(const v1::FindVersionRequest& request) {
+  return request.wait() ? std::optional(request.time()) : std::nullopt;
+}
+
+std::optional<std::uint64_t> AwaitedTime(const v1::GetEntriesRequest& request) {
+  const bool has_ended = request.has_to_time() && request.to_time() <= WallClockMs();
+  return has_ended ? std::optional(request.to_time()) : std::nullopt;
+}
 
 Result<ByteList> CanonicalTransactions(const v1::SubmitRequest& request) {
   ByteList transactions;
@@ -136,6 +150,7 @@ class LedgerService final : public StatusService {
   explicit LedgerService(const ServiceContext& context)
       : StatusService(context),
         replica_(*context.replica),
+        orphans_(context.orphans),
         most_submitted_items_(context.block_limit.most_keys() + kMaxBlockTransactions),
         parsing_(RoomForParsing(context.memory_bytes), *context.headroom),
         reads_(RoomForReads(context.memory_bytes), *context.headroom),
@@ -205,7 +220,10 @@ class LedgerService final : public StatusService {
     const auto held = std::make_shared<HeldReply>(context, reads_);
     Claim& claim = held->claim;
     TF_TRY(claim.Enter());
-    TF_ASSIGN(const SnapshotPointer snapshot, ReadFor(context, replica_, VersionOf(request)));
+    TF_ASSIGN(SnapshotPointer snapshot, ReadFor(context, replica_, VersionOf(request)));
+    if (const auto time = AwaitedTime(request); time && !VersionOf(request)) {
+      TF_ASSIGN(snapshot, ReadPast(*time, std::move(snapshot), context, replica_));
+    }
     claim.SetPatience(QueueingTime(context));
     TF_TRY(claim.Build([&]() -> Status {
       Reply reply;
@@ -278,6 +296,8 @@ class LedgerService final : public StatusService {
   Status GetStatePage(const Read& read, const v1::GetStatePageRequest& request,
                       v1::GetStatePageReply& reply) {
     TF_TRY(AnswerStatePage(read.snapshot, request, read.claim, reply));
+    TF_TRY(read.claim.Look(
+        1, [&] { return MarkOrphans(*replica_.engine(), read.snapshot, orphans_, reply); }));
     return Confirm(replica_, read.snapshot.header(), *reply.mutable_confirmation());
   }
 
@@ -393,6 +413,7 @@ class LedgerService final : public StatusService {
   }
 
   Replica& replica_;
+  const OpeningOrphans orphans_;
   Turnstile submissions_{"submissions", 512};
   Turnstile strangers_{"reads of version 0 by strangers", 32};
   const std::size_t most_submitted_items_;

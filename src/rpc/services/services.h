@@ -21,6 +21,7 @@ struct ServiceContext {
   BlockLimit block_limit;
   Headroom* headroom = nullptr;
   const CardBook* book = nullptr;
+  OpeningOrphans orphans = HoldList();
   std::function<v1::NodeStatus()> status;
   std::function<bool()> ready;
   std::function<Result<std::uint64_t>()> reload;  // Gives the serial of the member's card.

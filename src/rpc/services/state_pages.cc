@@ -8,6 +8,7 @@
 #include "merkle/verify.h"
 #include "rpc/messages.h"
 #include "rpc/services/caller.h"
+#include "settlement/state_keys.h"
 
 namespace tallyfold {
 namespace {
@@ -103,6 +104,17 @@ Status AnswerStatePage(const Snapshot& snapshot, const v1::GetStatePageRequest& 
   return {};
 }
 
+Status MarkOrphans(const Engine& engine, const Snapshot& snapshot, const OpeningOrphans& orphans,
+                   v1::GetStatePageReply& reply) {
+  for (int index = 0; index < reply.entries_size(); ++index) {
+    const std::string_view key = reply.entries(index).key();
+    if (!key.starts_with(kHoldPrefix)) continue;
+    TF_ASSIGN(const Funding funding, FundingOf(engine, snapshot, orphans, key));
+    if (funding == Funding::kOrphan) reply.add_orphans(index);
+  }
+  return {};
+}
+
 Result<StatePage> CheckStatePage(const Hash& state_root, const Hash& from,
                                  const v1::GetStatePageReply& reply) {
   TF_ASSIGN(Chunk chunk, ChunkOf(reply));
@@ -112,6 +124,7 @@ Result<StatePage> CheckStatePage(const Hash& state_root, const Hash& from,
   }
   StatePage page{std::move(chunk.entries)};
   if (const std::optional<Prefix> right = RightOf(chunk.prefix)) page.next = right->bits;
+  page.orphans.insert(reply.orphans().begin(), reply.orphans().end());
   return page;
 }
 

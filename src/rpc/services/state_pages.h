@@ -4,8 +4,10 @@
 // keys' hashes, with the path that proves that none is missing. Any thread may call these.
 
 #include <optional>
+#include <set>
 
 #include "rpc/memory/read_room.h"
+#include "settlement/orphan_holds.h"
 #include "tallyfold/engine.h"
 #include "tallyfold/v1/ledger.pb.h"
 
@@ -15,9 +17,14 @@ namespace tallyfold {
 Status AnswerStatePage(const Snapshot& snapshot, const v1::GetStatePageRequest& request,
                        ReadRoom::Claim& claim, v1::GetStatePageReply& reply);
 
+// Adds which of the page's holds are orphans.
+Status MarkOrphans(const Engine& engine, const Snapshot& snapshot, const OpeningOrphans& orphans,
+                   v1::GetStatePageReply& reply);
+
 struct StatePage {
   EntryList entries;
-  std::optional<Hash> next;  // The first hash beyond the page, unless it is the last.
+  std::optional<Hash> next;       // The first hash beyond the page, unless it is the last.
+  std::set<std::size_t> orphans;  // Indexes of holds, by the node's word.
 };
 
 // kCorrupt unless the reply is the whole of a page that covers the hash `from`, under a trusted

@@ -50,6 +50,7 @@ class LaggingReplica final : public Replica {
   Result<Version> WaitForVersion(Version /*version*/, Duration /*timeout*/) override {
     return Unused();
   }
+  void AskForTick(std::uint64_t /*after_ms*/) override {}
   Status ClearHalt() override { return Unused(); }
   Status Resync(ResyncRequest /*request*/) override { return Unused(); }
   Result<std::string> DropHistory(DropRequest /*request*/) override { return Unused(); }

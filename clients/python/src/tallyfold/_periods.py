@@ -2,16 +2,18 @@
 
 A version is in a period if its ledger time is, so adjoining periods share none and skip none. One
 before the first tick is known only to be earlier than that tick. If that does not decide it, a
-statement that comes to a line of that version fails.
+statement that comes to a line of that version fails. A period is open, and can gain versions, until
+one with a later time has committed.
 """
 
 from collections.abc import Callable
 from dataclasses import dataclass, replace
 from datetime import datetime
+from time import time_ns
 
 from tallyfold._coding import header_hash
 from tallyfold._messages import to_milliseconds
-from tallyfold.errors import InvalidError, NotFoundError, PrunedError
+from tallyfold.errors import InvalidError, NotFoundError, PrunedError, UnavailableError
 from tallyfold.ledger import Header, VersionAt
 
 # Seconds, microseconds or nanoseconds since 1970, and dates from YYYYMM to YYYYMMDDhhmmss. As
@@ -44,6 +46,11 @@ def time_range(start: int | datetime | None, end: int | datetime | None) -> tupl
     return earliest, latest
 
 
+def has_passed(time: int) -> bool:
+    """By this machine's clock."""
+    return time <= time_ns() // 10**6
+
+
 @dataclass(frozen=True)
 class Period:
     since: int
@@ -51,6 +58,8 @@ class Period:
     newest_hash: bytes | None = None  # Of its header, if that is known.
     from_time: int = 0
     needs_times: bool = False  # Whether one of the versions may lie outside the times.
+    open_at: int | None = None  # If it has an end and is open: the time of `newest`.
+    is_overdue: bool = False  # It is open, though the caller may take it to have ended.
 
     def narrowed(
         self,
@@ -69,6 +78,7 @@ class Period:
             newest=last.version,
             newest_hash=header_hash(header) if header else None,
             needs_times=period.needs_times or last.time == 0,
+            open_at=None if last.final else last.time,
         )
 
     def lists(self, version: int, time: int | None) -> bool:
@@ -79,6 +89,14 @@ class Period:
                 f"and may be within its times: ask for version {version} without times"
             )
         return not self.needs_times or (time or 0) >= self.from_time
+
+    def check_whole(self) -> None:
+        """For the end of a statement."""
+        if self.is_overdue:
+            raise UnavailableError(
+                f"the statement may lack lines after version {self.newest}, since ledger time has "
+                "yet to pass its end: ask again once the ledger commits"
+            )
 
     def _with_start(
         self, find: Callable[[int], tuple[VersionAt, Header | None] | None]

@@ -137,6 +137,11 @@ class Reads:
         values = [verify_state_proof(root, state_key(key), entry.proof) for key, entry in pairs]
         return version, header, values
 
+    def await_time(self, node: Node, seconds: float, time: int) -> None:
+        """Returns once the node says that ledger time has passed this one."""
+        request = pb.FindVersionRequest(time=time, wait=True)
+        node.call("FindVersion", request, pb.FindVersionReply, seconds)
+
     def version_at(
         self, node: Node, seconds: float, time: int, head: Header
     ) -> tuple[VersionAt, Header | None] | None:

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
 from contextlib import closing
+from dataclasses import replace
 from datetime import datetime
 from functools import partial
 from typing import Self, TypeVar
@@ -21,7 +22,7 @@ from tallyfold._messages import (
     names_of,
 )
 from tallyfold._nodes import Existence, Node, Nodes, ask_each
-from tallyfold._periods import Period, past_time, time_range
+from tallyfold._periods import Period, has_passed, past_time, time_range
 from tallyfold._reads import (
     RULES,
     TIME,
@@ -287,8 +288,9 @@ class Client:
                 raise _goes_back_only_to(position.covered, error, position.place[1]) from None
             for entry in entries:
                 if not period.lists(entry.version, entry.time):
-                    return
+                    return period.check_whole()
                 yield entry
+        return period.check_whole()
 
     def record_history(
         self,
@@ -460,9 +462,23 @@ class Client:
         earliest, latest = time_range(from_time, to_time)
         if version is not None and earliest == 0 and latest is None:
             return Period(since, version)
-        head = self.header(version)
-        period = Period(since, head.version, header_hash(head), earliest)
-        return period.narrowed(latest, partial(self._version_at, head=head))
+
+        def find() -> Period:
+            head = self.header(version)
+            period = Period(since, head.version, header_hash(head), earliest)
+            return period.narrowed(latest, partial(self._version_at, head=head))
+
+        if version is not None or latest is None or not has_passed(latest):
+            return find()
+        if (period := find()).open_at is None:
+            return period
+        try:
+            self._ask_at(None, partial(self._reads.await_time, time=latest))
+        except TallyfoldError:
+            return replace(period, is_overdue=True)
+        period = find()
+        # Only a ledger without rules has no time after the wait.
+        return replace(period, is_overdue=bool(period.open_at))
 
     def _changes(self, key: pb.Key, period: Period) -> Iterator[tuple[int, bytes | None]]:
         last, last_hash = period.newest, period.newest_hash
@@ -477,9 +493,10 @@ class Client:
                 raise _goes_back_only_to(last + 1, error) from None
             for change in page.changes:
                 if not period.lists(change[0], page.times.get(change[0])):
-                    return
+                    return period.check_whole()
                 yield change
             last, last_hash = page.first - 1, page.parent
+        return period.check_whole()
 
     def _blocks(
         self, start: int | Header, last: int | None, prefix: str
