@@ -12,5 +12,6 @@ For a history of the very same length, the question names the reader's header. A
 
 **A follower that was resynced before it had halted** kept the dead history's term, and so passed over a stub with a lower one, and passed on no submissions. A follower promises nothing, so every resync of one now forgets
 its term, its commit point and its newest certificate, as a restart would. It hears them again from a quorum. A sound follower may meet the same stub again, so it begins a new stream of offers: the old stream's numbers would have fetched old placements.
+It forgets the seats too, which validators that were put back take again. Seeds had hidden that, until another model developer's change moved them.
 
 **Tests.** `DeadEnds.AProcessForgetsTheTermsAndAcknowledgementsOfAHistoryThatItGivesUp` and the three after it.

@@ -22,7 +22,7 @@ An emptied disk, an old image and a restarted stub needed nothing more. Each lea
 
 **What remains.** A validator that crashes between hearing of a seat and syncing it is like one that never heard, so the key counts as lost until all have stored it.
 An earlier process that heals again cannot be told from a start on an old disk. It does so if it is restarted, or if the two took their seats at one moment, so that neither names the other.
-A process can also stand down for nothing, if two of its dead predecessors took higher seats that neither its disk nor its quorum knew of. A restart mends that.
+A process could also [stand down for nothing](dead-processes-stood-a-validator-down.md).
 
 **Tests.** `Seats` in the simulation has a test for each case. The model has `store-seats` and `seat-before-grants`, each with a schedule that forks without it. It has one doubled key and one takeover,
 so it does not cover the second case or the fourth. `twin losses=0` is complete, with no fork in 81,322,794 states. Two searches with restarts and a lost disk found none in 17 minutes, and did not finish.

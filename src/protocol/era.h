@@ -17,12 +17,14 @@ constexpr std::uint64_t EraOf(Term term) { return Number(term) >> kEraShift; }
 // The first term of the era after this term's.
 constexpr Term NextEra(Term term) { return Term{(EraOf(term) + 1) << kEraShift}; }
 
-// Eras count seconds from 2026, which keeps terms exact in a double until 2043. Only an operator's
-// commands read this clock.
+// Eras count seconds from 2026, which keeps terms exact in a double until 2043.
+inline constexpr std::chrono::sys_seconds kEraZero =
+    std::chrono::sys_days(std::chrono::year(2026) / 1 / 1);
+
+// Only an operator's commands begin an era by the clock.
 inline Term PresentEra() {
-  using namespace std::chrono_literals;
-  const auto age = std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now()) -
-                   std::chrono::sys_days(2026y / 1 / 1);
+  const auto age =
+      std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now()) - kEraZero;
   return Term{static_cast<std::uint64_t>(std::max<std::int64_t>(age.count(), 1)) << kEraShift};
 }
 

@@ -345,25 +345,62 @@ TEST(Seats, ALaterSeatOfADeadProcessOnlyMakesItHealAgain) {
   Scenario::Run([](Scenario& s) {
     s.BringAll();
     s.Pay(kB);
-    const wire::Seating dead{kA, {1000, wire::BootId{1}}, {0, wire::BootId{2}}};
+    const wire::Seating dead{
+        kA, {s.oracle().SeatOf(kA).number + 1000, wire::BootId{1}}, {0, wire::BootId{2}}};
     s.network().Inject(kB, kStub, wire::Encode(wire::Seated{dead}));
     s.Stop(kD, Ending::kKill);
     s.AwaitServing({kA}, s.Pay(kB));
   });
 }
 
-// Known issue: A validator can stand down for two dead processes with its key
-TEST(Seats, NorDoTheSeatsOfTwoDeadProcessesMakeItStandDown) {
-  Scenario::Run([](Scenario& s) {
+// Only D hears of the seats of A's processes that die while healing. It sleeps while A heals on an
+// old disk, with its clock set back by so much.
+bool ServesAfterDeadProcesses(Duration set_back) {
+  std::uint64_t behind_ms = 0;
+  ClusterOptions options;
+  options.adjust_replica = [&](ReplicaOptions& replica) {
+    if (replica.self != kA) return;
+    replica.wall_clock_ms = [&, clock = replica.wall_clock_ms] { return clock() - behind_ms; };
+  };
+  bool serves = false;
+  Scenario::Run(options, [&](Scenario& s) {
     s.BringAll();
+    s.AwaitServing(s.replicas(), s.Pay(kB));
+    s.Stop(kA, Ending::kClean);
+    s.SaveImage(kA);
+    s.network().SetFilter([](NodeId from, NodeId to, const wire::Message* message) {
+      if (from != kA) return true;
+      if (Is<wire::Seated>(message)) return to == kD;
+      return !Is<wire::Ask>(message) || !std::get<wire::Ask>(*message).seating;
+    });
+    for (int start = 0; start < 5; ++start) {
+      s.Start(kA);
+      s.Sleep(seconds(1));
+      s.Stop(kA, Ending::kKill);
+    }
+    s.Stop(kD, Ending::kClean);
+    s.Heal();
+    s.RestoreImage(kA);
+    behind_ms = set_back / std::chrono::milliseconds(1);
+    s.Bring({kA});
+    s.Bring({kD});
     s.Pay(kB);
-    const wire::Seating dead{kA, {1000, wire::BootId{1}}, {999, wire::BootId{2}}};
-    s.network().Inject(kB, kA, wire::Encode(wire::Seated{dead}));
     s.Sleep(seconds(10));
-    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(s.Serve({kA})) << "stood down", "stood down");
+    serves = s.Serve({kA});
     s.Stop(kA, Ending::kClean);
     s.Bring({kA});
   });
+  return serves;
+}
+
+TEST(Seats, NorDoTheSeatsOfTwoDeadProcessesMakeItStandDown) {
+  EXPECT_TRUE(ServesAfterDeadProcesses({}));
+}
+
+// Known issue: A validator whose clock went back can stand down for dead processes
+TEST(Seats, NotEvenIfItsClockWentBack) {
+  const bool serves = ServesAfterDeadProcesses(seconds(600));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(serves) << "stood down", "stood down");
 }
 
 }  // namespace

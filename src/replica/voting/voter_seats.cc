@@ -3,9 +3,21 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/era.h"
 #include "replica/voting/voter.h"
 
 namespace tallyfold::replica {
+namespace {
+
+// On the scale of eras, so that it passes any permit's term. No clock makes it overflow.
+std::uint64_t SeatNumberAt(std::uint64_t clock_ms) {
+  constexpr std::uint64_t kFirstMs = kEraZero.time_since_epoch() / std::chrono::milliseconds(1);
+  constexpr std::uint64_t kLastMs = kFirstMs + (std::uint64_t{1000} << 32);
+  const std::uint64_t age_ms = std::clamp(clock_ms, kFirstMs, kLastMs) - kFirstMs;
+  return (age_ms / 1000 << kEraShift) + age_ms % 1000;
+}
+
+}  // namespace
 
 void Voter::BeginHealing() {
   health_ = Health::kUnhealed;
@@ -13,12 +25,15 @@ void Voter::BeginHealing() {
   if (!keeps_seat_) seat_.reset();
 }
 
-// A permit's term outranks the seats that blank disks have forgotten.
+// A permit's term outranks the seats that blank disks have forgotten, and the clock those of dead
+// processes that its quorum missed. A wrong clock does no other harm, since any higher number is
+// legal.
 wire::Seating Voter::TakeSeat(Term term) {
   const NodeId self = context_.self();
   const wire::Seating last = seats_.Of(self).value_or(wire::Seating{});
   if (seat_ == last.seat) return last;
-  seat_ = {std::max(last.seat.number + 1, Number(term)), boot_};
+  const std::uint64_t by_clock = SeatNumberAt(context_.options.wall_clock_ms());
+  seat_ = {std::max({last.seat.number + 1, Number(term), by_clock}), boot_};
   const wire::Seating taken{self, *seat_, last.seat};
   KeepSeats({&taken, 1});
   return taken;
@@ -84,6 +99,7 @@ bool Voter::GiveUpHistory() {
     pin_.ForgetCommitPoint();
   } else {
     record_.term = context_.view->floor_term();  // No stub would move past the other history's.
+    seats_ = {};
   }
   return true;
 }
