@@ -10,6 +10,10 @@
 namespace tallyfold {
 namespace {
 
+constexpr std::size_t kLeastBatchesAhead = 4;
+// Its guess until one has come.
+constexpr std::size_t kFirstBatchBytes = 1 << 20;
+
 // Each fetcher claims the next span of versions and asks for it until it has all come. The
 // consumer takes the batches in order. A fetcher waits while too many batches are ready, unless
 // its own is the one that the consumer needs.
@@ -74,7 +78,10 @@ class HistoryFetchers {
         request->only_small = range_.large_in_turn && !is_next;
         TF_ASSIGN(HistoryBatch batch, FetchBatch(*request));
         large = batch.versions.empty();
-        if (large) continue;
+        if (large) {
+          NoteRefused();
+          continue;
+        }
         request->after = batch.last().header.version;
         Deliver(std::move(batch), /*cut_short=*/request->after < request->last);
       }
@@ -98,12 +105,23 @@ class HistoryFetchers {
   // Gives whether the consumer needs this batch next.
   Result<bool> WaitForRoom(Version after, bool large) {
     std::unique_lock lock(mutex_);
-    changed_->Wait(lock, [&] {
-      return !stop_.ok() || after == consumed_ ||
-             (!large && reads_ahead_ && ready_.size() < session_.requests());
-    });
+    changed_->Wait(lock,
+                   [&] { return !stop_.ok() || after == consumed_ || (!large && HasRoomAhead()); });
     TF_TRY(stop_);
+    ++asked_;
     return after == consumed_;
+  }
+
+  // One block may be far more than a piece, and then fewer than all the fetchers can have one.
+  bool HasRoomAhead() const {
+    const std::uint64_t batches = asked_ + ready_.size();
+    return reads_ahead_ && ready_.size() < session_.requests() &&
+           (batches < kLeastBatchesAhead || batches * batch_bytes_ < session_.memory_bytes());
+  }
+
+  void NoteRefused() {
+    const std::lock_guard lock(mutex_);
+    --asked_;
   }
 
   Result<HistoryBatch> FetchBatch(const HistoryRequest& request) {
@@ -127,6 +145,8 @@ class HistoryFetchers {
     // A batch holds at least one block. Where those are huge, several do not fit in memory.
     constexpr std::size_t kHugeBatchBytes = 8 << 20;
     reads_ahead_ = batch.bytes() <= std::max(kHugeBatchBytes, 2 * session_.piece_bytes());
+    batch_bytes_ = batch.bytes();
+    --asked_;
     const Version after = batch.parent.version;
     ready_.emplace(after, std::move(batch));
     changed_->NotifyAll();
@@ -148,7 +168,9 @@ class HistoryFetchers {
   Version consumed_;
   std::uint64_t span_ = range_.first_span;
   bool reads_ahead_ = true;
-  std::map<Version, HistoryBatch> ready_;  // By the parent's version.
+  std::size_t asked_ = 0;                       // Requests in flight.
+  std::size_t batch_bytes_ = kFirstBatchBytes;  // Of the last that came.
+  std::map<Version, HistoryBatch> ready_;       // By the parent's version.
   Status stop_;
 };
 

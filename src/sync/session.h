@@ -52,6 +52,7 @@ class SyncSession {
   SourcePool& pool() { return pool_; }
   ProgressMeter& meter() { return meter_; }
   std::size_t requests() const { return options_.requests; }
+  std::uint64_t memory_bytes() const { return options_.memory_bytes; }
   // What one request may ask for, so that all of them together fit the memory.
   std::size_t piece_bytes() const;
 

@@ -95,15 +95,24 @@ std::string AccountName(std::size_t index) { return fmt::format("account-{}", in
 // Puts the member's name before what it logs.
 class Cluster::NamedRuntime final : public Runtime {
  public:
-  NamedRuntime(Runtime& base, std::string name, LogSink log)
-      : base_(base), name_(std::move(name)), log_(std::move(log)), began_(base.Now()) {}
+  NamedRuntime(Runtime& base, std::string name, LogSink log, std::function<Time(Time)> runs_at)
+      : base_(base),
+        name_(std::move(name)),
+        log_(std::move(log)),
+        runs_at_(std::move(runs_at)),
+        began_(base.Now()) {}
 
   Time Now() override { return base_.Now(); }
-  void Sleep(Duration duration) override { base_.Sleep(duration); }
+  void Sleep(Duration duration) override {
+    base_.Sleep(duration);
+    AwaitProcessor();
+  }
   std::unique_ptr<Thread> Spawn(std::string_view name, std::function<void()> body) override {
     return base_.Spawn(name, std::move(body));
   }
-  std::unique_ptr<Condition> NewCondition() override { return base_.NewCondition(); }
+  std::unique_ptr<Condition> NewCondition() override {
+    return runs_at_ ? std::make_unique<LateCondition>(*this) : base_.NewCondition();
+  }
   std::uint64_t Random() override { return base_.Random(); }
   void Log(Severity severity, std::string_view message) override {
     if (severity == Severity::kWarning) {
@@ -120,9 +129,43 @@ class Cluster::NamedRuntime final : public Runtime {
   }
 
  private:
+  class LateCondition final : public Condition {
+   public:
+    explicit LateCondition(NamedRuntime& owner)
+        : owner_(owner), base_(owner.base_.NewCondition()) {}
+
+    void Block(std::unique_lock<std::mutex>& lock) override {
+      base_->Block(lock);
+      Linger(lock);
+    }
+    bool BlockUntil(std::unique_lock<std::mutex>& lock, Time deadline) override {
+      const bool is_early = base_->BlockUntil(lock, deadline);
+      Linger(lock);
+      return is_early;
+    }
+    void NotifyOne() override { base_->NotifyOne(); }
+    void NotifyAll() override { base_->NotifyAll(); }
+
+   private:
+    void Linger(std::unique_lock<std::mutex>& lock) {
+      lock.unlock();
+      owner_.AwaitProcessor();
+      lock.lock();
+    }
+
+    NamedRuntime& owner_;
+    const std::unique_ptr<Condition> base_;
+  };
+
+  void AwaitProcessor() {
+    const Duration wait = runs_at_ ? runs_at_(Now()) - Now() : Duration{};
+    if (wait > Duration{}) base_.Sleep(wait);
+  }
+
   Runtime& base_;
   const std::string name_;
   const LogSink log_;
+  const std::function<Time(Time)> runs_at_;
   const Time began_;
   std::mutex mutex_;
   std::vector<std::string> warnings_;
@@ -144,7 +187,10 @@ Cluster::Cluster(Runtime& runtime, ClusterOptions options)
   for (std::uint32_t i = 0; i < members_.size(); ++i) {
     const NodeId id{i};
     Member& member = members_[i];
-    member.runtime = std::make_unique<NamedRuntime>(runtime, genesis_.Describe(id), options_.log);
+    std::function<Time(Time)> runs_at;
+    if (options_.runs_at) runs_at = std::bind_front(options_.runs_at, id);
+    member.runtime = std::make_unique<NamedRuntime>(runtime, genesis_.Describe(id), options_.log,
+                                                    std::move(runs_at));
     (genesis_.IsStub(id) ? stubs_ : replicas_).push_back(id);
     if (genesis_.IsStub(id)) continue;
     member.base_disk = NewMemoryDisk();

@@ -29,6 +29,8 @@ struct ClusterOptions {
   std::size_t followers = 0;
   Duration disk_latency = std::chrono::microseconds(300);
   Duration work_per_byte{};  // See costly_disk.h.
+  // If set, it gives when a member that is due to wake from a sleep or a wait next runs.
+  std::function<Time(NodeId, Time)> runs_at;
   Timing timing;
   BlockLimit block_limit;
   KeyValues more_state;  // At version 0, beside the usual accounts.

@@ -112,6 +112,11 @@ std::uint64_t Network::WireBytesFrom(NodeId member) const {
   return packets_->sent_bytes(member);
 }
 
+Time Network::AwakeAt(NodeId member, Time now) {
+  const std::lock_guard lock(mutex_);
+  return packets_->AwakeAt(member, now);
+}
+
 void Network::SetFilter(Filter filter) {
   const std::lock_guard lock(mutex_);
   filter_ = std::move(filter);

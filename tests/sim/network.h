@@ -70,6 +70,8 @@ class Network {
   void SetTopology(Topology topology);
   // Needs a topology.
   std::uint64_t WireBytesFrom(NodeId member) const;
+  // When the member's host is next awake. It needs a topology too.
+  Time AwakeAt(NodeId member, Time now);
   void SetFilter(Filter filter);
   // Hands over a message that nobody sent.
   void Inject(NodeId from, NodeId to, wire::Bytes bytes);

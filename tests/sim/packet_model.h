@@ -60,6 +60,7 @@ class PacketModel {
   // As on a real link, the message is dropped if too much waits in its lane.
   void Send(NodeId from, NodeId to, Lane lane, std::size_t bytes, Time now, Arrived arrived);
   void AdvanceTo(Time now);
+  Time AwakeAt(NodeId host, Time now);
   Time next_event() const { return events_.empty() ? Time::max() : events_.top().time; }
 
   const Topology& topology() const { return topology_; }
@@ -122,7 +123,6 @@ class PacketModel {
   Time Dial(NodeId from, NodeId to, Lane lane, Time now);
   Duration RoundTrip(const Flow& flow) const;
   Duration TimeOnWire(NodeId host, const Packet& packet) const;
-  Time AwakeAt(NodeId host, Time now);
   void Schedule(Time time, Step step, Flow& flow, const Packet& packet);
   void Handle(const Event& event);
   static void Grow(Flow& flow, const Packet& acknowledged);

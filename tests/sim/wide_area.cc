@@ -213,9 +213,14 @@ Result<WideAreaFigures> Measure(Runtime& runtime, const WideAreaCase& given) {
           (given.transfers_per_second * seconds);
     }
   };
+  Network* network = nullptr;
+  if (given.pauses_threads) {
+    options.runs_at = [&](NodeId member, Time now) { return network->AwakeAt(member, now); };
+  }
   std::optional<Load> load;  // The replicas answer it as they stop.
   Cluster cluster(runtime, std::move(options));
-  cluster.network().SetTopology(TopologyOf(given));
+  network = &cluster.network();
+  network->SetTopology(TopologyOf(given));
   cluster.StartAll();
   if (!cluster.WaitFor(60s, [&] { return cluster.Serve(cluster.replicas()); })) {
     TF_TRY(cluster.oracle().verdict());

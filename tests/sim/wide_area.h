@@ -31,6 +31,8 @@ struct WideAreaCase {
   Host validator;
   Host stub;
   std::optional<Host> standby;  // If it differs.
+  // A host's pauses then stop its threads as well as its packets.
+  bool pauses_threads = false;
   std::uint64_t memory_bytes = 512 << 20;
   // So many validators have a tenth of the link, long pauses and slow disks, and no clients.
   std::size_t sick_validators = 0;

@@ -118,7 +118,6 @@ TEST(WideArea, AReturningValidatorOutrunsABusyLedger) {
   EXPECT_LT(figures.until_all_serve, 20s);
 }
 
-// Known issue: A distant validator with little memory barely gains on a busy ledger
 TEST(WideArea, AReturningValidatorWithLittleMemoryServesWithinSeconds) {
   const WideAreaFigures figures = Measure({.validators = 4,
                                            .memory_bytes = 192 << 20,
@@ -128,7 +127,7 @@ TEST(WideArea, AReturningValidatorWithLittleMemoryServesWithinSeconds) {
                                            .longest_return = 8s,
                                            .warm_up = 500ms,
                                            .measured = 5s});
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(figures.until_all_serve, 8s) << "still behind", "still behind");
+  EXPECT_LT(figures.until_all_serve, 8s);
 }
 
 // Known issue: A stub that is starved of processor time keeps its term
@@ -137,6 +136,7 @@ TEST(WideArea, AStarvedStubGivesWay) {
   WideAreaCase starved = sound;
   starved.stub = {.pause = 40ms, .between_pauses = 20ms};
   starved.standby = sound.stub;
+  starved.pauses_threads = true;
   const Duration usual = Measure(sound).p99, slowed = Measure(starved).p99;
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(slowed, usual * 6 / 5) << "still slow", "still slow");
 }

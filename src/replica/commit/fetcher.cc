@@ -22,7 +22,7 @@ SyncOptions HistoryOptions(const Context& context) {
   options.memory_bytes = context.MemoryShare(16, 1 << 20, 64 << 20);
   // Each brings one large block a round trip, and together they must outrun the ledger.
   options.requests = std::max(std::min<std::size_t>(context.options.engine.threads, 8),
-                              context.MemoryShare(48 << 20, 4, 16));
+                              context.MemoryShare(12 << 20, 4, 16));
   // A batch commits only whole, and until then holds hundreds of times its size.
   options.piece_bytes = context.MemoryShare(4096, 64 << 10, 2 << 20);
   options.pool.first_timeout = 2 * context.timing.takeover;
