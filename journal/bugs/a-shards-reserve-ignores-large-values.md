@@ -6,6 +6,13 @@
 
 **Cause.** The reserve is sized from the base and the pages. Large values lie in the log and the tables, and no shard adds them up.
 
-**Still open.** No fix has been tried.
+The reserve also stopped growing at a quarter of the volume, or at half of the spare room, whatever the base needed.
 
-**Test.** `test_freeing_space.py::test_a_shards_reserve_has_room_for_its_large_values` is expected to fail.
+**Fix.** Such a shard adds up the sizes in its pages once after each recovery, a thousand buckets a second, and each commit adjusts the sum. The reserve follows the highest sum, since the floor may be at any version.
+The room for the base and its checkpoint comes before commits, up to half of the volume. A base that is larger than that could not free what it takes.
+
+**Options that lost.** The length of the log since the base is a bound that needs no reading, but it would reserve a quarter of the volume of every node that keeps all history. A sum in the checkpoint needs a new format, and the same pass for old data.
+
+**Test.** `test_freeing_space.py::test_a_shards_reserve_has_room_for_its_large_values`. It used to look only at the file's size. It now fills the volume, sets a window, and needs the old base and values to go.
+
+**Cost.** That pass, and a larger reserve. Nodes whose shards lie with their records pay nothing.

@@ -33,4 +33,4 @@ A size never licenses a snapshot in place of what a node holds, since the node c
   Expired records are now deleted before the catalog when there is no room for it. The reserve also grows with the catalog.
 - A volume of shards alone has a reserve of its own. If it were released like the main one, commits would use it up before an operator set a window.
   If commits needed it, a volume with one shard would stop at a third full. So it is taken only as far as there is room, and lent only to pruning.
-  Its size is an estimate that misses values which are too large for a page and newer than the base.
+  Its size [counts large values too](../bugs/a-shards-reserve-ignores-large-values.md).

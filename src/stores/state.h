@@ -138,7 +138,14 @@ class ShardHistory {
   // The base holds the shard's keys at one version, which is at or below the floor.
   virtual Version base_version() const = 0;
   // About the disk space that a checkpoint and a new base would take.
-  virtual std::uint64_t pruning_bytes() const = 0;
+  struct PruningBytes {
+    std::uint64_t base = 0;
+    std::uint64_t checkpoint = 0;
+    std::uint64_t cleaning = 0;  // Of pages, which that checkpoint may copy.
+    bool is_measured = false;    // Until then the base may be larger.
+  };
+  // Each call reads some more pages, until it has measured them all. One thread at a time may.
+  virtual PruningBytes MeasurePruning() const = 0;
   struct BaseValues {
     Version version{};
     std::vector<Value> values;

@@ -4,7 +4,6 @@ import shutil
 import time
 
 from harness import wait_for
-from known_issues import known_issue, promised
 from test_filling_in import puts
 from test_history import edit
 from test_sync import data_of, floor_of, status_of
@@ -77,25 +76,7 @@ def with_a_shard_on(volume, mount, make_cluster, size="1m"):  # noqa: F811
     return cluster, config
 
 
-@known_issue("A full volume of shards may lack the room to prune")
-def test_a_shards_reserve_has_room_for_its_large_values(mount, make_cluster, tmp_path):  # noqa: F811
-    volume = tmp_path / "volume"
-    cluster, _ = with_a_shard_on(volume, mount, make_cluster, "96m")
-    for lot in range(40):
-        cluster.submit([[puts((f"k{lot}.{i}" for i in range(16)), 64 << 10)]], "--node", "v0")
-    cluster.converge()
-    cluster.stop("f0")
-    cluster.start("f0")
-    cluster.wait_for_state("f0", "serving")
-    reserved = (volume / "state_03/reserve").stat().st_size
-    with promised():
-        assert reserved > 1 << 20  # Its next base takes over twice that.
-
-
-def test_a_window_frees_a_full_volume_of_one_shard(mount, make_cluster, tmp_path):  # noqa: F811
-    volume = tmp_path / "volume"
-    cluster, config = with_a_shard_on(volume, mount, make_cluster)
-    rewrite_records(cluster, 60, 160, 400)
+def fill_and_set_a_window(cluster, config, volume):
     cluster.converge()
     with open(volume / "other", "wb", buffering=0) as other:
         other.write(bytes(shutil.disk_usage(volume).free))
@@ -105,3 +86,28 @@ def test_a_window_frees_a_full_volume_of_one_shard(mount, make_cluster, tmp_path
     add_below(config, "data_dir =", "retain_versions = 5")
     cluster.start("f0")
     wait_until_serving(cluster, "f0", last)
+
+
+def test_a_window_frees_a_full_volume_of_one_shard(mount, make_cluster, tmp_path):  # noqa: F811
+    volume = tmp_path / "volume"
+    cluster, config = with_a_shard_on(volume, mount, make_cluster)
+    rewrite_records(cluster, 60, 160, 400)
+    fill_and_set_a_window(cluster, config, volume)
+
+
+def test_a_shards_reserve_has_room_for_its_large_values(mount, make_cluster, tmp_path):  # noqa: F811
+    volume = tmp_path / "volume"
+    cluster, config = with_a_shard_on(volume, mount, make_cluster, "12m")
+    for lot in range(60):
+        cluster.submit([[puts((f"k{lot % 20}.{i}" for i in range(64)), 16 << 10)]], "--node", "v0")
+        if lot == 9:  # Half of the values are from before the last start.
+            cluster.converge()
+            cluster.stop("f0")
+            cluster.start("f0")
+    [first_base] = volume.glob("state_03/base_[0-9]*")
+    fill_and_set_a_window(cluster, config, volume)
+    # The shard has about 1.3 MB of values, each written three times. Without a new base no log
+    # goes, though the node may serve for a while on what was its reserve.
+    wait_for(lambda: not first_base.exists(), "the first base to go")
+    wait_for(lambda: shutil.disk_usage(volume).free > 1 << 20, "the old values to go")
+    wait_until_serving(cluster, "f0", rewrite_records(cluster, 8, 64, 16 << 10))

@@ -11,12 +11,16 @@
 namespace tallyfold {
 namespace {
 
-// A reserve takes no more than this share of what the shards can use.
+// A reserve takes no more than this share of what the shards can use, or the second if pruning
+// cannot do with less. Pruning that needs more than that could not free what it takes.
 constexpr std::uint64_t kUsableBytesPerReserved = 4;
+constexpr std::uint64_t kUsableBytesPerEssential = 2;
 
 struct Volume {
   std::string path;  // Of the reserve, in the folder of its first shard.
   std::uint64_t needed_bytes = 0;
+  std::uint64_t essential_bytes = 0;  // The part of that for a base and its checkpoint.
+  bool is_measured = true;
   std::uint64_t used_bytes = 0;
   std::uint64_t free_bytes = 0;
   std::optional<std::uint64_t> reserved_bytes;  // Empty if there is no file.
@@ -35,9 +39,14 @@ Result<std::map<std::uint64_t, Volume>> VolumesOf(StoreSet& stores) {
     Volume& volume = volumes[facts.id.device];
     if (volume.path.empty()) volume.path = JoinPath(folder, kReserveName);
     volume.used_bytes += store.disk_bytes();
-    volume.needed_bytes =
-        std::max(volume.needed_bytes,
-                 ReserveBytes(site.options) + stores.state().HistoryOf(shard)->pruning_bytes());
+    const ShardHistory::PruningBytes bytes = stores.state().HistoryOf(shard)->MeasurePruning();
+    // The eighth covers the base's framing, and growth that is too small to resize the file for.
+    const std::uint64_t essential_bytes = bytes.base + bytes.base / 8 + bytes.checkpoint;
+    volume.essential_bytes =
+        std::max(volume.essential_bytes, essential_bytes + RecoveryBytes(site.options));
+    volume.needed_bytes = std::max(volume.needed_bytes,
+                                   essential_bytes + bytes.cleaning + ReserveBytes(site.options));
+    volume.is_measured = volume.is_measured && bytes.is_measured;
   }
   for (auto& [device, volume] : volumes) {
     TF_ASSIGN(volume.free_bytes, site.disk.FreeBytes(ParentOf(volume.path)));
@@ -47,6 +56,18 @@ Result<std::map<std::uint64_t, Volume>> VolumesOf(StoreSet& stores) {
     TF_ASSIGN(volume.reserved_bytes, (*file)->Size());
   }
   return volumes;
+}
+
+std::uint64_t BytesToReserve(const Volume& volume) {
+  const std::uint64_t spare_bytes = volume.reserved_bytes.value_or(0) + volume.free_bytes;
+  const std::uint64_t usable_bytes = volume.used_bytes + spare_bytes;
+  const std::uint64_t bytes =
+      std::min({volume.needed_bytes, volume.reserved_bytes == 0 ? spare_bytes : spare_bytes / 2,
+                usable_bytes / kUsableBytesPerReserved});
+  // The essential part comes before commits (C6), but less than all of it is of no use.
+  const bool fits =
+      volume.essential_bytes <= std::min(spare_bytes, usable_bytes / kUsableBytesPerEssential);
+  return RoundDown(std::max(bytes, fits ? volume.essential_bytes : 0), kPageBytes);
 }
 
 // A file of that name that the engine did not write is left alone (H6).
@@ -65,7 +86,9 @@ Status Resize(Disk& disk, const std::string& path, std::uint64_t bytes) {
 Status ShardReserves::Lend(StoreSet& stores) {
   TF_ASSIGN(const auto volumes, VolumesOf(stores));
   for (const auto& [device, volume] : volumes) {
-    if (!volume.reserved_bytes || volume.free_bytes >= volume.needed_bytes) continue;
+    if (!volume.reserved_bytes ||
+        volume.free_bytes >= std::max(volume.needed_bytes, *volume.reserved_bytes))
+      continue;
     TF_TRY(Resize(stores.site().disk, volume.path, 0));
   }
   return {};
@@ -77,16 +100,13 @@ Status ShardReserves::Keep(StoreSet& stores, bool is_pruning) {
   Status failure;
   for (const auto& [device, volume] : volumes) {
     const bool is_lent = volume.reserved_bytes == 0;
-    if (is_lent && is_pruning && volume.free_bytes < 4 * volume.needed_bytes) {
+    if (is_lent && is_pruning &&
+        (!volume.is_measured || volume.free_bytes < 4 * volume.needed_bytes)) {
       is_any_lent = true;
       continue;
     }
     const std::uint64_t reserved_bytes = volume.reserved_bytes.value_or(0);
-    const std::uint64_t spare_bytes = reserved_bytes + volume.free_bytes;
-    const std::uint64_t bytes =
-        RoundDown(std::min({volume.needed_bytes, is_lent ? spare_bytes : spare_bytes / 2,
-                            (volume.used_bytes + spare_bytes) / kUsableBytesPerReserved}),
-                  kPageBytes);
+    const std::uint64_t bytes = BytesToReserve(volume);
     if (bytes <= reserved_bytes + reserved_bytes / 16) continue;
     const Status resized = Resize(stores.site().disk, volume.path, bytes);
     if (!resized.ok() && resized.code() != Code::kDiskFull) failure = resized;

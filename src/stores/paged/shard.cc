@@ -130,6 +130,9 @@ Result<Subtree> Shard::Apply(Version version, std::span<const Update> updates, V
                                                 .keeps_old_entries = revision.can_undo},
                                                located.targets));
 
+  most_added_bytes_ =
+      std::max(most_added_bytes_.load(), added_bytes_ += revision.rewritten.added_bytes);
+
   const std::size_t bucket_keys = options_.tuning.bucket_keys;
   for (std::size_t i = 0; i < located.targets.size(); ++i) {
     const Target& old = located.targets[i];

@@ -122,6 +122,7 @@ class Shard final : public LogStore {
 
   // Pruning, in history/pruning.cc, on one thread.
 
+  ShardHistory::PruningBytes MeasurePruning();
   // Whether the log that a base at `version` would free is worth writing that base for.
   Result<bool> WorthRebasing(Version version) const;
   // The version is committed, and no later than the floor or the durable checkpoint.
@@ -141,6 +142,8 @@ class Shard final : public LogStore {
  private:
   PageFiles& page_files() const { return memory_->pages; }
   void SetBase(std::shared_ptr<const Base> base);
+  // The next few buckets from `first`, which it moves past them, or clears after the shard's last.
+  std::vector<BucketHandle> NextBuckets(std::optional<std::uint64_t>& first) const;
   // Visits the origin's entries under a place, with their positions as for BucketCutter::Add.
   using OriginVisitor = std::function<Status(const EntryList&, std::span<const std::uint64_t>)>;
   Status ScanOrigin(const std::shared_ptr<const Base>& source, const Tip& origin,
@@ -190,6 +193,15 @@ class Shard final : public LogStore {
   std::uint64_t most_dirty_bytes_ = UINT64_MAX;
   bool dropped_below_base_ = false;
   std::uint64_t sampled_for_ = 0;  // The position of the base, when HasMuchToForget last looked.
+
+  // How the bytes of the keys and values have grown since the shard was opened, now and at the
+  // most.
+  std::atomic<std::int64_t> added_bytes_ = 0;
+  std::atomic<std::int64_t> most_added_bytes_ = 0;
+  // MeasurePruning's one pass over the buckets.
+  std::optional<std::uint64_t> next_to_measure_ = place_.bits;
+  std::int64_t measured_bytes_ = 0;
+  std::int64_t least_added_while_measuring_ = INT64_MAX;
 
   mutable std::mutex base_mutex_;
   BlockingMutex mend_mutex_{*options_.runtime};

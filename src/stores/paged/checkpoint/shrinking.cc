@@ -28,18 +28,6 @@ constexpr std::size_t kBucketsPerMergedBucket = 3;
 // Sealing takes its marks from the first tier.
 constexpr std::size_t kDeepestUnmerged = kShardBits + kTierLevels;
 
-// The next few buckets from `first`, which it moves past them, or clears after the shard's last.
-std::vector<BucketHandle> NextBuckets(Shard& shard, std::optional<std::uint64_t>& first) {
-  std::vector<BucketHandle> handles;
-  const std::uint64_t last = shard.place().last();
-  for (OldPiece& piece : shard.tree().OldBuckets(UINT64_MAX, *first, last, kBucketsPerStep)) {
-    handles.push_back(*std::move(piece.bucket));
-  }
-  const std::uint64_t reached = handles.back().place.last();
-  first = reached == last ? std::nullopt : std::optional(reached + 1);
-  return handles;
-}
-
 // Takes a tree's buckets from left to right, and joins siblings that fit in one.
 class Merger {
  public:
@@ -83,6 +71,17 @@ class Merger {
 
 }  // namespace
 
+std::vector<BucketHandle> Shard::NextBuckets(std::optional<std::uint64_t>& first) const {
+  std::vector<BucketHandle> handles;
+  const std::uint64_t last = place().last();
+  for (OldPiece& piece : tree().OldBuckets(UINT64_MAX, *first, last, kBucketsPerStep)) {
+    handles.push_back(*std::move(piece.bucket));
+  }
+  const std::uint64_t reached = handles.back().place.last();
+  first = reached == last ? std::nullopt : std::optional(reached + 1);
+  return handles;
+}
+
 Result<bool> Shard::HasRoomForNewPages(std::size_t shard_count) const {
   const std::uint64_t bytes =
       page_files().live_bytes() + tree().summary().dirty_bytes + checkpoints().disk_bytes();
@@ -124,7 +123,7 @@ Status Shard::ForgetDeletedKeys(const std::function<Result<bool>()>& checkpoint,
   TF_ASSIGN(bool goes_on, HasRoomForNewPages(1));
   for (std::optional<std::uint64_t> first = next; first && goes_on && !interrupted;) {
     next = first;
-    std::vector<BucketHandle> handles = NextBuckets(*this, first);
+    std::vector<BucketHandle> handles = NextBuckets(first);
     TF_TRY(LoadBuckets(disk(), handles, kScan));
     tree().Forget(handles, forget_before);
     if (pressure().backlog < 1) continue;
@@ -151,7 +150,7 @@ bool Shard::IsWorthMerging(std::uint64_t logged_from) {
   Merger merger(tree(), bucket_keys, logged_from);
   std::size_t merged_count = 0;
   for (std::optional<std::uint64_t> first = place_.bits; first;) {
-    for (const BucketHandle& handle : NextBuckets(*this, first)) {
+    for (const BucketHandle& handle : NextBuckets(first)) {
       const std::size_t hashes =
           (handle.page.address.length() + handle.delta.size()) / sizeof(Hash);
       const std::size_t usual_keys = summary.key_count >> (handle.place.depth - kShardBits);
@@ -167,7 +166,7 @@ bool Shard::IsWorthMerging(std::uint64_t logged_from) {
 Result<Checkpoints::Draft> Shard::WriteMerged(std::uint64_t logged_from, Memory& merged) {
   Merger merger(tree(), options_.tuning.bucket_keys, logged_from);
   for (std::optional<std::uint64_t> first = place_.bits; first;) {
-    std::vector<BucketHandle> handles = NextBuckets(*this, first);
+    std::vector<BucketHandle> handles = NextBuckets(first);
     TF_TRY(LoadBuckets(disk(), handles, kScan));
     for (const BucketHandle& handle : handles) {
       merger.Add({handle.place, handle.bucket->entry_count, std::string(handle.bucket->body())});

@@ -13,6 +13,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "stores/paged/cache/page_reader.h"
 #include "stores/paged/format/record.h"
 #include "stores/paged/history/shard_view.h"
 #include "stores/paged/shard.h"
@@ -28,6 +29,8 @@ constexpr std::uint64_t kBasesOfRoom = 4;
 constexpr std::size_t kReadBackBytes = 256 << 10;
 constexpr std::size_t kChunkBytes = 512 << 10;
 constexpr std::size_t kBucketsPerLook = 256;
+constexpr int kLotsPerMeasuring = 4;
+constexpr std::uint64_t kLengthBytesPerKey = 2;
 
 Status Interrupted() { return Error(Code::kCancelled, "pruning was interrupted"); }
 
@@ -140,6 +143,33 @@ Result<Subtree> CopyFromPages(Shard& shard, const FrameInfo& frame, BaseWriter& 
 }
 
 }  // namespace
+
+// Large values lie in the log and the tables, and only their entries in the pages give their size.
+// The floor may be at any version, so the base is taken to be as large as the shard has been.
+ShardHistory::PruningBytes Shard::MeasurePruning() {
+  for (int lot = 0; lot < kLotsPerMeasuring && next_to_measure_; ++lot) {
+    least_added_while_measuring_ = std::min(least_added_while_measuring_, added_bytes_.load());
+    std::optional<std::uint64_t> next = next_to_measure_;
+    std::vector<BucketHandle> handles = NextBuckets(next);
+    // The next call tries again. Damage is for the scrub to report.
+    if (!LoadBuckets(disk(), handles, {.cache = false, .gap_bytes = kScanGapBytes}).ok()) break;
+    std::vector<EntryView> entries;
+    for (const BucketHandle& handle : handles) {
+      entries.clear();
+      TF_CHECK(ViewEntries(handle.bucket->body(), entries));
+      for (const EntryView& entry : entries) measured_bytes_ += entry.size_bytes;
+    }
+    next_to_measure_ = next;
+  }
+  const Tree::Summary summary = tree().summary();
+  const std::uint64_t entry_bytes =
+      std::max<std::int64_t>(measured_bytes_ - least_added_while_measuring_ + most_added_bytes_, 0);
+  return {
+      .base = std::max(base()->data_bytes(), entry_bytes + kLengthBytesPerKey * summary.key_count),
+      .checkpoint = 2 * summary.dirty_bytes,
+      .cleaning = page_bytes(),
+      .is_measured = !next_to_measure_};
+}
 
 Result<bool> Shard::WorthRebasing(Version version) const {
   const std::shared_ptr<const Base> current = base();

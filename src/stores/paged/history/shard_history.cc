@@ -106,10 +106,7 @@ class PagedHistory final : public ShardHistory {
 
   Version base_version() const override { return shard_.base()->version(); }
 
-  std::uint64_t pruning_bytes() const override {
-    const Tree::Summary tree = shard_.tree().summary();
-    return shard_.base()->data_bytes() + shard_.page_bytes() + 2 * tree.dirty_bytes;
-  }
+  PruningBytes MeasurePruning() const override { return shard_.MeasurePruning(); }
 
   Result<BaseValues> ReadBase(std::span<const Hash> key_hashes) const override {
     const std::shared_ptr<const Base> base = shard_.base();

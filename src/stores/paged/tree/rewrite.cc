@@ -193,7 +193,9 @@ class Rewriter {
     }
 
     result_.added_keys += (value_hash != nullptr ? 1 : 0) - (was_present ? 1 : 0);
+    if (was_present) result_.added_bytes -= old->size_bytes;
     if (value_hash != nullptr) {
+      result_.added_bytes += std::ssize(last->key) + std::ssize(*last->value);
       PutEntry(result_.bytes, chain_, key_hash, last->key, *last->value, *value_hash);
       plan_.AddLeaf(key_hash, *value_hash);
     } else if (chain_.empty() && old == nullptr) {

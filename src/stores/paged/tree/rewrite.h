@@ -84,6 +84,7 @@ struct Rewritten {
 
   OldEntries old_entries;
   std::int64_t added_keys = 0;
+  std::int64_t added_bytes = 0;  // Of keys and values.
 
   BucketPatch PatchOf(std::size_t index) const;
 };
