@@ -81,7 +81,8 @@ struct EngineOptions {
   // is away, reads of those versions are kUnavailable, and all else goes on.
   std::string cold_directory;
   std::string cold_owner;  // A word that tells apart the engines that may share that directory.
-  // Closing waits for any call that hangs there, unless a host keeps the threads that make them.
+  // Closing leaves a call that hangs there behind after a few seconds. On any disk but the real one
+  // it waits for that call, unless the host keeps the threads that make them, here.
   std::shared_ptr<ColdVolume> cold_volume;
   std::uint64_t hot_versions = 10'000'000;  // This many of the newest are not old.
   // How fast the background scrub reads. Zero turns it off.
@@ -161,8 +162,13 @@ class Snapshot {
     Value value;
     friend bool operator==(const Change&, const Change&) = default;
   };
-  // The newest changes to `key` at or below this version, newest first. Each costs a Get.
+  // The newest changes to `key` at or below this version, newest first. Each costs a Get. Version 0
+  // counts as putting its keys. A later floor is listed only if its records are held, and put the
+  // key.
   virtual Result<std::vector<Change>> Changes(std::string_view key, std::size_t limit) const = 0;
+  // The same, but a key that is present at the floor ends with its value there, whichever version
+  // wrote that. It reads none of the floor's records.
+  virtual Result<std::vector<Change>> History(std::string_view key, std::size_t limit) const = 0;
 
   struct Place {
     Version version{};

@@ -43,6 +43,15 @@ std::unique_lock<BlockingMutex> TakeTurn(const View& view, Version version,
   return std::unique_lock(view.stores->sealed().read_turns());
 }
 
+// False too for a floor that was restored without its records.
+Result<bool> IsWrittenAt(const View& view, Version floor, std::string_view key) {
+  TF_ASSIGN(const VersionSummary summary, SummaryAt(view, floor));
+  if (!summary.has_records) return false;
+  TF_ASSIGN(const Snapshot::WritesPage page,
+            ReadKeyWrites(view, summary.header, key, {.since = floor, .limit = 1}));
+  return !page.versions.empty();
+}
+
 class GatedSnapshot final : public Snapshot {
  public:
   GatedSnapshot(std::shared_ptr<Gate> gate, const Annexes& annexes, std::uint64_t history,
@@ -98,32 +107,18 @@ class GatedSnapshot final : public Snapshot {
   Result<std::vector<Change>> Changes(std::string_view key, std::size_t limit) const override {
     if (limit == 0) return std::vector<Change>();
     return Read([&](const View& view) -> Result<std::vector<Change>> {
-      const Hash key_hash = Sha256(key);
-      std::vector<Change> changes;
-      StoreSet& stores = *view.stores;
-      std::optional<Part> part = view.PartAt(version());
-      for (Version newest = version();;) {
-        const std::size_t wanted = limit - changes.size();
-        SealedReads files(view, newest, *part);
-        auto found = files.Changes(key_hash, wanted);
-        Version end = part->first;
-        if (found) {
-          TF_TRY(
-              CheckSealedChanges(*gate_, view, {key, {end, newest}, *found, files.last_writers()}));
-        } else {
-          TF_ASSIGN(end, files.EndOfChains(key_hash));
-          TF_ASSIGN(found,
-                    stores.Watch(stores.state().ChangesChecked(newest, key_hash, wanted, end)));
-        }
-        std::ranges::move(*found, std::back_inserter(changes));
-        newest = end;
-        if (end == part->first) part = view.PartBelow(*part);
-        if (!part) return changes;
-        // A change at the end only stands for the history that sealed files have.
-        if (!changes.empty() && changes.back().version == newest) changes.pop_back();
-        if (changes.size() == limit) return changes;
-      }
+      TF_ASSIGN(std::vector<Change> changes, HistoryIn(view, key, limit));
+      const Version floor = view.FloorAt(version());
+      if (changes.empty() || changes.back().version != floor || floor == Version{0}) return changes;
+      TF_ASSIGN(const bool is_written, IsWrittenAt(view, floor, key));
+      if (!is_written) changes.pop_back();
+      return changes;
     });
+  }
+
+  Result<std::vector<Change>> History(std::string_view key, std::size_t limit) const override {
+    if (limit == 0) return std::vector<Change>();
+    return Read([&](const View& view) { return HistoryIn(view, key, limit); });
   }
 
   Result<WritesPage> Writes(std::string_view key, const WritesQuery& query) const override {
@@ -259,6 +254,35 @@ class GatedSnapshot final : public Snapshot {
     TF_ASSIGN(const Gate::Pass pass, Enter());
     const auto turn = TakeTurn(*pass, version(), leaf_indexes);
     return query(*pass);
+  }
+
+  Result<std::vector<Change>> HistoryIn(const View& view, std::string_view key,
+                                        std::size_t limit) const {
+    const Hash key_hash = Sha256(key);
+    std::vector<Change> changes;
+    StoreSet& stores = *view.stores;
+    std::optional<Part> part = view.PartAt(version());
+    for (Version newest = version();;) {
+      const std::size_t wanted = limit - changes.size();
+      SealedReads files(view, newest, *part);
+      auto found = files.Changes(key_hash, wanted);
+      Version end = part->first;
+      if (found) {
+        TF_TRY(
+            CheckSealedChanges(*gate_, view, {key, {end, newest}, *found, files.last_writers()}));
+      } else {
+        TF_ASSIGN(end, files.EndOfChains(key_hash));
+        TF_ASSIGN(found,
+                  stores.Watch(stores.state().ChangesChecked(newest, key_hash, wanted, end)));
+      }
+      std::ranges::move(*found, std::back_inserter(changes));
+      newest = end;
+      if (end == part->first) part = view.PartBelow(*part);
+      if (!part) return changes;
+      // A change at the end only stands for the history that sealed files have.
+      if (!changes.empty() && changes.back().version == newest) changes.pop_back();
+      if (changes.size() == limit) return changes;
+    }
   }
 
   Result<VersionRecords> RecordsIn(const View& view) const {

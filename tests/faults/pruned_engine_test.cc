@@ -1,7 +1,5 @@
 // An embedded engine whose window has passed some versions.
 
-#include <gtest/gtest-spi.h>
-
 #include "support/crash_rig.h"
 #include "support/expect.h"
 
@@ -31,13 +29,17 @@ TEST(PrunedEngine, CompactsThoughItsFloorHasPassedItsBases) {
   });
 }
 
-// Known issue: An embedded engine lists a key's value at its floor as a change
 TEST(PrunedEngine, ListsNoChangeThatNeverHappened) {
   CrashRig::Run({.retained_versions = 100}, [](CrashRig& rig) {
     ASSERT_NO_FATAL_FAILURE(PassTheWindow(rig));
-    const auto changes = (*rig.engine().ReadAt(rig.model().tip()))->Changes("quiet", 10);
-    ASSERT_OK(changes);
-    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(changes->empty()) << "at the floor", "at the floor");
+    for (const bool is_sealed : {false, true}) {
+      if (is_sealed) ASSERT_OK(rig.engine().Compact());
+      const auto newest = *rig.engine().ReadAt(rig.model().tip());
+      const Version floor = *rig.engine().floor();
+      EXPECT_TRUE(newest->Changes("quiet", 10)->empty());
+      EXPECT_EQ(newest->Changes("busy", 1000)->back().version, floor);
+      EXPECT_EQ(*newest->History("quiet", 10), (std::vector<Snapshot::Change>{{floor, "1"}}));
+    }
   });
 }
 

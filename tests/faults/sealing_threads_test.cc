@@ -22,7 +22,7 @@ Status CheckValues(const Engine& engine, const Model& model, Version version,
     EXPECT_TRUE(values[i] == model.Get(version, keys[i])) << keys[i] << " at " << Number(version);
   }
   const std::size_t chosen = Number(version) % keys.size();
-  TF_ASSIGN(const auto changes, snapshot->Changes(keys[chosen], 1000));
+  TF_ASSIGN(const auto changes, snapshot->History(keys[chosen], 1000));
   EXPECT_TRUE(values[chosen] == (changes.empty() ? Value() : changes.front().value));
   for (const auto& [at, value] : changes) EXPECT_TRUE(value == model.Get(at, keys[chosen]));
   return {};

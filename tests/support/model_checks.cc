@@ -87,7 +87,7 @@ std::size_t ExpectSnapshotMatches(const Snapshot& snapshot, const Model& model, 
     if (const auto proofs = snapshot.Prove({&key, 1}); compare.Answered(proofs, "a proof")) {
       compare.Expect(proofs->front() == model.Prove(version, key), "proof");
     }
-    if (const auto changes = snapshot.Changes(key, 1000);
+    if (const auto changes = snapshot.History(key, 1000);
         compare.Answered(changes, "a statement")) {
       compare.Expect(IsTrueStatement(*changes, model, version, key), "statement");
     }

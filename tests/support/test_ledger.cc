@@ -157,6 +157,12 @@ void TestLedger::ExpectStateMatches(const Snapshot& snapshot, Version floor) con
       expected.insert(expected.begin(), {written_at, value});
     }
   }
+  const Result<std::vector<Snapshot::Change>> listed = snapshot.History(key, 1000);
+  ASSERT_OK(listed);
+  EXPECT_EQ(*listed, expected) << key;
+
+  if (floor > Version{0} && model.Get(floor, key) && !model.Writes(key).contains(floor))
+    expected.pop_back();
   const Result<std::vector<Snapshot::Change>> changes = snapshot.Changes(key, 1000);
   ASSERT_OK(changes);
   EXPECT_EQ(*changes, expected) << key;

@@ -160,14 +160,18 @@ class RangeRig {
   static void CompareChanges(const Snapshot& ours, const Snapshot& theirs, const std::string& key,
                              Version floor) {
     std::vector<Snapshot::Change> wanted;
-    const auto all = theirs.Changes(key, 1000);
+    const auto all = theirs.History(key, 1000);
     for (const auto& [version, value] : *all) {
       if (version > floor || value) wanted.push_back({std::max(version, floor), value});
       if (version <= floor) break;
     }
-    const auto changes = ours.Changes(key, 1000);
+    const auto changes = ours.History(key, 1000);
     ASSERT_OK(changes);
     EXPECT_TRUE(*changes == wanted) << key;
+    const auto real = ours.Changes(key, 1000);
+    ASSERT_OK(real);
+    EXPECT_GE(real->size() + 1, wanted.size()) << key;
+    EXPECT_TRUE(std::ranges::mismatch(*real, *all).in1 == real->end()) << key;
   }
 };
 

@@ -108,7 +108,7 @@ class StatementPage {
   }
 
   Status ReadLot(const Snapshot& source, std::size_t count, Version floor) {
-    TF_ASSIGN(std::vector<Change> changes, source.Changes(state_key_, count));
+    TF_ASSIGN(std::vector<Change> changes, source.History(state_key_, count));
     // Retention may have raised the floor during the read, and filling in history lowered it.
     floor = std::max(floor, FloorAt(reading_));
     const Version lowest = floor == Version{0} ? floor : Next(floor);
