@@ -17,7 +17,8 @@ constexpr std::uint64_t kEndOfNotes = 0;
 constexpr std::uint64_t kLogSpanNote = 1;
 constexpr std::uint64_t kColdNote = 2;
 constexpr std::uint64_t kRangeNote = 3;
-constexpr std::uint64_t kCertificateNote = 4;
+// Release 0.4.0 keeps this note of any file, and reads only that of records.
+constexpr std::uint64_t kVoucherNote = 4;
 
 using SeriesName = std::tuple<std::uint64_t, Kind, std::size_t>;
 
@@ -80,8 +81,14 @@ Status ReadNotes(Reader& reader, ColdFolder& cold, ListedFile* file = nullptr) {
     if (!note.ok() || !note.done() || file->range == kLiveRange) reader.Fail();
     tag = reader.ReadVarint();
   }
-  if (tag == kCertificateNote && file != nullptr) {
-    file->certificate = reader.ReadBytes();
+  if (tag == kVoucherNote && file != nullptr) {
+    Reader note(reader.ReadBytes());
+    if (file->description.kind == Kind::kTable) {
+      file->digest = note.ReadHash();
+      if (!note.ok() || !note.done()) reader.Fail();
+    } else {
+      file->certificate = note.rest();
+    }
     tag = reader.ReadVarint();
   }
   if (tag == kEndOfNotes) return {};
@@ -118,9 +125,9 @@ std::string Catalog::Encode() const {
         PutVarint(out, kRangeNote);
         PutBytes(out, note);
       }
-      if (!file.certificate.empty()) {
-        PutVarint(out, kCertificateNote);
-        PutBytes(out, file.certificate);
+      if (file.digest || !file.certificate.empty()) {
+        PutVarint(out, kVoucherNote);
+        PutBytes(out, file.digest ? file.digest->view() : std::string_view(file.certificate));
       }
       PutVarint(out, kEndOfNotes);
     }

@@ -10,8 +10,9 @@
 //
 // Notes hold what only this node knows. A file's tag 1 is its span of the log, as two varints, and
 // its empty tag 2 says that it is cold. Its tag 3 is its range, as a varint, and a byte that says
-// whether that is set aside. Its tag 4 is a certificate. The catalog's tag 2 is the cold folder:
-// its path, and its moves and the last of them as varints. An unknown tag is kNewerFormat.
+// whether that is set aside. Its tag 4 is a certificate, or a table's digest. The catalog's tag 2
+// is the cold folder: its path, and its moves and the last of them as varints. An unknown tag is
+// kNewerFormat.
 //
 // The catalog has one part for the live range, and one for each older range, which stands alone.
 // A part's files of one kind and shard form a series. These rules hold in every catalog:
@@ -47,6 +48,7 @@ struct ListedFile {
   bool is_set_aside = false;  // Its range is not known to be of this history, and is never read.
   std::string
       certificate;  // Of its last version, if it ended the records when they were set aside.
+  std::optional<Hash> digest;  // Of a table (file/pieces.h), unless release 0.4.0 wrote it.
 
   bool is_cold() const { return !cold_folder.empty(); }
   friend bool operator==(const ListedFile&, const ListedFile&) = default;

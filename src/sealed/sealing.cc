@@ -40,12 +40,11 @@ Result<Opened> ReadBack(const Workshop& workshop, ListedFile& file) {
 
 template <typename Opened>
 Result<ListedFile> MergeFiles(const Workshop& workshop, std::span<const ListedFile> files) {
-  std::deque<Opened> opened;
+  std::vector<std::shared_ptr<const Opened>> opened;
   std::vector<const Opened*> inputs;
   for (const ListedFile& file : files) {
-    TF_ASSIGN(Opened input,
-              Opened::Open(workshop.disk, workshop.AddressOf(file), workshop.compressor));
-    inputs.push_back(&opened.emplace_back(std::move(input)));
+    TF_ASSIGN(opened.emplace_back(), workshop.Open<Opened>(file));
+    inputs.push_back(opened.back().get());
   }
   return Merge(workshop, inputs);
 }
@@ -82,7 +81,9 @@ Result<ListedFile> WriteTable(const Workshop& workshop, const Description& descr
                                 workshop.compressor, workshop.table_piece_bytes));
   TF_TRY(fill(writer));
   TF_TRY(writer.Finish());
-  TF_ASSIGN(const Table table, ReadBack<Table>(workshop, file));
+  TF_ASSIGN(Table table, ReadBack<Table>(workshop, file));
+  TF_ASSIGN(file.digest, table.pieces().ReadDigest());
+  TF_TRY(table.Expect(file.digest.value_or(Hash{})));
   TF_TRY(expected.Prove(table));
   return file;
 }

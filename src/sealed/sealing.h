@@ -47,6 +47,9 @@ struct Workshop {
   template <typename Opened>
   Result<std::shared_ptr<const Opened>> Open(const ListedFile& file) const {
     TF_ASSIGN(Opened opened, Opened::Open(DiskOf(file), AddressOf(file), compressor));
+    if constexpr (std::is_same_v<Opened, Table>) {
+      if (file.digest) TF_TRY(opened.Expect(*file.digest));
+    }
     opened.KeepListsIn(lists);
     return std::make_shared<const Opened>(std::move(opened));
   }

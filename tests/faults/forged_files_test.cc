@@ -1,8 +1,6 @@
 // A sealed file that was written anew, with good checksums and other contents, gives no wrong
 // answer.
 
-#include <gtest/gtest-spi.h>
-
 #include "disk/files.h"
 #include "engine/marker.h"
 #include "engine/sealing/catalog_files.h"
@@ -95,6 +93,9 @@ std::string FirstWrongAnswer(Kind kind, const Forger& forge) {
       if (wrong.empty() && (!truth.contains(question) || truth.at(question) != answer))
         wrong = question;
     }
+    if (kind != Kind::kTable) return;
+    rig.runtime().Sleep(std::chrono::minutes(1));
+    EXPECT_TRUE(AskEverything(rig) == truth) << "the tables were not made again";
   });
   return wrong;
 }
@@ -121,11 +122,7 @@ std::string FirstWrongAnswerOfTables(const Value& forged) {
 
 TEST(ForgedFiles, TablesWithOtherValues) { EXPECT_EQ(FirstWrongAnswerOfTables("forged"), ""); }
 
-// Known issue: A sealed table that was rewritten with its checksums can leave a change out
-TEST(ForgedFiles, TablesThatLackWrites) {
-  const std::string wrong = FirstWrongAnswerOfTables(std::nullopt);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(wrong, ""), "changes");
-}
+TEST(ForgedFiles, TablesThatLackWrites) { EXPECT_EQ(FirstWrongAnswerOfTables(std::nullopt), ""); }
 
 TEST(ForgedFiles, OneLargeTransactionDoesNotMakeEachChangeCostAValue) {
   CrashRig::Run({}, [](CrashRig& rig) {

@@ -22,6 +22,16 @@ Result<std::unique_ptr<sealed::SectorReader>> OpenToCheck(Disk& disk,
   return Status(Code::kCorrupt, again.message());
 }
 
+// A file that was written again has good checksums. Its pieces are read only if all of it is to be.
+Status CheckDigest(const sealed::Workshop& workshop, const ListedFile& file, bool reads_pieces) {
+  TF_ASSIGN(const auto table, workshop.Open<sealed::Table>(file));
+  for (sealed::PieceCursor cursor(table->pieces()); reads_pieces;) {
+    TF_ASSIGN(reads_pieces, cursor.Next());
+    if (reads_pieces) TF_TRY(cursor.Read().status());
+  }
+  return {};
+}
+
 // Checks up to `count` groups of sectors from `first` on, and says whether they are whole.
 Result<bool> CheckGroups(const Site& site, const sealed::Workshop& workshop, const ListedFile& file,
                          std::uint64_t first, std::uint64_t count) {
@@ -47,6 +57,7 @@ Result<bool> CheckGroups(const Site& site, const sealed::Workshop& workshop, con
       if (is_bad && unwritten.ok() && !IsOutOfReach(site, file))
         unwritten = rewrite(*sectors, group);
     }
+    if (file.digest && first == 0) TF_TRY(CheckDigest(workshop, file, count == UINT64_MAX));
     return unwritten;
   }();
   if (checked.ok()) return true;

@@ -6,7 +6,7 @@ namespace tallyfold::sealed {
 namespace {
 
 // A full list of a table, whose labels are the longest.
-constexpr std::size_t kListBytes = 80 * kPiecesPerList;
+constexpr std::size_t kListBytes = (80 + sizeof(Hash)) * kPiecesPerList;
 
 }  // namespace
 

@@ -19,6 +19,7 @@ inline constexpr std::size_t kPiecesPerList = 256;
 struct IndexList {
   ByteList labels;
   std::vector<Extent> extents;
+  std::vector<Hash> hashes;  // Of what lies there. Empty unless a digest is expected.
 
   // kCorrupt unless the labels ascend.
   static Result<IndexList> Decode(std::string_view bytes, std::size_t label_bytes);

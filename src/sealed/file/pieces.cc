@@ -5,9 +5,24 @@
 #include <utility>
 
 #include "base/check.h"
+#include "merkle/sha256.h"
 
 namespace tallyfold::sealed {
 namespace {
+
+constexpr std::size_t kListHashBytes = sizeof(std::uint32_t) + sizeof(Hash);
+
+Status Rewritten() { return Error(Code::kCorrupt, "it is not the file that was sealed"); }
+
+Status CheckHash(const IndexList& list, std::size_t item, std::string_view bytes) {
+  return list.hashes.empty() || list.hashes[item] == Sha256(bytes) ? Status() : Rewritten();
+}
+
+Hash DigestOf(std::string_view list_hashes, std::string_view root, const Description& description) {
+  std::string described;
+  PutDescription(described, description);
+  return Sha256Stream().Add(list_hashes).Add(Sha256(root).view()).Add(described).Finish();
+}
 
 void PutItem(std::string& list, std::string_view label, Extent extent) {
   list += label;
@@ -27,6 +42,7 @@ std::size_t CountAtOrBefore(const ByteList& labels, std::string_view bound,
 
 Status PieceWriter::Add(std::string_view label, std::string_view piece) {
   TF_ASSIGN(const Extent extent, file_.Append(piece));
+  if (has_digest_) PutHash(piece_hashes_, Sha256(piece));
   if (list_size_ == 0) first_label_ = label;
   PutItem(list_, label, extent);
   return ++list_size_ == kPiecesPerList ? EndList() : Status();
@@ -35,6 +51,12 @@ Status PieceWriter::Add(std::string_view label, std::string_view piece) {
 Status PieceWriter::EndList() {
   TF_ASSIGN(const Extent extent, file_.Append(list_));
   PutItem(root_, first_label_, extent);
+  if (has_digest_) {
+    TF_TRY(file_.Append(piece_hashes_).status());
+    PutFixed32(list_hashes_, list_size_);
+    PutHash(list_hashes_, Sha256Stream().Add(list_).Add(piece_hashes_).Finish());
+    piece_hashes_.clear();
+  }
   list_.clear();
   list_size_ = 0;
   return {};
@@ -42,6 +64,10 @@ Status PieceWriter::EndList() {
 
 Status PieceWriter::Finish(const Description& description) {
   if (list_size_ > 0) TF_TRY(EndList());
+  if (has_digest_) {
+    PutHash(list_hashes_, DigestOf(list_hashes_, root_, description));
+    TF_TRY(file_.Append(list_hashes_).status());
+  }
   return file_.Finish(root_, description);
 }
 
@@ -59,6 +85,38 @@ Result<PieceFile> PieceFile::Open(Disk& disk, const Address& address, Kind kind,
   TF_TRY(file.Blame(root.status()));
   file.root_ = *std::move(root);
   return file;
+}
+
+Result<std::string> PieceFile::ReadListHashes() const {
+  const std::size_t hashes_bytes = root_.extents.size() * kListHashBytes;
+  const std::size_t length = hashes_bytes + sizeof(Hash);
+  if (length > sectors_->root().offset) return std::string();
+  TF_ASSIGN(std::string bytes, sectors_->Read({sectors_->root().offset - length, length}));
+  std::string root;
+  for (std::size_t i = 0; i < root_.extents.size(); ++i)
+    PutItem(root, root_.labels[i], root_.extents[i]);
+  const Hash digest = DigestOf({bytes.data(), hashes_bytes}, root, sectors_->description());
+  if (!bytes.ends_with(digest.view())) bytes.clear();
+  return bytes;
+}
+
+Result<std::optional<Hash>> PieceFile::ReadDigest() const {
+  TF_ASSIGN(const std::string bytes, ReadListHashes());
+  if (bytes.empty()) return std::nullopt;
+  return std::optional(
+      Reader(std::string_view(bytes).substr(bytes.size() - sizeof(Hash))).ReadHash());
+}
+
+Status PieceFile::Expect(const Hash& digest) {
+  TF_ASSIGN(const std::string bytes, ReadListHashes());
+  if (!bytes.ends_with(digest.view())) return Blame(Rewritten());
+  Reader reader(bytes);
+  for (Extent& list : root_.extents) {
+    piece_counts_.push_back(reader.ReadFixed32());
+    list.length += piece_counts_.back() * sizeof(Hash);
+    root_.hashes.push_back(reader.ReadHash());
+  }
+  return {};
 }
 
 Status PieceFile::Blame(const Status& error) const {
@@ -125,8 +183,14 @@ Status PieceCursor::Load(std::size_t list) {
 
 Result<IndexList> PieceCursor::ReadList(std::size_t list) const {
   TF_ASSIGN(const std::string bytes, Fetch(file_->root_.extents[list]));
-  Result<IndexList> loaded = IndexList::Decode(bytes, file_->label_bytes_);
+  TF_TRY(file_->Blame(CheckHash(file_->root_, list, bytes)));
+  const std::size_t count = file_->piece_counts_.empty() ? 0 : file_->piece_counts_[list];
+  Reader reader(bytes);
+  Result<IndexList> loaded =
+      IndexList::Decode(reader.ReadRaw(bytes.size() - count * sizeof(Hash)), file_->label_bytes_);
   TF_TRY(file_->Blame(loaded.status()));
+  if (count > 0) loaded->hashes.resize(loaded->extents.size());
+  for (Hash& hash : loaded->hashes) hash = reader.ReadHash();
   const ByteList& labels = loaded->labels;
   const ByteList& firsts = file_->root_.labels;
   if (labels.empty() || labels[0] != firsts[list] ||
@@ -162,12 +226,15 @@ Result<std::string> PieceCursor::Read() {
       run_length_ = 0;
     }
   }
-  return Fetch(piece);
+  TF_ASSIGN(std::string bytes, Fetch(piece));
+  TF_TRY(file_->Blame(CheckHash(*list_, piece_, bytes)));
+  return bytes;
 }
 
 Result<std::string> PieceCursor::ReadAndKeep() {
   TF_ASSIGN(ahead_, Fetch(list_->extents[piece_]));
   ahead_offset_ = list_->extents[piece_].offset;
+  TF_TRY(file_->Blame(CheckHash(*list_, piece_, ahead_)));
   return ahead_;
 }
 

@@ -10,6 +10,14 @@
 //
 // Writer and reader keep the root in memory, which is about 70 bytes for each 256 pieces. A seek
 // reads one list and one piece.
+//
+// Anyone can make checksums. So a file may also have a digest, which whoever lists it keeps, and to
+// which each piece leads by SHA-256. A reader that expects none never meets these hashes:
+//
+//   after each list   the hash of each of its pieces
+//   before the root   for each list, its number of pieces (fixed32) and the hash of it with their
+//                     hashes; then the digest, which is of all that, the root's hash and the
+//                     description
 
 #include <cstddef>
 #include <map>
@@ -30,7 +38,9 @@ inline constexpr std::size_t kLargePieceBytes = 64 << 10;
 // One thread at a time may call it. After an error the file can only be abandoned.
 class PieceWriter {
  public:
-  explicit PieceWriter(SectorWriter file) : file_(std::move(file)) {}
+  enum class Digest : std::uint8_t { kNone, kKept };
+  explicit PieceWriter(SectorWriter file, Digest digest = Digest::kNone)
+      : file_(std::move(file)), has_digest_(digest == Digest::kKept) {}
 
   Status Add(std::string_view label, std::string_view piece);
   // As SectorWriter::Finish.
@@ -40,6 +50,9 @@ class PieceWriter {
   Status EndList();
 
   SectorWriter file_;
+  bool has_digest_;
+  std::string piece_hashes_;  // Of list_.
+  std::string list_hashes_;
   std::string root_;
   std::string list_;
   std::string first_label_;  // Of list_.
@@ -55,6 +68,10 @@ class PieceFile {
 
   // Before any read. The cache must outlive the file.
   void KeepListsIn(ListCache* cache) { cache_ = cache; }
+  // Before any read. From then on, whatever does not lead to this digest is kCorrupt.
+  Status Expect(const Hash& digest);
+  // What the file says of itself. There is none if it was written without.
+  Result<std::optional<Hash>> ReadDigest() const;
 
   const SectorReader& sectors() const { return *sectors_; }
   // The error for content that passes its checksums and makes no sense.
@@ -62,13 +79,16 @@ class PieceFile {
 
  private:
   friend class PieceCursor;
+  // What lies before the root, or nothing unless that ends with its own digest.
+  Result<std::string> ReadListHashes() const;
   std::shared_ptr<const IndexList> CachedList(std::size_t number) const {
     return cache_ != nullptr ? cache_->Find({identity_, number}) : nullptr;
   }
 
   std::unique_ptr<SectorReader> sectors_;
   std::size_t label_bytes_ = 0;
-  IndexList root_;
+  IndexList root_;  // With a digest, each extent takes in the hashes after its list.
+  std::vector<std::uint32_t> piece_counts_;
   Identity identity_;
   ListCache* cache_ = nullptr;
 };
@@ -88,7 +108,7 @@ class PieceCursor {
 
   std::string_view label() const { return list_->labels[piece_]; }
   std::uint64_t stored_bytes() const { return list_->extents[piece_].length; }
-  // The start of a piece that is at least this long.
+  // The start of a piece that is at least this long. No digest vouches for it.
   Result<std::string> ReadStart(std::size_t length) const;
   // From the third of a run of pieces on, it reads ahead by up to a group of sectors.
   Result<std::string> Read();

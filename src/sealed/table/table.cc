@@ -26,7 +26,8 @@ std::string LabelOf(const Position& position) {
 
 TableWriter::TableWriter(SectorWriter file, const Description& description, Compressor& compressor,
                          std::size_t piece_bytes)
-    : pieces_(std::move(file)),
+    : pieces_(std::move(file), description.kind == Kind::kTable ? PieceWriter::Digest::kKept
+                                                                : PieceWriter::Digest::kNone),
       description_(description),
       compressor_(&compressor),
       piece_bytes_(piece_bytes) {}

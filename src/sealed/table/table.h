@@ -5,7 +5,8 @@
 // index (fixed32). So a seek costs the same two reads however busy the key is. A table may have no
 // entries.
 //
-// Checksums show only that a table is as it was written. write_sum.h proves that it was right.
+// write_sum.h proves that a table was right when it was written, and its digest that it is still
+// the same. A snapshot needs none, since its root vouches for all of it.
 
 #include <cstddef>
 #include <optional>
@@ -49,6 +50,7 @@ class Table {
  public:
   static Result<Table> Open(Disk& disk, const Address& address, Compressor& compressor);
   void KeepListsIn(ListCache* cache) { file_.KeepListsIn(cache); }
+  Status Expect(const Hash& digest) { return file_.Expect(digest); }
 
   const PieceFile& pieces() const { return file_; }
   Compressor& compressor() const { return *compressor_; }
