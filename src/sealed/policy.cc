@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "sealed/file/pieces.h"
+
 namespace tallyfold::sealed {
 namespace {
 
@@ -216,8 +218,11 @@ const ListedFile* ColdCopyOf(const Catalog& catalog, const ListedFile& retired) 
 std::uint64_t MergingBytes(Files files) {
   std::uint64_t bytes = 0;
   for (const ListedFile& file : files) {
+    // A table's larger entries are copied without being read.
+    const std::uint64_t most_bytes =
+        file.description.kind == Kind::kTable ? kLargePieceBytes : UINT64_MAX;
     bytes += std::min(kCursorBytes, kCopies * file.file_bytes) +
-             kCopies * file.description.largest_transaction_bytes;
+             kCopies * std::min(file.description.largest_transaction_bytes, most_bytes);
   }
   return bytes;
 }

@@ -1,7 +1,5 @@
 #include "sealed/policy.h"
 
-#include <gtest/gtest-spi.h>
-
 #include "support/expect.h"
 
 namespace tallyfold::sealed {
@@ -59,13 +57,12 @@ TEST(PolicyTest, ALeastGrowthSparesWritesAndStillBoundsAStack) {
   EXPECT_EQ(tables.writes_per_byte, 3);
 }
 
-// Known issue: A merge of tables with large values passes the sealer's share of memory
 TEST(PolicyTest, EveryMergeFitsTheMemory) {
   std::array series{FileOf(Kind::kTable, 1, 1, 4 << 20), FileOf(Kind::kTable, 2, 2, 4 << 20)};
   for (ListedFile& file : series) file.description.largest_transaction_bytes = 4 << 20;
   const MergeLimits limits{.memory_bytes = 8 << 20};
-  const bool fits = MergingBytes(NextMerge(series, limits)) <= limits.memory_bytes;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(fits), "fits");
+  EXPECT_EQ(NextMerge(series, limits).size(), 2);
+  EXPECT_LE(MergingBytes(series), limits.memory_bytes);
 }
 
 TEST(PolicyTest, NoFileSpansOverAQuarterOfTheWindow) {

@@ -219,7 +219,7 @@ Result<std::vector<ListedFile>> RangeSealer::Finish() {
 
 Result<ListedFile> Merge(const Workshop& workshop, std::span<const Table* const> tables) {
   TF_ASSIGN(const Description description, DescribeMerged(tables));
-  WriteSum sum(workshop.runtime);
+  WriteSum sum(workshop.runtime, TableCursor::LargeValues::kCopied);
   for (const Table* table : tables) TF_TRY(sum.Add(*table));
   return WriteTable(workshop, description, sum,
                     [&](TableWriter& writer) { return MergeTables(tables, writer); });

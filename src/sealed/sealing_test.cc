@@ -1,5 +1,7 @@
 #include "sealed/sealing.h"
 
+#include <malloc.h>
+
 #include "sealed/test_rig.h"
 
 namespace tallyfold::sealed {
@@ -112,6 +114,65 @@ TEST(SealingTest, KeysAndValuesMayBeLargerThanAnyPieceOrGroup) {
   rig.model.Apply(block);
   rig.Grow(2);
   ExpectMatchesModel(rig, *Catalog().With({.added = *rig.Seal(1, 5)}), 2);
+}
+
+// It sees nothing of a sanitizer's allocator.
+std::size_t HeapBytes() {
+  const struct mallinfo2 heap = mallinfo2();
+  return heap.uordblks + heap.hblkhd;
+}
+
+TEST(SealingTest, AMergeOfLargeKeysAndValuesTakesLittleMemory) {
+  Rig rig;
+  constexpr std::size_t kLargeBytes = 2 << 20;
+  const std::string long_key = RandomBytes(rig.random, kLargeBytes);
+  const std::size_t shard = ShardOf(ModelSha256(long_key));
+  const std::vector<std::string> keys = KeysOfShard(shard, 3);
+  Catalog catalog;
+  for (const std::uint64_t number : {1, 2}) {
+    TestBlock block;
+    block.AddTransaction({{keys[0], RandomBytes(rig.random, kLargeBytes)}, {keys[1], "small"}});
+    block.AddTransaction({{keys[2], std::string(kLargeBytes, 'z')}});
+    block.AddTransaction({{long_key, number == 1 ? Value("small") : Value()}});
+    rig.model.Apply(block);
+    catalog = *catalog.With({.added = *rig.Seal(number, number)});
+  }
+  const std::span<const ListedFile> tables = catalog.Series(Kind::kTable, shard);
+  const std::size_t before_bytes = HeapBytes();
+  std::size_t most_bytes = before_bytes;
+  rig.on_operation = [&](Operations) { most_bytes = std::max(most_bytes, HeapBytes()); };
+  const Result<Catalog> merged = Merged<Table>(rig, catalog, tables);
+  rig.on_operation = [](Operations) {};
+  ASSERT_OK(merged);
+  // The disk is in memory too.
+  EXPECT_LT(most_bytes - before_bytes, BytesOf(tables) + MergingBytes(tables));
+  ExpectMatchesModel(rig, *merged, 1);
+}
+
+TEST(SealingTest, NoByteOfATableCanBeChangedWithItsChecksums) {
+  Rig rig;
+  rig.workshop.table_piece_bytes = 100;
+  rig.Grow(10);
+  const std::vector<ListedFile> files = *rig.Seal(1, 10);
+  const ListedFile& file = files[1 + ShardOf(ModelSha256(""))];
+  const Address address = rig.workshop.AddressOf(file);
+  const Extent root = rig.Open<Table>(file)->sectors().root();
+  const std::string content =
+      *rig.Open<Table>(file)->sectors().Read({0, root.offset + root.length});
+  const auto read_as = [&](std::string_view bytes) -> Status {
+    TF_CHECK(rig.disk->Remove(DraftOf(address.path())).ok());
+    SectorWriter writer = *SectorWriter::Create(*rig.disk, address);
+    TF_CHECK(writer.Append(bytes.substr(0, root.offset)).ok());
+    TF_CHECK(writer.Finish(bytes.substr(root.offset), file.description).ok());
+    TF_ASSIGN(const auto table, rig.workshop.Open<Table>(file));
+    return WriteSum(*rig.runtime).Add(*table);
+  };
+  ASSERT_OK(read_as(content));
+  for (std::size_t i = 0; i < content.size(); ++i) {
+    std::string forged = content;
+    forged[i] ^= 1;
+    ASSERT_TRUE(HasCode(read_as(forged), Code::kCorrupt)) << i;
+  }
 }
 
 TEST(SealingTest, RefusesGapsAndWhatLiesOutside) {

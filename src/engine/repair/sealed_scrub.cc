@@ -27,7 +27,9 @@ Status CheckDigest(const sealed::Workshop& workshop, const ListedFile& file, boo
   TF_ASSIGN(const auto table, workshop.Open<sealed::Table>(file));
   for (sealed::PieceCursor cursor(table->pieces()); reads_pieces;) {
     TF_ASSIGN(reads_pieces, cursor.Next());
-    if (reads_pieces) TF_TRY(cursor.Read().status());
+    if (!reads_pieces) break;
+    const bool is_large = cursor.stored_bytes() > sealed::kLargePieceBytes;
+    TF_TRY(is_large ? cursor.Stream().status() : cursor.Read().status());
   }
   return {};
 }

@@ -42,7 +42,18 @@ std::size_t CountAtOrBefore(const ByteList& labels, std::string_view bound,
 
 Status PieceWriter::Add(std::string_view label, std::string_view piece) {
   TF_ASSIGN(const Extent extent, file_.Append(piece));
-  if (has_digest_) PutHash(piece_hashes_, Sha256(piece));
+  return EndPiece(label, extent, has_digest_ ? Sha256(piece) : Hash{});
+}
+
+Status PieceWriter::Copy(const PieceCursor& from) {
+  TF_ASSIGN(const Extent start, file_.Append(""));
+  TF_ASSIGN(const Hash hash,
+            from.Stream([&](std::string_view part) { return file_.Append(part).status(); }));
+  return EndPiece(from.label(), {start.offset, from.stored_bytes()}, hash);
+}
+
+Status PieceWriter::EndPiece(std::string_view label, Extent extent, const Hash& hash) {
+  if (has_digest_) PutHash(piece_hashes_, hash);
   if (list_size_ == 0) first_label_ = label;
   PutItem(list_, label, extent);
   return ++list_size_ == kPiecesPerList ? EndList() : Status();
@@ -200,8 +211,21 @@ Result<IndexList> PieceCursor::ReadList(std::size_t list) const {
   return loaded;
 }
 
-Result<std::string> PieceCursor::ReadStart(std::size_t length) const {
-  return Fetch({list_->extents[piece_].offset, length});
+Result<std::string> PieceCursor::ReadPart(Extent part) const {
+  return Fetch({list_->extents[piece_].offset + part.offset, part.length});
+}
+
+Result<Hash> PieceCursor::Stream(const std::function<Status(std::string_view)>& take) const {
+  Sha256Stream hasher;
+  for (std::uint64_t done = 0; done < stored_bytes(); done += kLargePieceBytes) {
+    TF_ASSIGN(const std::string part,
+              ReadPart({done, std::min(kLargePieceBytes, stored_bytes() - done)}));
+    hasher.Add(part);
+    if (take) TF_TRY(take(part));
+  }
+  const Hash hash = hasher.Finish();
+  if (!list_->hashes.empty() && list_->hashes[piece_] != hash) return file_->Blame(Rewritten());
+  return hash;
 }
 
 Result<std::string> PieceCursor::Read() {

@@ -20,6 +20,7 @@
 //                     description
 
 #include <cstddef>
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -35,6 +36,8 @@ namespace tallyfold::sealed {
 // A larger piece is read only once it is known to be wanted.
 inline constexpr std::size_t kLargePieceBytes = 64 << 10;
 
+class PieceCursor;
+
 // One thread at a time may call it. After an error the file can only be abandoned.
 class PieceWriter {
  public:
@@ -43,10 +46,13 @@ class PieceWriter {
       : file_(std::move(file)), has_digest_(digest == Digest::kKept) {}
 
   Status Add(std::string_view label, std::string_view piece);
+  // The same for the piece that a cursor stands at, in little memory.
+  Status Copy(const PieceCursor& from);
   // As SectorWriter::Finish.
   Status Finish(const Description& description);
 
  private:
+  Status EndPiece(std::string_view label, Extent extent, const Hash& hash);
   Status EndList();
 
   SectorWriter file_;
@@ -108,8 +114,10 @@ class PieceCursor {
 
   std::string_view label() const { return list_->labels[piece_]; }
   std::uint64_t stored_bytes() const { return list_->extents[piece_].length; }
-  // The start of a piece that is at least this long. No digest vouches for it.
-  Result<std::string> ReadStart(std::size_t length) const;
+  // Some bytes within the piece. No digest vouches for them.
+  Result<std::string> ReadPart(Extent part) const;
+  // All of it in short parts, which are known to be right only once it has returned their hash.
+  Result<Hash> Stream(const std::function<Status(std::string_view)>& take = {}) const;
   // From the third of a run of pieces on, it reads ahead by up to a group of sectors.
   Result<std::string> Read();
   // The same for a piece that may well be asked for again.

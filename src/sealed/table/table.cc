@@ -41,19 +41,27 @@ Result<TableWriter> TableWriter::Create(Disk& disk, const Address& address,
   return TableWriter(std::move(file), description, compressor, piece_bytes);
 }
 
-Status TableWriter::Add(const Entry& entry) {
-  const Position& position = entry.position;
-  const std::size_t size_bytes = entry.key.size() + entry.value.value_or("").size();
+Status TableWriter::MoveTo(const Position& position, std::size_t size_bytes) {
   if ((last_ && position <= *last_) || ShardOf(position.key_hash) != description_.shard ||
       !description_.Holds(position.version) || size_bytes > kMaxRecordBytes) {
     return Error(Code::kInvalid, "a write of version {} is out of place in a table of shard {}",
                  Number(position.version), description_.shard);
   }
   last_ = position;
-  if (size_bytes >= kTablePieceBytes && !encoder_.empty()) {
-    TF_TRY(pieces_.Add(label_, encoder_.Finish(*compressor_)));
-  }
-  if (encoder_.empty()) label_ = LabelOf(position);
+  if (size_bytes < kTablePieceBytes || encoder_.empty()) return {};
+  return pieces_.Add(label_, encoder_.Finish(*compressor_));
+}
+
+Status TableWriter::Add(const TableCursor& cursor) {
+  const PieceCursor* const piece = cursor.unread_piece();
+  if (piece == nullptr) return Add(cursor.entry());
+  TF_TRY(MoveTo(cursor.position(), kLargePieceBytes));
+  return pieces_.Copy(*piece);
+}
+
+Status TableWriter::Add(const Entry& entry) {
+  TF_TRY(MoveTo(entry.position, entry.key.size() + entry.value.value_or("").size()));
+  if (encoder_.empty()) label_ = LabelOf(entry.position);
   encoder_.Add(entry);
   if (encoder_.plain_bytes() < piece_bytes_) return {};
   return pieces_.Add(label_, encoder_.Finish(*compressor_));
@@ -73,10 +81,10 @@ Result<bool> TableCursor::Load(const Result<bool>& moved) {
   if (!moved.ok() || !*moved || pieces_.label() == label_) return moved;
   piece_.reset();
   label_.clear();
-  const bool on_demand = large_values_ == LargeValues::kOnDemand;
-  const bool is_long = on_demand && pieces_.stored_bytes() > kLargePieceBytes;
-  TF_ASSIGN(const std::string bytes, is_long ? pieces_.ReadStart(kStartBytes) : pieces_.Read());
-  unread_bytes_ = on_demand ? SizeOfOnlyValue(bytes).value_or(0) : 0;
+  const bool is_long =
+      large_values_ != LargeValues::kAlways && pieces_.stored_bytes() > kLargePieceBytes;
+  TF_ASSIGN(const std::string bytes, is_long ? pieces_.ReadPart({0, kStartBytes}) : pieces_.Read());
+  TF_ASSIGN(unread_bytes_, BytesToLeaveUnread(bytes));
   if (unread_bytes_ > kLargePieceBytes) {
     Reader label(pieces_.label());
     unread_ = {label.ReadHash(), Version{label.ReadFixed64()}, label.ReadFixed32()};
@@ -85,6 +93,16 @@ Result<bool> TableCursor::Load(const Result<bool>& moved) {
   }
   label_ = pieces_.label();
   return true;
+}
+
+Result<std::uint64_t> TableCursor::BytesToLeaveUnread(std::string_view start) const {
+  if (large_values_ == LargeValues::kAlways) return std::uint64_t{0};
+  if (large_values_ == LargeValues::kOnDemand) return SizeOfOnlyValue(start).value_or(0);
+  const auto read = [&](std::uint64_t offset, std::uint64_t length) -> Result<std::string> {
+    if (offset + length > start.size()) return pieces_.ReadPart({offset, length});
+    return std::string(start.substr(offset, length));
+  };
+  return PlainBytesOfOnlyEntry(pieces_.stored_bytes(), read);
 }
 
 Status TableCursor::ReadWhole() {
@@ -193,20 +211,20 @@ Status MergeTables(std::span<const Table* const> tables, TableWriter& out) {
   std::vector<Head> heap;
   const auto push = [&](TableCursor& cursor, const Result<bool>& moved) {
     if (moved.ok() && *moved) {
-      heap.push_back({cursor.entry().position, &cursor});
+      heap.push_back({cursor.position(), &cursor});
       std::ranges::push_heap(heap, std::greater(), &Head::position);
     }
     return moved.status();
   };
   for (const Table* table : tables) {
-    TableCursor& cursor = cursors.emplace_back(*table);
+    TableCursor& cursor = cursors.emplace_back(*table, TableCursor::LargeValues::kCopied);
     TF_TRY(push(cursor, cursor.SeekFirst()));
   }
   while (!heap.empty()) {
     std::ranges::pop_heap(heap, std::greater(), &Head::position);
     TableCursor& cursor = *heap.back().cursor;
     heap.pop_back();
-    TF_TRY(out.Add(cursor.entry()));
+    TF_TRY(out.Add(cursor));
     TF_TRY(push(cursor, cursor.Next()));
   }
   return {};

@@ -18,6 +18,8 @@
 
 namespace tallyfold::sealed {
 
+class TableCursor;
+
 // Streams a table to its ".new" name. After an error the file can only be abandoned. One thread at
 // a time may call it.
 class TableWriter {
@@ -29,12 +31,15 @@ class TableWriter {
 
   // kInvalid unless the entry follows the last, and is of the description's shard and versions.
   Status Add(const Entry& entry);
+  // The same for a cursor's entry, which is copied as it is stored if the cursor has not read it.
+  Status Add(const TableCursor& cursor);
   // The last call. On success the file and its ".new" name are durable.
   Status Finish();
 
  private:
   TableWriter(SectorWriter file, const Description& description, Compressor& compressor,
               std::size_t piece_bytes);
+  Status MoveTo(const Position& position, std::size_t size_bytes);
 
   PieceWriter pieces_;
   Description description_;
@@ -71,8 +76,9 @@ class Table {
 // false or an error, only a seek may follow. One thread at a time may call it.
 class TableCursor {
  public:
-  // On demand, a large value takes neither time nor memory until Read asks for it.
-  enum class LargeValues : std::uint8_t { kAlways, kOnDemand };
+  // On demand, a large value takes neither time nor memory until Read asks for it. To be copied,
+  // nor does a large key, but the size of neither is known.
+  enum class LargeValues : std::uint8_t { kAlways, kOnDemand, kCopied };
   explicit TableCursor(const Table& table, LargeValues large_values = LargeValues::kAlways)
       : table_(&table), large_values_(large_values), pieces_(table.file_) {}
 
@@ -102,12 +108,16 @@ class TableCursor {
   Result<Entry> Read();
   // The same, if large values are not on demand.
   Entry entry() const { return (*piece_)[row_]; }
+  // The piece of a large entry that has not been read, and otherwise null.
+  const PieceCursor* unread_piece() const { return piece_ ? nullptr : &pieces_; }
   // Frees the memory of a large entry that has been read on demand.
   void DropLargeValue();
 
  private:
   // Takes up the piece that pieces_ has moved to, if it has moved.
   Result<bool> Load(const Result<bool>& moved);
+  // `start` is as much of the piece as has been read.
+  Result<std::uint64_t> BytesToLeaveUnread(std::string_view start) const;
   Status ReadWhole();
   Status Decode(std::string_view bytes);
   std::size_t row_count() const { return piece_ ? piece_->size() : 1; }
@@ -125,7 +135,8 @@ class TableCursor {
 // The description of one table in place of these, which are oldest first. kInvalid unless they are
 // of one ledger and shard, and each starts after the header that the last one ends with.
 Result<Description> DescribeMerged(std::span<const Table* const> tables);
-// Adds all their entries to `out` in order, in about half a MiB of memory for each table.
+// Adds all their entries to `out` in order, in about half a MiB of memory for each table, however
+// large the entries are.
 Status MergeTables(std::span<const Table* const> tables, TableWriter& out);
 
 }  // namespace tallyfold::sealed

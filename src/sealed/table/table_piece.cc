@@ -44,6 +44,23 @@ std::string TablePieceEncoder::Finish(Compressor& compressor) {
   return columns_.Finish(compressor);
 }
 
+Result<std::uint64_t> PlainBytesOfOnlyEntry(std::uint64_t stored_bytes, const PartReader& read) {
+  constexpr std::uint64_t kTwoVarintsBytes = 20;
+  std::uint64_t total_bytes = 0;
+  for (std::uint64_t column = 0, offset = 0; offset < stored_bytes; ++column) {
+    TF_ASSIGN(const std::string start,
+              read(offset, std::min(kTwoVarintsBytes, stored_bytes - offset)));
+    Reader reader(start);
+    const std::uint64_t plain_bytes = reader.ReadVarint();
+    const std::uint64_t length = reader.ReadVarint();
+    if (!reader.ok() || length > stored_bytes) break;
+    if (column == kCounts) return plain_bytes == 1 && reader.ReadByte() == 1 ? total_bytes : 0;
+    total_bytes += plain_bytes;
+    offset += start.size() - reader.rest().size() + length;
+  }
+  return std::uint64_t{0};
+}
+
 Result<TablePiece> TablePiece::Decode(std::string_view bytes, Compressor& compressor) {
   TF_ASSIGN(ColumnReader columns, ColumnReader::Open(bytes, kColumns, kMaxPlainBytes, compressor));
   Reader& counts = columns[kCounts];

@@ -14,6 +14,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -44,6 +45,11 @@ class TablePieceEncoder {
   std::uint64_t count_ = 0;  // Of the last key's entries.
   LastNumber number_;
 };
+
+// The plain size of a piece that has one entry, and otherwise zero. It reads only a few bytes at
+// the start of each column.
+using PartReader = std::function<Result<std::string>(std::uint64_t offset, std::uint64_t length)>;
+Result<std::uint64_t> PlainBytesOfOnlyEntry(std::uint64_t stored_bytes, const PartReader& read);
 
 // It never changes, and any thread may call it.
 class TablePiece {

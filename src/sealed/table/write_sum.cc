@@ -45,26 +45,36 @@ void WriteSum::HashPending() {
   pending_ = {};
 }
 
+Status WriteSum::Add(const TableCursor& cursor) {
+  if (const PieceCursor* const piece = cursor.unread_piece()) {
+    TF_ASSIGN(const Hash hash, piece->Stream());
+    Add({cursor.position(), piece->label(), hash.view()});
+  } else {
+    Add(cursor.entry());
+  }
+  return {};
+}
+
 Status WriteSum::Add(const Table& table, Version after) {
   const Description& description = table.description();
-  TableCursor cursor(table);
+  TableCursor cursor(table, large_values_);
   Position earlier;
   TF_ASSIGN(bool found, cursor.SeekFirst());
   while (found) {
-    const Entry entry = cursor.entry();
-    if (entry.position <= earlier || ShardOf(entry.position.key_hash) != description.shard ||
-        !description.Holds(entry.position.version)) {
+    const Position position = cursor.position();
+    if (position <= earlier || ShardOf(position.key_hash) != description.shard ||
+        !description.Holds(position.version)) {
       return Wrong(table, "has an entry that is out of place");
     }
-    earlier = entry.position;
-    if (entry.position.version > after) Add(entry);
+    earlier = position;
+    if (position.version > after) TF_TRY(Add(cursor));
     TF_ASSIGN(found, cursor.Next());
   }
   return {};
 }
 
 Status WriteSum::Prove(const Table& table, Version after) {
-  WriteSum stored(key_);
+  WriteSum stored(key_, large_values_);
   TF_TRY(stored.Add(table, after));
   stored.HashPending();
   HashPending();

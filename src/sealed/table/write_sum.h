@@ -17,8 +17,11 @@ namespace tallyfold::sealed {
 // One thread at a time may call it.
 class WriteSum {
  public:
-  // Draws a key, so that nobody can choose writes whose hashes cancel.
-  explicit WriteSum(Runtime& runtime) : key_(Identity::Random(runtime)) {}
+  // Draws a key, so that nobody can choose writes whose hashes cancel. If both sides are tables,
+  // large entries may be summed as they were copied.
+  explicit WriteSum(Runtime& runtime,
+                    TableCursor::LargeValues large_values = TableCursor::LargeValues::kAlways)
+      : key_(Identity::Random(runtime)), large_values_(large_values) {}
 
   void Add(const Entry& entry);
   // Adds what another thread has gathered under the same key.
@@ -34,9 +37,12 @@ class WriteSum {
   Status Prove(const Table& table, Version after = {});
 
  private:
-  explicit WriteSum(const Identity& key) : key_(key) {}
+  WriteSum(const Identity& key, TableCursor::LargeValues large_values)
+      : key_(key), large_values_(large_values) {}
+  Status Add(const TableCursor& cursor);
 
   Identity key_;
+  TableCursor::LargeValues large_values_;
   ByteList pending_;
   std::array<std::uint64_t, 4> sum_{};
 };
