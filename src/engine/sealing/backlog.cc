@@ -9,7 +9,9 @@ using Seconds = std::chrono::duration<double>;
 
 constexpr int kFreeingsBeforeSlowing = 3;
 constexpr double kAllowedShare = 0.9;
-constexpr Seconds kLongestDelay{0.2};
+constexpr Duration kFirstLongestDelay = std::chrono::milliseconds(200);
+// Beyond this the sealer is as good as stuck.
+constexpr Seconds kMostOwed{600};
 
 double Growth(std::uint64_t before, std::uint64_t after) {
   return static_cast<double>(after) - static_cast<double>(before);
@@ -26,6 +28,11 @@ bool Backlog::Observe(const Sample& now, bool has_caught_up) {
   const std::lock_guard lock(mutex_);
   // Logs take their space in steps, which looks like a little freeing in between.
   if (10 * Freed(last_, now) > Growth(last_.written_bytes, now.written_bytes)) ++freeings_;
+  const Duration owed = Owed(now);
+  if (allowed_bytes_per_second_ == 0) longest_delay_ = kFirstLongestDelay;
+  if (owed > longest_delay_) longest_delay_ *= 2;
+  // The last block has yet to be paid for, and older debts would only lengthen the waits.
+  carried_ = std::min(owed, longest_delay_);
   last_ = now;
   allowed_bytes_per_second_ = 0;
   if (!shortest_ || has_caught_up || now.kept_bytes <= shortest_->kept_bytes) {
@@ -42,10 +49,15 @@ bool Backlog::Observe(const Sample& now, bool has_caught_up) {
 
 Duration Backlog::Delay(const Sample& now) const {
   const std::lock_guard lock(mutex_);
-  if (allowed_bytes_per_second_ == 0 || now.at > last_.at + 2 * interval_) return {};
+  if (now.at > last_.at + 2 * interval_) return {};
+  return std::min(Owed(now), longest_delay_);
+}
+
+Duration Backlog::Owed(const Sample& now) const {
+  if (allowed_bytes_per_second_ == 0) return {};
   const Seconds due(Growth(last_.written_bytes, now.written_bytes) / allowed_bytes_per_second_);
   return std::chrono::duration_cast<Duration>(
-      std::clamp<Seconds>(due - (now.at - last_.at), Seconds::zero(), kLongestDelay));
+      std::clamp<Seconds>(carried_ + due - (now.at - last_.at), Seconds::zero(), kMostOwed));
 }
 
 bool Backlog::slows_commits() const {

@@ -31,11 +31,15 @@ class Backlog {
 
   // Comes once an interval. Says whether the sealer is losing ground.
   bool Observe(const Sample& now, bool has_caught_up);
-  // How long the next commit waits. It is never long enough to pass for a stall.
+  // How long the next commit waits. A long wait passes for a stall, so its bound starts short, and
+  // doubles after each interval in which that was not enough.
   Duration Delay(const Sample& now) const;
   bool slows_commits() const;
 
  private:
+  // What is left to wait for all that has been written. It needs the mutex.
+  Duration Owed(const Sample& now) const;
+
   const Duration interval_;
   const std::uint64_t long_bytes_;
 
@@ -44,6 +48,8 @@ class Backlog {
   Sample last_;
   int freeings_ = 0;  // The intervals since the shortest in which any log was freed.
   double allowed_bytes_per_second_ = 0;  // Zero is no limit.
+  Duration carried_{};                   // What was owed at the last sample.
+  Duration longest_delay_{};
 };
 
 }  // namespace tallyfold

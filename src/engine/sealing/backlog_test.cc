@@ -1,6 +1,5 @@
 #include "engine/sealing/backlog.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -41,10 +40,15 @@ TEST(SealingBacklog, ButNotForASealerThatIsStuckOrGainsOnOldLogs) {
   EXPECT_EQ(Race(110, 1'000'000'000).written_bytes, 60'000'000);
 }
 
-// Known issue: Large blocks outrun a slow sealer though commits are slowed
 TEST(SealingBacklog, CommitsOfLargeBlocksSlowDownToo) {
-  const bool is_bounded = Race(20, 0, 10'000).kept_bytes < 1'000'000;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_bounded) << "the logs grow", "the logs grow");
+  EXPECT_LT(Race(20, 0, 10'000).kept_bytes, 1'000'000);
+  EXPECT_GT(Race(20, 0, 10'000).written_bytes, 11'500'000);
+}
+
+TEST(SealingBacklog, EvenIfOneBlockTakesTheSealerManyIntervals) {
+  const Backlog::Sample end = Race(10, 0, 80'000);
+  EXPECT_LT(end.kept_bytes, 1'000'000);
+  EXPECT_GT(end.written_bytes, 5'750'000);
 }
 
 }  // namespace

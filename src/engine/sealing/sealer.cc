@@ -15,6 +15,7 @@ using sealed::Kind;
 using sealed::ListedFile;
 
 constexpr Duration kLookInterval = std::chrono::seconds(1);
+constexpr Duration kDelayStep = std::chrono::milliseconds(200);
 constexpr Duration kLongestRetryPause = std::chrono::minutes(10);
 constexpr Duration kTurnOfMending = std::chrono::seconds(10);
 constexpr Duration kPauseBetweenScrubs = std::chrono::minutes(1);
@@ -383,8 +384,11 @@ void Sealer::PaceCommits() {
     }
   }
   if (!backlog_.slows_commits()) return;
-  if (const Duration delay = backlog_.Delay(SampleLogs()); delay > Duration::zero())
-    site_.runtime.Sleep(delay);
+  const auto& should_stop = site_.options.should_stop;
+  for (Duration left = backlog_.Delay(SampleLogs()); left > Duration::zero(); left -= kDelayStep) {
+    site_.runtime.Sleep(std::min(left, kDelayStep));
+    if (has_caught_up_ || pace_.stopping() || (should_stop && should_stop())) break;
+  }
 }
 
 Version Sealer::LastThatFits(Version first, Version last, std::uint64_t room_bytes) const {
