@@ -91,6 +91,9 @@ struct SealedStatistics {
   std::uint64_t repairs = 0;      // Files that were mended or made again since the engine opened.
   // The versions of cold files whose volume is away, or whose folder is another engine's.
   std::vector<VersionSpan> out_of_reach;
+  // The versions whose state rests on a lost file or a damaged base. They may overlap.
+  std::vector<VersionSpan> stateless;
+  bool lacks_marks = false;  // Some versions are slow to read until peers have given theirs.
 };
 
 // Consecutive sealed files that are missing, or damaged beyond their parity. Only reads that need
@@ -146,8 +149,8 @@ struct EngineStatistics {
 
   // Of what is served. Damage to history that is set aside does not count.
   bool is_whole() const;
-  // The versions that others may rely on this engine for: `held`, without those whose records are
-  // lost, or that are out of reach.
+  // The versions that others may rely on this engine for: `held`, without those whose records or
+  // state are lost, or that are out of reach.
   std::vector<VersionSpan> Dependable() const;
 };
 

@@ -2,6 +2,7 @@
 
 #include <malloc.h>
 
+#include "disk/stoppable_disk.h"
 #include "sealed/test_rig.h"
 
 namespace tallyfold::sealed {
@@ -140,13 +141,18 @@ TEST(SealingTest, AMergeOfLargeKeysAndValuesTakesLittleMemory) {
   const std::span<const ListedFile> tables = catalog.Series(Kind::kTable, shard);
   const std::size_t before_bytes = HeapBytes();
   std::size_t most_bytes = before_bytes;
-  rig.on_operation = [&](Operations) { most_bytes = std::max(most_bytes, HeapBytes()); };
-  const Result<Catalog> merged = Merged<Table>(rig, catalog, tables);
-  rig.on_operation = [](Operations) {};
+  StoppableDisk watched(*rig.base_disk, [&] {
+    most_bytes = std::max(most_bytes, HeapBytes());
+    return false;
+  });
+  const Result<ListedFile> merged = MergeListed(
+      {watched, *rig.runtime, rig.compressor, Rig::kFolder, rig.workshop.table_folders}, tables);
   ASSERT_OK(merged);
   // The disk is in memory too.
   EXPECT_LT(most_bytes - before_bytes, BytesOf(tables) + MergingBytes(tables));
-  ExpectMatchesModel(rig, *merged, 1);
+  ExpectMatchesModel(
+      rig, *catalog.With({.added = {*merged}, .retired = {tables[0].identity, tables[1].identity}}),
+      1);
 }
 
 TEST(SealingTest, NoByteOfATableCanBeChangedWithItsChecksums) {

@@ -40,7 +40,12 @@ bool Backlog::Observe(const Sample& now, bool has_caught_up) {
     freeings_ = 0;
     return false;
   }
-  if (freeings_ >= kFreeingsBeforeSlowing && now.kept_bytes > long_bytes_) {
+  // A sealer that is far slower than commits frees too little to be counted, but that adds up.
+  const bool frees =
+      freeings_ >= kFreeingsBeforeSlowing ||
+      (Freed(*shortest_, now) > kFreeingsBeforeSlowing * static_cast<double>(long_bytes_) &&
+       5 * Freed(*shortest_, now) < Growth(shortest_->written_bytes, now.written_bytes));
+  if (frees && now.kept_bytes > long_bytes_) {
     allowed_bytes_per_second_ = kAllowedShare * std::max(Freed(*shortest_, now), 0.0) /
                                 Seconds(now.at - shortest_->at).count();
   }

@@ -62,7 +62,9 @@ class SealedVerifier {
 
   // Null if it is lost and can be done without. One that parity mends is counted, and still proved.
   template <typename Opened>
-  Result<std::shared_ptr<const Opened>> OpenReadable(const ListedFile& file) {
+  Result<std::shared_ptr<const Opened>> OpenReadable(ListedFile file) {
+    // One that has another digest is wrong, which is worse than lost.
+    file.digest.reset();
     const Result<std::shared_ptr<const Opened>> opened = workshop_.Open<Opened>(file);
     Status status = opened.status();
     bool is_bad = false;
@@ -90,9 +92,13 @@ class SealedVerifier {
   Status Check(const ListedFile& file) {
     TF_ASSIGN(const auto opened, OpenReadable<Opened>(file));
     if (opened == nullptr) return {};
-    const Status status = opened->description() == file.description
-                              ? Compare(*opened, file)
-                              : Error(Code::kMismatch, "it is not what the catalog lists");
+    const Status status = [&]() -> Status {
+      if (opened->description() != file.description)
+        return Error(Code::kMismatch, "it is not what the catalog lists");
+      TF_ASSIGN(const auto vouched, file.digest ? workshop_.Open<Opened>(file) : opened);
+      return Compare(*vouched, file);
+    }();
+    if (status.code() == Code::kNotFound && file.digest) return CountIfLost(status);
     return IsSealedDamage(status) ? Differs(opened->sectors().path(), status) : status;
   }
 
