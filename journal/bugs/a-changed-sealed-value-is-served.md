@@ -8,7 +8,7 @@
 
 **Fix.** A value is hashed with all that lie under its mark, up to its version's root. A header or a transaction must lead, through the accumulator, to the last header of its file, as the catalog has that. A statement's changes must be in the transactions that they name, and its newest value must be the root's. Searches peek, and check what they find.
 
-If damage to another file, or to another part of the same one, prevents the check of a record or a change, that is given on its checksums, since it may be the only copy. Nor can any read show that a table has left out a change between two others: no root commits to a key's list of changes. `verify` finds that. It stays a known issue, and `ForgedFiles.TablesThatLackWrites` is expected to fail.
+If damage to another file, or to another part of the same one, prevents the check of a record or a change, that is given on its checksums, since it may be the only copy. A table that [leaves a change out](a-rewritten-table-left-a-change-out.md) needed a fix of its own.
 
 Three attempts failed existing tests. Sharing the proofs' turns let a peer's sync hold up plain reads, so values have their own. Descending to each key's leaf cost a scan for each key of a batch. A change in a large transaction is checked as a value, since nobody had found the memory to read it. An independent model tester showed that this first held for every change in such a file, which made a statement 24 times as slow. Large versions in such a file still pay that price. The same tester showed that values failed while their marks were on an absent cold volume, so they now do without. A ledger of over a million keys still answers `unavailable` then, since hashing a whole shard would hold up other reads. No test covers that bound.
 

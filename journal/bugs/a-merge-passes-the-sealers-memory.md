@@ -6,6 +6,6 @@
 
 **Cause.** Two tables are always merged, since a stack would otherwise grow without bound.
 
-**Still open.** No fix has been tried. A loan would hold up large blocks for as long as the merge takes.
+**Fix.** An entry of over 64 KiB has a piece of its own, which a merge now copies as it is stored, 64 KiB at a time. The proof sums the piece's label and hash on both sides. A loan would have held up large blocks for as long as the merge took.
 
-**Test.** `PolicyTest.EveryMergeFitsTheMemory`, which is expected to fail.
+**Test.** `PolicyTest.EveryMergeFitsTheMemory`, which failed before. `SealingTest.AMergeOfLargeKeysAndValuesTakesLittleMemory` measures the heap, and failed while the proof still decoded the entries.

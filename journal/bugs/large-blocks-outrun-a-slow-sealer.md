@@ -6,6 +6,8 @@
 
 **Cause.** The delay has a bound, so that it never passes for a stall.
 
-**Fix.** None has been tried. It is a known issue.
+**Fix.** The bound starts at 0.2 s, and doubles after each interval that ends with more than that owed. What the last block owes is carried into the next interval, or a block that takes the sealer longer than one would go free. A stop, or a sealer that has caught up, ends a wait within 0.2 s.
 
-**Test.** `SealingBacklog.CommitsOfLargeBlocksSlowDownToo`, which is expected to fail.
+**Cost.** A long wait can show as a stall, and a rollback waits for it.
+
+**Test.** `SealingBacklog.CommitsOfLargeBlocksSlowDownToo`, which failed before, and `EvenIfOneBlockTakesTheSealerManyIntervals`.
