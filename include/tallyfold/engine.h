@@ -35,6 +35,7 @@ struct MarksRequest;
 class ColdVolume;
 class Annexes;
 class Intake;
+struct Landmarks;
 class State;
 struct StateOptions;
 class WorkerPool;
@@ -309,7 +310,7 @@ class Engine {
   // Every version that can be read, oldest first. The last span starts at the floor. A version in a
   // gap between two is kPruned, and no answer about the versions above a gap reaches below it.
   virtual std::vector<VersionSpan> held() const = 0;
-  // The same, with the versions that it serves from an archive or from what is set aside.
+  // The same, with the versions that it serves from an archive.
   std::vector<VersionSpan> served() const;
   // Where the span that holds this version starts, or else the next one.
   CommitPoint FloorAt(Version version) const;
@@ -325,6 +326,9 @@ class Engine {
   // Records, and an encoded piece of marks, for an engine that fills a gap in its history.
   virtual Result<sealed::Excerpt> ExportExcerpt(const sealed::ExcerptRequest& request) const = 0;
   virtual Result<std::string> ExportMarks(const sealed::MarksRequest& request) const = 0;
+  // What it has kept to prove versions that it has pruned, encoded, under this version or a later
+  // one. kPruned if it has nothing.
+  virtual Result<std::string> ExportLandmarks(Version anchor) const = 0;
   // Of the latest recovery, which is also logged.
   virtual RecoveryReport recovery_report() const = 0;
   // Does no I/O.
@@ -400,6 +404,8 @@ class Engine {
   // that the engine holds. It is kMismatch for history that is no ancestor. Any thread may call it.
   virtual Status BridgeSetAside(const Header& last, const Header& anchor,
                                 std::span<const Hash> path) = 0;
+  // The same, as far as another engine's landmarks go. kMismatch if they are of another history.
+  virtual Status BridgeSetAside(const Landmarks& landmarks) = 0;
 
   // Does now what the engine does by itself within minutes: seals what is committed, and deletes
   // the logs that this replaces. It may be kNotReady while a version is prepared and not committed.

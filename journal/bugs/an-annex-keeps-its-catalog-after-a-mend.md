@@ -6,6 +6,6 @@
 
 **Cause.** The [annex](../decisions/annexes.md) read the catalog once, and nothing opens it again.
 
-**Fix.** None has been tried. It is a known issue.
+**Fix.** Such history is now proved by [landmarks](../decisions/landmarks.md), and read by the node's own engine. That also has `status` count its holder, which it did not.
 
-**Test.** `SetAside.ATableThatIsMadeAgainIsServedAtOnce`, which is expected to fail.
+**Test.** `Landmarks.ATableThatIsMadeAgainIsServedAtOnce`.

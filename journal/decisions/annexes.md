@@ -10,7 +10,6 @@
 
 An archive is tied to the node by a header that both have, and gives the accumulator's nodes that later proofs lack.
 
-A range with no bridge has only its certificate. Within one era and one set of validators, every certified version is an ancestor of the later ones, unless the limits on faults were passed. A node that learns of that halts as `contradicted`,
-and goes on only by an operator's resync or restore. So a range is served only if the node set it aside by itself, and no `--last-copy` has followed. That trusts no more than the stranded node did, which served the same versions a moment before. A node that never learns of it is a known issue.
+A range with no bridge was served on its certificate alone, which [was wrong](../bugs/a-keeper-served-versions-that-were-replaced.md). [Landmarks](landmarks.md) now prove it, so only archives are annexes.
 
 An annex is not counted as a copy or offered to peers, so nobody deletes anything on its word. Each reader has its own threads, and may cache an eighth of the engine's memory.

@@ -20,7 +20,7 @@ The price of separate parts is one snapshot of the state for each range, which s
 **A wrong guess.** The design took a bridge for granted. But a node needs a snapshot exactly when its peers have pruned the version after its last, and then they
 have pruned the accumulator's nodes of the bridge too. If it was the only keeper, its history can never be proved against a later root. Serving it on the word of its own old certificate
 was rejected: no read of it could be proved, and a node that had missed a going back would answer from the wrong history. So it stays set aside, the catalog keeps its last
-certificate, and `backup create --set-aside` makes of it the same backup that a stranded node could give. It is [now served](annexes.md) in the cases where neither objection holds.
+certificate, and `backup create --set-aside` makes of it the same backup that a stranded node could give. Peers now keep [landmarks](landmarks.md), which prove it after all.
 
 **What is left.** A range that is set aside is not moved to the cold folder. Its damage is [now reported](../bugs/set-aside-damage-went-unreported.md). A lost table that starts below
 a range's pruned first version is [now mended](../bugs/a-trimmed-range-was-never-mended.md).

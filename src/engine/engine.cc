@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "engine/directory/restore_record.h"
+#include "engine/history/landmarks.h"
 #include "engine/history/opening_proof.h"
 #include "engine/history/range_starts.h"
 #include "engine/history/space_margin.h"
@@ -72,6 +73,19 @@ class LocalEngine final : public Engine {
 
   Result<std::string> ExportMarks(const sealed::MarksRequest& request) const override {
     return tallyfold::ExportMarks(lifecycle_.site(), gate(), request);
+  }
+
+  Result<std::string> ExportLandmarks(Version anchor) const override {
+    TF_ASSIGN(const Gate::Pass pass, gate().Enter());
+    Result<Landmarks> kept = ReadLandmarks(lifecycle_.site());
+    if (kept.ok() && !kept->marks.empty() && kept->anchor.version < anchor) {
+      if (!pass->Holds(anchor))
+        return Error(Code::kNotReady, "it lacks version {}", Number(anchor));
+      kept = MoveAnchor(*pass, *kept, anchor);
+    }
+    if (!IsLostForGood(kept.status())) TF_TRY(kept.status());
+    if (!kept.ok() || kept->marks.empty()) return Error(Code::kPruned, "it has no landmarks");
+    return kept->Encode();
   }
 
   Result<ReadBackProgress> ReadBack(std::uint64_t ticket) override {
@@ -147,6 +161,26 @@ class LocalEngine final : public Engine {
   Status BridgeSetAside(const Header& last, const Header& anchor,
                         std::span<const Hash> path) override {
     return lifecycle_.WithSealer([&](Sealer& sealer) { return sealer.Bridge(last, anchor, path); });
+  }
+  Status BridgeSetAside(const Landmarks& landmarks) override {
+    TF_ASSIGN(const Header anchor, HeaderAt(landmarks.anchor.version));
+    if (anchor != landmarks.anchor)
+      return Error(Code::kMismatch, "the landmarks are of another history");
+    const auto find = [&](const OlderRange& range) -> Result<std::optional<Header>> {
+      TF_ASSIGN(const Gate::Pass pass, gate().Enter());
+      return NewestLandmarkIn(*pass, range, landmarks);
+    };
+    Status obstacle;
+    for (const auto marker = gate().marker(); const OlderRange& range : marker->set_aside) {
+      const Result<std::optional<Header>> last = find(range);
+      Status bridged = last.status();
+      if (last.ok() && *last) {
+        TF_ASSIGN(const std::vector<Hash> path, landmarks.PathOf((*last)->accumulator_size));
+        bridged = BridgeSetAside(**last, anchor, path);
+      }
+      if (!bridged.ok() && !IsSealedDamage(bridged)) obstacle = std::move(bridged);
+    }
+    return obstacle;
   }
   Status DropOlder(Version below) override { return lifecycle_.DropOlder(below); }
   Status Compact() override { return lifecycle_.Compact(); }

@@ -398,15 +398,8 @@ class Recovery {
       const Hash last = HeaderHash(before.committed.header);
       if (std::ranges::count(marker().set_aside, last, &OlderRange::last_header) > 0)
         TF_TRY(KeepCertificate(site_, last, before.committed.certificate));
-      if (request_.keeping == Keeping::kEveryVersion && before.commit_point())
-        TF_TRY(NoteLeftBehind(site_, last));
       return KeepCertificates(site_, marker(), catalog);
     };
-    // This is how an operator ends the halt of a node that is contradicted.
-    if (request_.keeping == Keeping::kWhatIsWhole) {
-      for (const OlderRange& range : marker().set_aside)
-        TF_TRY(ForgetLeftBehind(site_, range.last_header));
-    }
     const Status kept = keep_certificates();
     TF_TRY(UnlessFull(kept));
     // An archive never stops its engine, and one with no note is only left alone.

@@ -9,6 +9,8 @@
 #include "base/text.h"
 #include "engine/directory/folders.h"
 #include "engine/history/opening_proof.h"
+#include "engine/history/range_starts.h"
+#include "engine/sealing/sealed_ledger.h"
 #include "engine/sealing/sealed_shard.h"
 
 namespace tallyfold {
@@ -245,6 +247,7 @@ Status Upkeep::RaiseFloor(Version wanted) {
   const auto raise = [&](Version claimed) -> Status {
     if (claimed <= gate_.marker()->oldest_kept()) return {};
     TF_TRY(KeepOpening());
+    TF_TRY(KeepLandmarks(claimed));
     if (gate_.marker()->oldest_kept() < old_floor) {
       TF_TRY(committer_.Amend([&](OverallMarker& marker) { marker.KeepFrom(claimed); }));
       in_a_hurry_ = in_a_hurry_ && claimed > old_floor;
@@ -312,6 +315,40 @@ Status Upkeep::KeepOpening() {
   return kept.code() == Code::kPruned || kept.code() == Code::kCorrupt ? Status() : kept;
 }
 
+// They hold pruning up for one more try at most, and not at all on a full disk.
+Status Upkeep::KeepLandmarks(Version floor) {
+  Status kept = FindLandmarks(floor);
+  if (kept.ok()) kept = WriteFoundLandmarks();
+  const bool has_failed = !kept.ok() && kept.code() != Code::kDiskFull && !IsLostForGood(kept);
+  if (!std::exchange(have_landmarks_failed_, has_failed) && has_failed) return kept;
+  if (has_failed) Report("keeping landmarks", kept);
+  return kept.code() == Code::kCancelled ? kept : Status();
+}
+
+Status Upkeep::FindLandmarks(Version floor) {
+  TF_ASSIGN(const Gate::Pass pass, gate_.Enter());
+  if (floor <= pass->marker->oldest()) return {};
+  floor = std::max(floor, pass->FloorAt(floor));
+  TF_ASSIGN(const Landmarks kept,
+            unwritten_landmarks_ ? *unwritten_landmarks_ : ReadLandmarks(site_));
+  if (kept.anchor.version >= floor && pass->Holds(kept.anchor.version)) {
+    TF_ASSIGN(const VersionSummary own, SummaryAt(*pass, kept.anchor.version));
+    if (own.header == kept.anchor) return {};
+  }
+  const auto is_stopped = [this] {
+    const std::lock_guard lock(mutex_);
+    return stopping_;
+  };
+  TF_ASSIGN(unwritten_landmarks_, LandmarksBelow(*pass, kept, floor, is_stopped));
+  return {};
+}
+
+Status Upkeep::WriteFoundLandmarks() {
+  if (unwritten_landmarks_) TF_TRY(WriteLandmarks(site_, *unwritten_landmarks_));
+  unwritten_landmarks_.reset();
+  return {};
+}
+
 Status Upkeep::DropFiles() {
   const std::shared_ptr<const OverallMarker> marker = gate_.marker();
   const bool archive_dropped = marker->archive == ArchiveState::kDropped;
@@ -328,6 +365,7 @@ Status Upkeep::DropFiles() {
   TF_TRY(CutLargeSegments(marker->floor));
   if (unwritten_opening_ && KeepOpeningProof(site_, *unwritten_opening_).ok())
     unwritten_opening_.reset();
+  std::ignore = WriteFoundLandmarks();
   TF_ASSIGN(const bool all_dropped, stores_.Watch(stores_.state().DropBelow(marker->floor)));
   if (all_dropped) TF_TRY(CutLargeSegments(marker->floor));
   files_to_drop_ = !all_dropped;

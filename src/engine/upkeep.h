@@ -18,6 +18,7 @@
 #include <mutex>
 
 #include "engine/commit.h"
+#include "engine/history/landmarks.h"
 #include "engine/history/retention.h"
 #include "engine/repair/read_backs.h"
 
@@ -72,6 +73,9 @@ class Upkeep {
   // Why the disk cannot afford leases, or success if it can.
   Status CheckRoomForLeases() const;
   Status KeepOpening();
+  Status KeepLandmarks(Version floor);
+  Status FindLandmarks(Version floor);
+  Status WriteFoundLandmarks();
   Status DropFiles();
   Status CutLargeSegments(Version floor);
   void Report(std::string_view doing, const Status& status);
@@ -95,6 +99,8 @@ class Upkeep {
   Time look_at_bases_at_{};
   std::uint64_t opening_kept_for_ = 0;  // The accumulator's size then, down to a power of two.
   std::optional<OpeningProof> unwritten_opening_;
+  std::optional<Landmarks> unwritten_landmarks_;
+  bool have_landmarks_failed_ = false;
   Time rest_until_{};
   Time floor_rest_until_{};
   std::size_t scrub_stage_ = 0;

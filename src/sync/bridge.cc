@@ -3,11 +3,51 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "engine/history/landmarks.h"
 #include "sync/snapshot_sync.h"
 
 namespace tallyfold {
+namespace {
 
-Status FetchBridges(SyncSession& session, Engine& engine, const AncestorTest& is_ancestor) {
+bool HasSetAsideInAGap(const Engine& engine) {
+  const EngineStatistics statistics = engine.statistics();
+  std::vector<VersionSpan> unheld = statistics.set_aside;
+  for (const VersionSpan& held : statistics.held) unheld = Without(unheld, held);
+  return std::ranges::any_of(
+      unheld, [&](const VersionSpan& span) { return span.first < statistics.floor; });
+}
+
+// Sources that pruned at other times have other landmarks, so each is asked while any could help.
+Status FetchLandmarks(SyncSession& session, Engine& engine) {
+  const CommitPoint floor = engine.floor();
+  if (!floor || !HasSetAsideInAGap(engine)) return {};
+  bool is_answered = false;
+  Status obstacle;
+  const auto ask = [&](Source& source, Duration timeout) -> Result<std::size_t> {
+    const Result<std::string> bytes = source.ReadLandmarks(*floor, timeout);
+    // Release 0.4.0 does not know the request. A source that is down may stay so for good.
+    const Code code = bytes.status().code();
+    if (bytes.ok() || code == Code::kPruned || code == Code::kInvalid) {
+      is_answered = true;
+    } else if (code != Code::kUnavailable) {
+      obstacle = {Code::kUnavailable, bytes.status().message()};
+    }
+    TF_TRY(bytes.status());
+    TF_ASSIGN(const Landmarks landmarks, Landmarks::Decode(*bytes));
+    Status bridged = engine.BridgeSetAside(landmarks);
+    if (bridged.ok()) bridged = engine.JoinSetAside();
+    if (!bridged.ok() && bridged.code() != Code::kMismatch) obstacle = std::move(bridged);
+    if (HasSetAsideInAGap(engine)) return Error(Code::kPruned, "some history is still unproved");
+    return bytes->size();
+  };
+  if (session.pool().AskInPassing(ask)) return {};
+  if (session.pool().cancelled()) return Error(Code::kCancelled, "it was cancelled");
+  return is_answered ? obstacle : Error(Code::kUnavailable, "no source gave its landmarks");
+}
+
+}  // namespace
+
+Status FetchBridges(SyncSession& session, Engine& engine) {
   constexpr std::uint64_t kMostUncommitted = 64;
   const auto fetch = [&](Version last) -> Status {
     const std::vector<VersionSpan> held = engine.held();
@@ -23,8 +63,6 @@ Status FetchBridges(SyncSession& session, Engine& engine, const AncestorTest& is
   Status obstacle = engine.JoinSetAside();
   for (const VersionSpan& range : engine.statistics().set_aside) {
     Status status = fetch(range.last);
-    if (status.code() == Code::kPruned && is_ancestor)
-      status = engine.annexes().ServeSetAside(range.last, is_ancestor);
     // With its markers lost, a node may have set aside versions that were never committed.
     for (Version last = range.last; status.code() == Code::kMismatch && last > Next(range.first) &&
                                     Number(range.last) - Number(last) < kMostUncommitted;) {
@@ -35,6 +73,7 @@ Status FetchBridges(SyncSession& session, Engine& engine, const AncestorTest& is
     const Code code = status.code();
     if (!status.ok() && code != Code::kPruned && code != Code::kMismatch) obstacle = status;
   }
+  if (Status rest = FetchLandmarks(session, engine); obstacle.ok()) obstacle = std::move(rest);
   return obstacle.During("proving the history that is set aside");
 }
 

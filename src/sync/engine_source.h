@@ -36,6 +36,9 @@ class EngineSource final : public Source {
                                 Duration /*timeout*/) override {
     return engine_.ExportMarks(request);
   }
+  Result<std::string> ReadLandmarks(Version anchor, Duration /*timeout*/) override {
+    return engine_.ExportLandmarks(anchor);
+  }
 
   // As ReadChunk, but for a prefix of `least_length` or longer, where the tree is that deep.
   Result<Chunk> ReadNarrowChunk(const ChunkRequest& request, std::size_t least_length);

@@ -79,6 +79,10 @@ class RemoteSource final : public Source {
     return Call(request, timeout);
   }
 
+  Result<std::string> ReadLandmarks(Version anchor, Duration timeout) override {
+    return Call(wire::LandmarksRequest{anchor}, timeout);
+  }
+
  private:
   Result<std::string> Call(const wire::Request& request, Duration timeout) const {
     return call_(wire::Encode(request), timeout);

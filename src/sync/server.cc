@@ -112,6 +112,10 @@ class SyncServer::Parts {
     return throttle_.Run([&] { return source_.ReadMarks(request, kNoTimeout); });
   }
 
+  Result<std::string> Answer(NodeId, const wire::LandmarksRequest& request) {
+    return throttle_.Run([&] { return source_.ReadLandmarks(request.anchor, kNoTimeout); });
+  }
+
   Result<std::string> Answer(NodeId, const wire::ReadBackRequest& request) {
     return Encoded(engine_.ReadBack(request.ticket));
   }

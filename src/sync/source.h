@@ -133,6 +133,10 @@ class Source {
                                         Duration /*timeout*/) {
     return Status(Code::kPruned, "this source has no marks");
   }
+  // As Engine::ExportLandmarks. A backup has none.
+  virtual Result<std::string> ReadLandmarks(Version /*anchor*/, Duration /*timeout*/) {
+    return Status(Code::kPruned, "this source has no landmarks");
+  }
 };
 
 using Sources = std::vector<std::unique_ptr<Source>>;

@@ -207,6 +207,11 @@ void ReadFields(Reader& reader, sealed::MarksRequest& request) {
 void PutFields(std::string& out, const ReadBackRequest& request) { PutVarint(out, request.ticket); }
 void ReadFields(Reader& reader, ReadBackRequest& request) { request.ticket = reader.ReadVarint(); }
 
+void PutFields(std::string& out, const LandmarksRequest& request) {
+  PutVersion(out, request.anchor);
+}
+void ReadFields(Reader& reader, LandmarksRequest& request) { request.anchor = ReadVersion(reader); }
+
 // An empty request of the kind with this index, if there is one.
 template <std::size_t kIndex = 0>
 std::optional<Request> RequestOfKind(std::size_t index) {

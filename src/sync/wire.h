@@ -21,11 +21,14 @@ struct RecordsRequest : VersionRequest {};
 struct ReadBackRequest {
   std::uint64_t ticket = 0;
 };
+struct LandmarksRequest {
+  Version anchor{};
+};
 
 // The first byte is kFirstSyncRequest plus the index here, so new kinds go at the end.
 using Request = std::variant<DescribeRequest, LeaseRequest, ReleaseRequest, ChunkRequest,
                              HistoryRequest, RecordsRequest, ReadBackRequest, RootsRequest,
-                             sealed::ExcerptRequest, sealed::MarksRequest>;
+                             sealed::ExcerptRequest, sealed::MarksRequest, LandmarksRequest>;
 
 std::string Encode(const Request& request);
 std::string Encode(const Offer& offer);

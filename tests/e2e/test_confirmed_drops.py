@@ -28,6 +28,9 @@ def test_versions_that_are_set_aside_during_the_question_stay(make_cluster, clea
         wait_for(lambda: floor_of(cluster, "f0") <= floor_of(cluster, "v0"), "f0 to fill in")
         wait_for(lambda: not status_of(cluster, "v0")["history"]["leases"], "its lease to end")
 
+    def below_gaps():
+        return status_of(cluster, "f0")["history"]["older"]
+
     pay(10)
     leave_behind()
     terminal, its_end = pty.openpty()
@@ -39,8 +42,7 @@ def test_versions_that_are_set_aside_during_the_question_stay(make_cluster, clea
     assert "This deletes versions 0 to 10 from f0" in os.read(terminal, 4096).decode()
 
     leave_behind()
-    set_aside = status_of(cluster, "f0")["history"]["set_aside"]
-    assert len(set_aside) > 1
+    older = wait_for(lambda: len(below_gaps()) > 1 and below_gaps(), "f0 to prove its history")
     os.write(terminal, b"yes\n")
     assert drop.wait(PATIENCE_SECONDS) == MISMATCH
-    assert status_of(cluster, "f0")["history"]["set_aside"] == set_aside
+    assert below_gaps() == older

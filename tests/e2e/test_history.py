@@ -44,6 +44,14 @@ def with_keepers(make_cluster, *keepers, sealing=True, followers=0):
     return cluster
 
 
+def lose_landmarks(cluster, *names):
+    """These nodes can then prove none of the versions that they have pruned so far."""
+    for name in names:
+        cluster.stop(name)
+        (data_of(cluster, name) / "landmarks").unlink()
+        cluster.start(name)
+
+
 def await_pruning(cluster, version):
     for name in ("v1", "v2", "v3"):
         wait_for(lambda name=name: floor_of(cluster, name) > version, f"{name} to prune")
@@ -83,10 +91,11 @@ def test_a_keeper_that_was_away_keeps_its_history_and_fills_its_gap(make_cluster
         wait_for(lambda last=last: cluster.nodes()["f0"]["version"] >= last, "f0 to keep up")
     await_pruning(cluster, 160)
     cluster.stop("f0")
+    peers = ("v1", "v2", "v3")
+    lose_landmarks(cluster, *peers)
     cluster.start("v0")
     cluster.wait_for_state("v0", "serving")
     assert cluster.balance("bob", "--node", "v0") == 209
-    peers = ("v1", "v2", "v3")
     wait_for(
         lambda: floor_of(cluster, "v0") <= min(floor_of(cluster, name) for name in peers),
         "v0 to fetch what they retain",

@@ -2,6 +2,7 @@
 
 from harness import tallyfold, wait_for
 from test_freeing_space import rewrite_records
+from test_history import lose_landmarks
 from test_keeping_history import set_aside
 from test_mending import segments
 from test_sync import data_of, floor_of
@@ -22,6 +23,7 @@ def test_what_is_set_aside_around_damage_can_be_backed_up(make_cluster, tmp_path
     add_below(cluster.directory / "v0/node.toml", "data_dir =", "retain_versions = 20")
     cluster.start("v0")
     wait_for(lambda: (floor_of(cluster, "v0") or 0) > 160, "v0 to prune")
+    lose_landmarks(cluster, "v0")
     log = segments(cluster, "f0", "transactions")[0]
     content = bytearray(log.read_bytes())
     content[int(len(content.rstrip(b"\0")) * 0.3)] ^= 1

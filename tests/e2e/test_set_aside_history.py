@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 from harness import PRUNED, json_lines, tallyfold, transfer, wait_for
-from known_issues import known_issue, promised
+from test_history import lose_landmarks
 from test_keeping_history import set_aside
 from test_permits import set_option
 from test_sync import data_of, floor_of, open_accounts, pay_bob
@@ -70,7 +70,7 @@ def restore_set_aside(cluster, last, tmp_path, run):
 
 
 @pytest.mark.parametrize("setting", ["", 'retain_size = "1GiB"'])
-def test_a_keeper_that_fell_behind_every_window_serves_what_it_held(cluster, setting):
+def test_a_keeper_that_fell_behind_every_window_serves_what_it_held(cluster, setting, tmp_path):
     last = leave_behind(cluster)
     configure(cluster, "f0", setting)
     for _ in range(2):
@@ -85,10 +85,10 @@ def test_a_keeper_that_fell_behind_every_window_serves_what_it_held(cluster, set
         )
         assert [line["version"] for line in json_lines(listed.stdout)] == [*range(last, 0, -1)]
         cluster.stop("f0")
-        assert set_aside(data_of(cluster, "f0")) == [(0, last)]
+        assert set_aside(data_of(cluster, "f0")) == []
+    restore_set_aside(cluster, last, tmp_path, cluster.run)
 
 
-@known_issue("A keeper that slept through a putting back serves the versions that were replaced")
 def test_versions_that_an_old_image_replaced_are_not_served(cluster, tmp_path):
     cluster.down()
     shutil.copytree(cluster.directory / "v0", tmp_path / "image")
@@ -104,13 +104,15 @@ def test_versions_that_an_old_image_replaced_are_not_served(cluster, tmp_path):
     prune_past(cluster, last)
     bring_back(cluster)
     await_served(cluster, 5)
-    with promised():
-        assert read_bob(cluster, last).returncode == PRUNED
+    assert cluster.balance("bob", "--node", "f0", "--version", last - 2, "--prove") == 20
+    for replaced in (last - 1, last):
+        assert read_bob(cluster, replaced).returncode == PRUNED
 
 
 @pytest.mark.parametrize("lost", ["markers", "a shard"])
 def test_a_resync_of_stores_that_cannot_open_keeps_their_logs(cluster, lost, tmp_path):
     last, data = leave_behind(cluster), data_of(cluster, "f0")
+    lose_landmarks(cluster, "v0")
     if lost == "markers":
         for marker in data.glob("marker.*"):
             marker.unlink()
@@ -135,6 +137,7 @@ def test_history_that_was_filled_in_is_set_aside_with_a_certificate(cluster, tmp
     wait_for(lambda: floor_of(cluster, "f0") == 0, "f0 to fill in")
     pay_bob(cluster, 5)
     leave_behind(cluster)
+    lose_landmarks(cluster, "v0")
     cluster.run("resync", "--node", "f0", "--yes", "--last-copy")
     cluster.start("f0")
     cluster.converge()

@@ -3,7 +3,7 @@
 import pytest
 from harness import DENIED, PRUNED, UNAVAILABLE, open_account, wait_for
 from revival import open_one, restore, start
-from test_history import edit
+from test_history import edit, lose_landmarks
 from test_members import members
 from test_mending import segments
 from test_read_back import spoil_in_place
@@ -38,6 +38,7 @@ def test_what_a_leaver_has_set_aside_counts(make_cluster, tmp_path):
     cluster.converge()
     stop_and_drop_window(cluster, "v0")
     pass_the_windows(cluster)
+    lose_landmarks(cluster, "v1", "v2", "v3")
     cluster.run("backup", "create", "--to", backups)
     restore(cluster, backups, "v0", "--last-copy")
     stop_and_drop_window(cluster, "v1")

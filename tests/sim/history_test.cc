@@ -107,14 +107,13 @@ TEST(History, ANodeWhosePeersHavePrunedTakesASnapshotBesideWhatItHas) {
     ComeBackLate(s, last);
     const auto expect_kept = [&] {
       s.Sleep(seconds(60));
-      EXPECT_THAT(SetAsideBy(s, kD), ElementsAre(VersionSpan{Version{0}, Version{3}}));
+      EXPECT_EQ(s.replica(kD)->engine()->held().front(), (VersionSpan{Version{0}, Version{3}}));
+      ExpectOldVersionReadable(s, kD, Version{2});
     };
     expect_kept();
-    ExpectOldVersionReadable(s, kD, Version{2});
     ASSERT_OK(s.replica(kD)->Resync(kLastCopy));
     s.AwaitServing({kD}, s.Pay(kA, 1));
     expect_kept();
-    EXPECT_TRUE(HasCode(s.replica(kD)->engine()->ReadAt(Version{2}), Code::kPruned));
     EXPECT_FALSE(s.StatusOf(kD).history.gaps.empty());
   });
 }

@@ -183,47 +183,6 @@ TEST(SetAside, ALostCatalogFindsAStartThatRetentionHasPassed) {
   });
 }
 
-// The node has set versions aside, and its only peer has pruned beyond them.
-void BridgeWithPrunedPeer(RangeRig& rig, bool is_ancestor) {
-  RangeRig peer(rig.node.runtime(), *rig.ledger, 2);
-  peer.node.options().retained_versions = 4;
-  ASSERT_OK(peer.node.Open());
-  ASSERT_OK(peer.Hold(0, 14));
-  ASSERT_TRUE(peer.Await([&] { return peer.engine().floor() > Version{8}; }));
-  SyncSession session(rig.node.runtime(),
-                      OneSource(std::make_unique<EngineSource>("peer", peer.engine())), {});
-  ASSERT_OK(
-      FetchBridges(session, rig.engine(), [&](const auto&, const auto&) { return is_ancestor; }));
-}
-
-TEST(SetAside, ItIsServedAgainThoughEveryPeerHasPrunedItsLastVersion) {
-  WithRig([](RangeRig& rig) {
-    ASSERT_OK(rig.Hold(2, 4));
-    ASSERT_OK(rig.Fill());
-    ASSERT_OK(rig.Rejoin(6, 7));
-    ASSERT_OK(rig.Rejoin(14, 14));
-    ASSERT_NO_FATAL_FAILURE(BridgeWithPrunedPeer(rig, true));
-    ASSERT_EQ(rig.engine().served(), (Spans{Span(0, 4), Span(6, 7), Span(14, 14)}));
-    for (const std::uint64_t version : {0, 1, 2, 3, 4, 6, 7})
-      EXPECT_TRUE(MatchesAt(rig.engine(), rig.ledger->model(), Version{version}));
-    EXPECT_TRUE(HasCode(rig.engine().ReadAt(Version{5}), Code::kPruned));
-    ASSERT_OK(rig.engine().DropOlder());
-    EXPECT_TRUE(HasCode(rig.engine().ReadAt(Version{2}), Code::kPruned));
-  });
-}
-
-// Known issue: Some history that is set aside can only be backed up
-TEST(SetAside, NorDoesAnOperatorsResyncKeepItFromBeingServed) {
-  WithRig([](RangeRig& rig) {
-    ASSERT_OK(rig.Hold(0, 3));
-    ASSERT_OK(rig.engine().Discard(Keeping::kWhatIsWhole));
-    ASSERT_OK(rig.Hold(14, 14));
-    ASSERT_NO_FATAL_FAILURE(BridgeWithPrunedPeer(rig, true));
-    const bool is_served = rig.engine().ReadAt(Version{2}).ok();
-    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_served), "is_served");
-  });
-}
-
 // Known issue: History that is set aside without its starting state cannot be backed up
 TEST(SetAside, TheNewestStateOfAShardOutlastsItsBase) {
   WithRig(
@@ -262,7 +221,7 @@ TEST(SetAside, DamagedRecordsGiveWayToThoseOfAPeer) {
   });
 }
 
-TEST(SetAside, NorIfItsBridgeLedIntoAHistoryThatWasGivenUp) {
+TEST(SetAside, ABackupFollowsNoBridgeIntoAHistoryThatWasGivenUp) {
   WithRig([](RangeRig& rig) {
     ServingLedger given_up(rig.node.runtime(), {.seed = 77, .accounts = 10, .versions = 14});
     ServingLedger* const real = std::exchange(rig.ledger, &given_up);
@@ -274,43 +233,12 @@ TEST(SetAside, NorIfItsBridgeLedIntoAHistoryThatWasGivenUp) {
     rig.ledger = real;
     ASSERT_OK(rig.Hold(2, 8));
     ASSERT_OK(rig.Rejoin(14, 14));
-    ASSERT_NO_FATAL_FAILURE(BridgeWithPrunedPeer(rig, true));
-    EXPECT_EQ(rig.engine().served(), (Spans{Span(2, 8), Span(14, 14)}));
+    EngineOptions options = rig.node.options();
+    options.set_aside_through = Version{8};
+    const auto old = Engine::OpenReadOnly(options, rig.node.disk(), rig.node.runtime());
+    ASSERT_OK(old);
+    EXPECT_EQ((*old)->held(), Spans{Span(2, 8)});
   });
-}
-
-// Known issue: History that is served while set aside needs a restart after it is mended
-TEST(SetAside, ATableThatIsMadeAgainIsServedAtOnce) {
-  WithRig(
-      [](RangeRig& rig) {
-        ASSERT_OK(rig.Hold(0, 3));
-        ASSERT_OK(rig.engine().Compact());
-        const sealed::Identity lost =
-            rig.Catalog().Series(sealed::Kind::kTable, 3).front().identity;
-        ASSERT_OK(rig.Rejoin(14, 14));
-        ASSERT_NO_FATAL_FAILURE(BridgeWithPrunedPeer(rig, true));
-        rig.Remove(NameOf(lost));
-        rig.node.runtime().Sleep(std::chrono::minutes(3));
-        ASSERT_EQ(std::ranges::count(rig.Catalog().listed(), lost, &sealed::ListedFile::identity),
-                  0);
-        const bool is_served = MatchesAt(rig.engine(), rig.ledger->model(), Version{2});
-        EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_served), "is_served");
-      },
-      {.accounts = 100, .versions = 14});
-}
-
-TEST(SetAside, NotIfItMayBeOfAnotherHistory) {
-  for (const bool was_resynced : {false, true}) {
-    WithRig([&](RangeRig& rig) {
-      ASSERT_OK(rig.Hold(0, 3));
-      ASSERT_OK(rig.Rejoin(6, 7));
-      ASSERT_OK(
-          rig.engine().Discard(was_resynced ? Keeping::kWhatIsWhole : Keeping::kEveryVersion));
-      ASSERT_OK(rig.Hold(14, 14));
-      ASSERT_NO_FATAL_FAILURE(BridgeWithPrunedPeer(rig, was_resynced));
-      EXPECT_EQ(rig.engine().served(), Spans{Span(14, 14)});
-    });
-  }
 }
 
 }  // namespace

@@ -8,6 +8,7 @@
 #include "engine/directory/spare_copy.h"
 #include "engine/history/archive.h"
 #include "engine/history/certificates.h"
+#include "engine/history/landmarks.h"
 #include "engine/history/opening_proof.h"
 #include "engine/repair/lost_files.h"
 #include "engine/sealing/catalog_files.h"
@@ -33,7 +34,8 @@ bool IsSpareCopyName(std::string_view name) { return WithoutDraftSuffix(name) ==
 bool IsTopFileName(std::string_view name) {
   return IsMarkerFileName(name) || name == kReserveName || name == kOpeningProofName ||
          name == kLostFilesName || name == kSeamsName || name == kColdTokenName ||
-         IsCatalogFileName(name) || IsCertificateFileName(name) || IsSpareCopyName(name);
+         name == kLandmarksName || IsCatalogFileName(name) || IsCertificateFileName(name) ||
+         IsSpareCopyName(name);
 }
 
 // A link that leads nowhere is not a directory.
@@ -225,6 +227,7 @@ Status RemoveArchive(const EngineOptions& options, Disk& disk, const Identity& o
   TF_TRY(RemoveFile(disk, JoinPath(archive.directory, kReserveName)));
   TF_TRY(RemoveOwnFiles(disk, archive.directory, IsSpareCopyName));
   TF_TRY(RemoveFile(disk, JoinPath(archive.directory, kOpeningProofName)));
+  TF_TRY(RemoveFile(disk, JoinPath(archive.directory, kLandmarksName)));
   TF_TRY(RemoveOwnFiles(disk, archive.directory, IsMarkerFileName));
   TF_TRY(RemoveFile(disk, JoinPath(archive.directory, kArchiveNoteName)));
   lock.reset();

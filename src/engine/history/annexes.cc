@@ -6,7 +6,6 @@
 #include "base/check.h"
 #include "engine/accumulator_nodes.h"
 #include "engine/history/at_stake.h"
-#include "engine/history/certificates.h"
 
 namespace tallyfold {
 namespace {
@@ -42,7 +41,6 @@ Result<Annexes::List> Annexes::WithArchivesFound() const {
     annexes.push_back(same != known->end() && same->stored == found.stored ? *same : found);
     annexes.back().is_attached = archive.attached;
   }
-  std::ranges::remove_copy_if(*known, std::back_inserter(annexes), &Annex::is_archive);
   return annexes;
 }
 
@@ -104,33 +102,9 @@ Result<std::shared_ptr<const Engine>> Annexes::OpenArchive(const EngineOptions& 
   return std::shared_ptr<const Engine>(std::move(reader));
 }
 
-Status Annexes::ServeSetAside(Version last, const AncestorTest& is_ancestor) {
-  const std::lock_guard lock(changing_);
-  const std::shared_ptr<const OverallMarker> marker = gate_.marker();
-  const auto was_left_behind = [&](const OlderRange& range) {
-    return range.last == last && WasLeftBehind(site_, range.last_header);
-  };
-  if (Find(last) || std::ranges::none_of(marker->set_aside, was_left_behind)) return {};
-  EngineOptions options = site_.options;
-  options.set_aside_through = last;
-  options.memory_bytes = ArchiveOptions(options).memory_bytes;
-  options.threads = 1;
-  TF_ASSIGN(std::unique_ptr<Engine> reader,
-            Engine::OpenReadOnly(options, site_.disk, site_.runtime));
-  const Committed end = *reader->committed();
-  if (!WasLeftBehind(site_, HeaderHash(end.header)) || end.certificate.empty() ||
-      !is_ancestor(end, marker->committed))
-    return {};
-  List annexes = *list();
-  annexes.push_back({{}, {reader->held().front().first, last}, end.header, std::move(reader)});
-  Replace(std::move(annexes));
-  return {};
-}
-
 void Annexes::Close() {
   const std::lock_guard lock(changing_);
   List annexes = *list();
-  std::erase_if(annexes, std::not_fn(&Annex::is_archive));
   for (Annex& annex : annexes)
     annex = {
         .directory = annex.directory, .stored = annex.stored, .is_attached = annex.is_attached};
@@ -139,10 +113,7 @@ void Annexes::Close() {
 
 void Annexes::CloseExpired() {
   const std::shared_ptr<const OverallMarker> marker = gate_.marker();
-  const auto has_expired = [&](const Annex& annex) {
-    return annex.is_archive() ? annex.IsDroppedBy(*marker)
-                              : annex.stored.first < marker->oldest_kept();
-  };
+  const auto has_expired = [&](const Annex& annex) { return annex.IsDroppedBy(*marker); };
   if (std::ranges::none_of(*list(), has_expired)) return;
   const std::lock_guard lock(changing_);
   List annexes = *list();
@@ -157,12 +128,8 @@ std::optional<Annexes::Annex> Annexes::Find(Version version) const {
   if (version > view.marker->commit_point() || view.Holds(version)) return std::nullopt;
   for (const Annex& annex : *annexes) {
     if (annex.reader == nullptr || version > annex.end.version) continue;
-    const bool is_kept =
-        annex.is_archive()
-            ? !annex.IsDroppedBy(*view.marker)
-            : std::ranges::any_of(view.marker->set_aside,
-                                  [&](const OlderRange& range) { return range.Holds(version); });
-    if (is_kept && AnyHolds(annex.reader->held(), {version, version})) return annex;
+    if (!annex.IsDroppedBy(*view.marker) && AnyHolds(annex.reader->held(), {version, version}))
+      return annex;
   }
   return std::nullopt;
 }
@@ -189,15 +156,10 @@ std::vector<VersionSpan> Annexes::AddServed(std::vector<VersionSpan> held) const
   return joined;
 }
 
-std::optional<Committed> Annexes::CertifiedEndOf(Version version) const {
-  const std::optional<Annex> annex = Find(version);
-  return annex && !annex->is_archive() ? annex->reader->committed() : std::nullopt;
-}
-
 Status Annexes::Refusal(Version version, Status refusal) const {
   if (refusal.code() != Code::kPruned) return refusal;
   const auto has_it = [&](const Annex& annex) {
-    return annex.is_archive() && !annex.is_other_history && !annex.IsDroppedBy(*gate_.marker()) &&
+    return !annex.is_other_history && !annex.IsDroppedBy(*gate_.marker()) &&
            AnyHolds({&annex.stored, 1}, {version, version});
   };
   return std::ranges::any_of(*list(), has_it) ? NotImported(version) : refusal;
@@ -207,16 +169,15 @@ bool Annexes::HasUnheldArchive() const {
   return std::ranges::any_of(*list(), [&](const Annex& annex) {
     const std::shared_ptr<const OverallMarker> marker = gate_.marker();
     const VersionSpan older{annex.stored.first, std::min(annex.stored.last, marker->floor)};
-    return annex.is_archive() && !annex.is_other_history && older.first < marker->floor &&
-           !annex.IsDroppedBy(*marker) && !AnyHolds(marker->held(), older);
+    return !annex.is_other_history && older.first < marker->floor && !annex.IsDroppedBy(*marker) &&
+           !AnyHolds(marker->held(), older);
   });
 }
 
 Result<Hash> Annexes::Node(AccumulatorNode node) const {
   Result<Hash> hash = Error(Code::kPruned, "no archive has that node");
   for (const std::shared_ptr<const List> annexes = list(); const Annex& annex : *annexes) {
-    if (!annex.is_archive() || annex.reader == nullptr ||
-        (node.index + 1) << node.level > annex.end.accumulator_size)
+    if (annex.reader == nullptr || (node.index + 1) << node.level > annex.end.accumulator_size)
       continue;
     TF_ASSIGN(const Gate::Pass pass, annex.reader->annexes().gate_.Enter());
     hash = AccumulatorNodes(*pass, annex.end).Node(node);

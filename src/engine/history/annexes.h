@@ -1,14 +1,9 @@
 #pragma once
 
-// History that lies in the engine's directory, but is not among the versions that it holds. Each
-// annex is read by a read-only engine of its own, so nothing that commits, seals or recovers knows
-// of it. It answers reads, and is neither offered to peers nor counted as a copy.
-//
-//   an annex                   is served                             and proved against
-//   an archive (archive.h)     up to a header that the engine has    any later version
-//   a range that is set aside  if its certificate shows an ancestor  that certificate
+// An annex is an archive (archive.h) that the engine has yet to import. Each is read by a read-only
+// engine of its own, so nothing that commits, seals or recovers knows of it. It is served up to a
+// header that the engine has too, and is not counted as a copy.
 
-#include <functional>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -19,9 +14,6 @@
 #include "engine/gate.h"
 
 namespace tallyfold {
-
-// Whether two certificates alone show that the earlier version is an ancestor of the later.
-using AncestorTest = std::function<bool(const Committed& earlier, const Committed& later)>;
 
 // Any thread may call it.
 class Annexes {
@@ -34,9 +26,6 @@ class Annexes {
   Status ServeArchives();
   // The reader of the archive with these options, which it shares if it serves that.
   Result<std::shared_ptr<const Engine>> OpenArchive(const EngineOptions& options) const;
-  // For the range that ends at `last`, and that no peer can prove any more. It serves only one that
-  // the node set aside by itself, for being behind: an operator's resync may follow a fork.
-  Status ServeSetAside(Version last, const AncestorTest& is_ancestor);
   // Comes before anything writes to an annex's files.
   void Close();
   // A reader would keep the space of the files that retention deletes.
@@ -51,22 +40,19 @@ class Annexes {
   Status Refusal(Version version, Status refusal) const;
   // Whether an archive has versions below those that the engine holds, or in a gap.
   bool HasUnheldArchive() const;
-  // The end of the range that serves the version, if only that can confirm it.
-  std::optional<Committed> CertifiedEndOf(Version version) const;
 
   // From an archive. kPruned if none has it.
   Result<Hash> Node(AccumulatorNode node) const;
 
  private:
   struct Annex {
-    std::string directory;  // Of an archive.
+    std::string directory;
     VersionSpan stored;
     Header end;  // The last that is served, if any is.
     std::shared_ptr<const Engine> reader;
     bool is_other_history = false;
     bool is_attached = false;
 
-    bool is_archive() const { return !directory.empty(); }
     bool IsDroppedBy(const OverallMarker& marker) const {
       return is_attached && marker.archive != ArchiveState::kAttached;
     }

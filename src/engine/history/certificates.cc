@@ -25,8 +25,6 @@ Hash KeyOfLater(const Hash& header) {
   return Sha256(bytes);
 }
 
-Hash KeyOfNote(const Hash& header) { return KeyOfLater(KeyOfLater(header)); }
-
 Result<std::string> ReadIfWhole(const Site& site, const Hash& key) {
   Result<std::string> kept =
       ReadCheckedFile(site.disk, JoinPath(site.options.directory, FileNameOf(key)));
@@ -128,25 +126,11 @@ Result<std::optional<LaterCertificate>> FindLaterCertificate(const Site& site, c
   return std::optional(std::move(proof));
 }
 
-Status NoteLeftBehind(const Site& site, const Hash& header) {
-  return KeepCertificate(site, KeyOfNote(header), "behind");
-}
-
-Status ForgetLeftBehind(const Site& site, const Hash& header) {
-  return RemoveFile(site.disk, JoinPath(site.options.directory, FileNameOf(KeyOfNote(header))));
-}
-
-bool WasLeftBehind(const Site& site, const Hash& header) {
-  const Result<std::string> note = ReadIfWhole(site, KeyOfNote(header));
-  return note.ok() && !note->empty();
-}
-
 Status RemoveOtherCertificates(const Site& site, const OverallMarker& marker) {
   std::set<std::string, std::less<>> kept;
   for (const std::vector<OlderRange>* ranges : {&marker.older, &marker.set_aside}) {
     for (const OlderRange& range : *ranges)
-      kept.insert({FileNameOf(range.last_header), FileNameOf(KeyOfLater(range.last_header)),
-                   FileNameOf(KeyOfNote(range.last_header))});
+      kept.insert({FileNameOf(range.last_header), FileNameOf(KeyOfLater(range.last_header))});
   }
   const NameTest is_other = [&](std::string_view name) {
     return IsCertificateFileName(name) && !kept.contains(name);

@@ -39,11 +39,6 @@ std::map<Hash, LaterCertificate> ProveEnds(const Site& site, const OverallMarker
 Status KeepLaterCertificate(const Site& site, const Hash& header, const LaterCertificate& proof);
 Result<std::optional<LaterCertificate>> FindLaterCertificate(const Site& site, const Hash& header);
 
-// Notes, in one more such file, that the node set this header aside only for being behind.
-Status NoteLeftBehind(const Site& site, const Hash& header);
-Status ForgetLeftBehind(const Site& site, const Hash& header);
-bool WasLeftBehind(const Site& site, const Hash& header);
-
 // Leaves those of the marker's ranges.
 Status RemoveOtherCertificates(const Site& site, const OverallMarker& marker);
 

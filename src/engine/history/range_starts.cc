@@ -40,6 +40,10 @@ bool IsOldDamage(const Status& status) {
   return IsSealedDamage(status) && WithoutDraftSuffix(file) == file;
 }
 
+bool IsLostForGood(const Status& status) {
+  return IsSealedDamage(status) || status.code() == Code::kPruned;
+}
+
 std::vector<std::uint8_t> ShardsWithNoStart(const sealed::Catalog& catalog,
                                             const OlderRange& range) {
   std::vector<std::uint8_t> shards;

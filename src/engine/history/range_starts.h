@@ -13,6 +13,8 @@ namespace tallyfold {
 
 // As IsSealedDamage, but a new file that does not read back is no damage to what it was made from.
 bool IsOldDamage(const Status& status);
+// Whether the bytes are damaged or gone, so that no later try would do better.
+bool IsLostForGood(const Status& status);
 
 std::vector<std::uint8_t> ShardsWithNoStart(const sealed::Catalog& catalog,
                                             const OlderRange& range);

@@ -15,11 +15,6 @@ namespace {
 using sealed::Boundary;
 using sealed::ListedFile;
 
-// Whether the bytes are damaged or gone, so that no later try would do better.
-bool IsLost(const Status& status) {
-  return IsSealedDamage(status) || status.code() == Code::kPruned;
-}
-
 class Salvage {
  public:
   Salvage(StoreSet& stores, const sealed::Catalog& catalog, OverallMarker& empty)
@@ -66,14 +61,14 @@ class Salvage {
   // is now in a range, or else `start`.
   Result<Version> SealAfter(Version start, Version last) {
     const Result<Header> header = HeaderOf(start);
-    if (IsLost(header.status())) return start;
+    if (IsLostForGood(header.status())) return start;
     TF_TRY(header.status());
     TF_ASSIGN(OlderRange* const own, RangeWith(*header));
     if (own != nullptr && own->last >= last) return last;
     Result<Boundary> end = EndOf(own != nullptr ? own->last : start);
-    if (IsLost(end.status()) && own != nullptr)
+    if (IsLostForGood(end.status()) && own != nullptr)
       end = BoundaryIn(workshop_, catalog_.Part(own->id), own->last);
-    if (IsLost(end.status())) return own != nullptr ? own->last : start;
+    if (IsLostForGood(end.status())) return own != nullptr ? own->last : start;
     TF_TRY(end.status());
     if (own != nullptr) {
       TF_TRY(Extend(*own, *end, last));
@@ -92,7 +87,7 @@ class Salvage {
     for (OlderRange& range : empty_.set_aside) {
       if (!range.Holds(header.version) || (best != nullptr && range.last < best->last)) continue;
       const Result<Header> logged = HeaderOf(range.last);
-      if (!IsLost(logged.status())) TF_TRY(logged.status());
+      if (!IsLostForGood(logged.status())) TF_TRY(logged.status());
       if (logged.ok() && HeaderHash(*logged) == range.last_header) best = &range;
     }
     return best;
@@ -112,7 +107,7 @@ class Salvage {
     shards_ = {};
     while (end.header.version < last) {
       const Result<Whole> next = ReadAfter(end);
-      if (IsLost(next.status())) break;
+      if (IsLostForGood(next.status())) break;
       TF_TRY(next.status());
       if (!sealer) {
         TF_ASSIGN(sealer, sealed::RangeSealer::Begin(workshop_, end));
@@ -127,7 +122,7 @@ class Salvage {
   Status SealFirst(const OlderRange& range, const sealed::ShardRoots& roots) {
     if (range.first == Version{0}) return {};
     const Result<VersionRecords> records = ReadAlone(range.first);
-    if (IsLost(records.status())) return {};
+    if (IsLostForGood(records.status())) return {};
     TF_TRY(records.status());
     const sealed::RootSource source = [&](Version, Version, const sealed::RootVisitor& visit) {
       visit(range.first, roots);
@@ -148,7 +143,7 @@ class Salvage {
     if (is_stopped_()) return Error(Code::kCancelled, "sealing the logs was stopped");
     const Result<AccumulatorFrame> frame = ledger_.Accumulator(version);
     if (frame.ok()) return frame->lead().header;
-    if (!IsLost(frame.status())) return frame.status();
+    if (!IsLostForGood(frame.status())) return frame.status();
     TF_ASSIGN(const VersionSummary summary, ledger_.StoredSummary(version));
     return summary.header;
   }
@@ -201,7 +196,7 @@ class Salvage {
       if (!read) read = stores_.state().HistoryOf(shard)->FollowChanges(header.version, kReadBytes);
       const Result<Subtree> root =
           read([&](Version, const Write& change) { check.AddLogged(shard, change); });
-      if (!IsLost(root.status())) {
+      if (!IsLostForGood(root.status())) {
         TF_ASSIGN(roots[shard], root);
         continue;
       }

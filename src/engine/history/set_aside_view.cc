@@ -134,6 +134,9 @@ Result<OverallMarker> MarkerOfSetAside(StoreSet& stores, Version last) {
   Result<OverallMarker> best =
       Error(Code::kNotFound, "version {} is not set aside. The ranges that are set aside are: {}",
             Number(last), listed.empty() ? "none" : listed.substr(2));
+  // A node may serve a range again at any moment, which must not fail a job that was to save it.
+  if (std::ranges::none_of(ranges, [&](const OlderRange& range) { return range.Holds(last); }))
+    ranges = stores.opened_at().older;
   // After a going back two histories may hold that version, and the one that ends there is meant.
   const bool ends_one = std::ranges::count(ranges, last, &OlderRange::last) > 0;
   const SetAsideView view(stores);

@@ -10,8 +10,8 @@
 #include "engine/directory/reserve.h"
 #include "engine/directory/spare_inodes.h"
 #include "engine/directory/visit.h"
+#include "engine/history/annexes.h"
 #include "engine/history/opening_proof.h"
-#include "protocol/era.h"
 #include "replica/lifecycle/given_up.h"
 #include "replica/lifecycle/restored_node.h"
 #include "replica/lifecycle/resync_request.h"
@@ -58,12 +58,6 @@ Status FetchOpeningAgain(Engine& engine, SyncSession& session) {
   if (opening) return engine.KeepOpening(*opening);
   return Error(session.pool().cancelled() ? Code::kCancelled : Code::kUnavailable,
                "the file {} is damaged, and no peer has given that proof", kOpeningProofName);
-}
-
-// Only a new era or a handover voids a certificate (A11, M4).
-bool AreOfOneEra(const Committed& earlier, const Committed& later) {
-  return earlier.header.validators == later.header.validators &&
-         EraOf(TermOf(earlier)) == EraOf(TermOf(later));
 }
 
 bool IsDamaged(const Engine& engine) {
@@ -477,8 +471,7 @@ Status Storage::TryBackfill(const std::vector<NodeId>& peers) {
     if (mended.ok()) mended = fetched;
     session->pool().Reconsider();
   }
-  if (const Status bridged = FetchBridges(*session, *engine(), AreOfOneEra); mended.ok())
-    mended = bridged;
+  if (const Status bridged = FetchBridges(*session, *engine()); mended.ok()) mended = bridged;
   const std::vector<VersionSpan> held = engine()->held();
   const Time began = context_.runtime.Now();
   const Status filled =

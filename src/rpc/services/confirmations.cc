@@ -3,7 +3,6 @@
 #include <utility>
 
 #include "base/check.h"
-#include "engine/history/annexes.h"
 #include "merkle/accumulator.h"
 #include "merkle/ledger_leaves.h"
 #include "rpc/messages.h"
@@ -33,18 +32,6 @@ Result<std::vector<std::vector<Hash>>> ProveHeaders(const Snapshot& anchor,
   return ProveFromLastLeaf({start, leaves, last_path}, indexes, anchor.header().accumulator_size);
 }
 
-// No proof leads from history that is set aside to the newest version.
-Result<CertifiedSnapshot> AnchorOf(const Replica& replica, Version version) {
-  TF_ASSIGN(CertifiedSnapshot anchor, replica.ReadCertified());
-  if (const std::optional<Committed> end = replica.engine()->annexes().CertifiedEndOf(version)) {
-    TF_ASSIGN(Confirmation confirmation, DecodeConfirmation(end->certificate));
-    if (confirmation.certificate.header != end->header) return anchor;
-    anchor.certificate = std::move(confirmation.certificate);
-    TF_ASSIGN(anchor.snapshot, replica.ReadAt(end->header.version));
-  }
-  return anchor;
-}
-
 }  // namespace
 
 Status Confirm(const Replica& replica, const Header& header, v1::Confirmation& out) {
@@ -56,7 +43,7 @@ Status Confirm(const Replica& replica, const Header& header, v1::Confirmation& o
 
 Result<RunConfirmations> RunConfirmations::Of(const Replica& replica,
                                               std::span<const VersionRecords> run) {
-  TF_ASSIGN(CertifiedSnapshot anchor, AnchorOf(replica, run.back().header.version));
+  TF_ASSIGN(CertifiedSnapshot anchor, replica.ReadCertified());
   const Version certified = anchor.snapshot->header().version;
   const Version last = run.back().header.version;
   if (certified < last) {

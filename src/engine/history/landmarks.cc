@@ -1,0 +1,221 @@
+#include "engine/history/landmarks.h"
+
+#include <algorithm>
+#include <bit>
+#include <mutex>
+
+#include "base/check.h"
+#include "base/coding.h"
+#include "disk/files.h"
+#include "engine/accumulator_nodes.h"
+#include "engine/history/range_starts.h"
+#include "merkle/ledger_leaves.h"
+
+namespace tallyfold {
+namespace {
+
+constexpr std::uint32_t kFormat = 1;
+
+// A density is the number of landmarks for each doubling of their distance from the floor.
+constexpr std::uint64_t kLeastDensity = 16;
+constexpr std::uint64_t kMostNodes = 1 << 14;
+// Reading a landmark may hash its whole version, so large blocks get fewer.
+constexpr std::uint64_t kMostLeavesPerDoubling = 1 << 18;
+
+std::string PathIn(const Site& site) { return JoinPath(site.options.directory, kLandmarksName); }
+
+std::uint64_t DensityBelow(const Header& floor) {
+  const std::uint64_t versions = Number(floor.version);
+  const std::uint64_t leaves = std::max<std::uint64_t>(floor.accumulator_size / versions, 1);
+  const auto count_nodes = [&](std::uint64_t density) {
+    std::uint64_t nodes = std::min(versions, 2 * density) * std::bit_width(leaves);
+    for (std::uint64_t stride = 2; stride <= versions / density; stride *= 2)
+      nodes += density * std::bit_width(leaves * stride);
+    return nodes;
+  };
+  std::uint64_t density = kLeastDensity;
+  while (2 * density <= kMostLeavesPerDoubling / leaves && count_nodes(2 * density) <= kMostNodes)
+    density *= 2;
+  return density;
+}
+
+// The nodes that follow those of the landmarks so far: up to the next one's leaf, or else the end.
+std::vector<AccumulatorNode> NextNodes(const Landmarks& so_far, const Landmark* next) {
+  const std::uint64_t begin = so_far.marks.empty() ? 0 : so_far.marks.back().leaf_index + 1;
+  if (next == nullptr) return SubtreesOf(begin, so_far.anchor.accumulator_size);
+  std::vector<AccumulatorNode> nodes = SubtreesOf(begin, next->leaf_index);
+  nodes.push_back({.level = 0, .index = next->leaf_index});
+  return nodes;
+}
+
+// A failure changes nothing.
+Status AddNodes(Landmarks& landmarks, const Landmark* next, const NodeSource& source) {
+  std::map<AccumulatorNode, Hash> added;
+  for (const AccumulatorNode node : NextNodes(landmarks, next)) {
+    TF_ASSIGN(added[node], source(node));
+  }
+  landmarks.nodes.merge(added);
+  return {};
+}
+
+Status Add(Landmarks& landmarks, const Landmark& next, const NodeSource& source) {
+  const Landmark* const last = landmarks.marks.empty() ? nullptr : &landmarks.marks.back();
+  if (next.leaf_index >= landmarks.anchor.accumulator_size ||
+      (last != nullptr && (next.leaf_index <= last->leaf_index || next.version <= last->version))) {
+    return Error(Code::kCorrupt, "the landmarks are out of order");
+  }
+  TF_TRY(AddNodes(landmarks, &next, source));
+  landmarks.marks.push_back(next);
+  return {};
+}
+
+Status Finish(Landmarks& landmarks, const NodeSource& source) {
+  TF_TRY(AddNodes(landmarks, nullptr, source));
+  TF_ASSIGN(const Frontier frontier, FrontierAt(landmarks.anchor.accumulator_size,
+                                                std::bind_front(&Landmarks::Node, &landmarks)));
+  if (frontier.Root() == landmarks.anchor.accumulator_root) return {};
+  return Error(Code::kCorrupt, "the landmarks do not lead to version {}",
+               Number(landmarks.anchor.version));
+}
+
+NodeSource KeptOrStored(const Landmarks& kept, AccumulatorNodes& stored) {
+  return [&](AccumulatorNode node) {
+    if ((node.index + 1) << node.level > kept.anchor.accumulator_size) return stored.Node(node);
+    return kept.Node(node);
+  };
+}
+
+}  // namespace
+
+Result<Landmarks> Landmarks::Decode(std::string_view bytes) {
+  Reader reader(bytes);
+  if (reader.ReadFixed32() != kFormat) reader.Fail();
+  Landmarks landmarks;
+  TF_ASSIGN(landmarks.anchor, DecodeHeader(reader.ReadRaw(kHeaderBytes)));
+  const NodeSource next = [&](AccumulatorNode) -> Result<Hash> { return reader.ReadHash(); };
+  for (std::size_t left = reader.ReadCount(sizeof(Hash)); left > 0 && reader.ok(); --left) {
+    const Landmark mark{Version{reader.ReadVarint()}, reader.ReadVarint()};
+    TF_TRY(Add(landmarks, mark, next));
+  }
+  TF_TRY(Finish(landmarks, next));
+  TF_TRY(reader.Finish("landmarks"));
+  return landmarks;
+}
+
+std::string Landmarks::Encode() const {
+  std::string out;
+  PutFixed32(out, kFormat);
+  out += EncodeHeader(anchor);
+  PutVarint(out, marks.size());
+  Landmarks written{anchor};
+  for (const Landmark& mark : marks) {
+    PutVarint(out, Number(mark.version));
+    PutVarint(out, mark.leaf_index);
+    for (const AccumulatorNode node : NextNodes(written, &mark)) PutHash(out, nodes.at(node));
+    written.marks = {mark};
+  }
+  for (const AccumulatorNode node : NextNodes(written, nullptr)) PutHash(out, nodes.at(node));
+  return out;
+}
+
+Result<Hash> Landmarks::Node(AccumulatorNode node) const {
+  if (const auto kept = nodes.find(node); kept != nodes.end()) return kept->second;
+  if (node.level == 0) return Error(Code::kPruned, "no landmark has leaf {}", node.index);
+  TF_ASSIGN(const Hash left, Node({node.level - 1, 2 * node.index}));
+  TF_ASSIGN(const Hash right, Node({node.level - 1, 2 * node.index + 1}));
+  return AccumulatorRoot(std::array{left, right});
+}
+
+Result<std::vector<Hash>> Landmarks::PathOf(std::uint64_t leaf_index) const {
+  return ProveInclusion(leaf_index, anchor.accumulator_size,
+                        std::bind_front(&Landmarks::Node, this));
+}
+
+// Strides are powers of two, so a later floor's landmarks are among an earlier one's.
+std::vector<Version> ChooseLandmarks(const Header& floor) {
+  std::vector<Version> chosen;
+  const std::uint64_t end = Number(floor.version);
+  const std::uint64_t density = end > 0 ? DensityBelow(floor) : kLeastDensity;
+  for (std::uint64_t version = 0; version < end;) {
+    chosen.push_back(Version{version});
+    version += std::max<std::uint64_t>(std::bit_floor((end - version) / density), 1);
+  }
+  return chosen;
+}
+
+Result<Landmarks> ReadLandmarks(const Site& site) {
+  const Result<std::string> bytes = ReadCheckedFile(site.disk, PathIn(site));
+  Result<Landmarks> kept = bytes.ok() ? Landmarks::Decode(*bytes) : bytes.status();
+  return IsLostForGood(kept.status()) ? Landmarks() : std::move(kept);
+}
+
+Status WriteLandmarks(const Site& site, const Landmarks& landmarks) {
+  Status written = WriteCheckedFile(site.disk, PathIn(site), landmarks.Encode());
+  if (written.code() == Code::kDiskFull) TF_TRY(RemoveFile(site.disk, DraftOf(PathIn(site))));
+  return written;
+}
+
+Result<Landmarks> MoveAnchor(const View& view, const Landmarks& kept, Version anchor) {
+  const std::lock_guard turn(view.stores->sealed().read_turns());
+  TF_ASSIGN(const VersionSummary summary, SummaryAt(view, anchor));
+  Landmarks moved{summary.header};
+  AccumulatorNodes stored(view, moved.anchor);
+  const NodeSource source = KeptOrStored(kept, stored);
+  for (const Landmark& mark : kept.marks) TF_TRY(Add(moved, mark, source));
+  TF_TRY(Finish(moved, source));
+  return moved;
+}
+
+Result<Landmarks> LandmarksBelow(const View& view, const Landmarks& kept, Version floor,
+                                 const std::function<bool()>& is_stopped) {
+  TF_ASSIGN(const VersionSummary summary, SummaryAt(view, floor));
+  Landmarks next{summary.header};
+  AccumulatorNodes stored(view, next.anchor);
+  const NodeSource source = KeptOrStored(kept, stored);
+  const auto add = [&](Version version) -> Status {
+    if (version < kept.anchor.version) {
+      const auto same = std::ranges::equal_range(kept.marks, version, {}, &Landmark::version);
+      return same.empty() ? Status() : Add(next, same.front(), source);
+    }
+    if (!view.Holds(version)) return {};
+    if (is_stopped()) return Error(Code::kCancelled, "reading landmarks was stopped");
+    const std::lock_guard turn(view.stores->sealed().read_turns());
+    stored.ForgetAbove(Version{0});
+    TF_ASSIGN(const VersionSummary going, SummaryAt(view, version));
+    TF_TRY(stored.StartAt(going.header.accumulator_size));
+    return Add(next, {version, going.header.accumulator_size}, source);
+  };
+  for (const Version version : ChooseLandmarks(next.anchor)) {
+    if (const Status added = add(version); !IsLostForGood(added)) TF_TRY(added);
+  }
+  const Status finished = Finish(next, source);
+  if (IsLostForGood(finished) && !kept.nodes.empty())
+    return LandmarksBelow(view, {}, floor, is_stopped);
+  TF_TRY(finished);
+  return next;
+}
+
+// A header stands for all the versions before it, so those that the two share come first.
+Result<std::optional<Header>> NewestLandmarkIn(const View& view, const OlderRange& range,
+                                               const Landmarks& landmarks) {
+  const std::shared_ptr<const sealed::Catalog> catalog = view.stores->sealed().catalog().Pin();
+  const sealed::Workshop workshop = view.stores->sealed().WorkshopOn(view.stores->site().disk);
+  auto low = std::ranges::lower_bound(landmarks.marks, range.first, {}, &Landmark::version);
+  auto high = std::ranges::upper_bound(landmarks.marks, range.last, {}, &Landmark::version);
+  std::optional<Header> newest;
+  // The last is the likeliest, and damage to earlier records must not hide it.
+  for (bool is_first = true; low < high; is_first = false) {
+    const auto mark = is_first ? std::prev(high) : low + (high - low) / 2;
+    const auto own = BoundaryIn(workshop, catalog->Part(range.id), mark->version);
+    if (!IsSealedDamage(own.status())) TF_TRY(own.status());
+    if (own.ok() && HeaderLeafHash(own->header) == landmarks.nodes.at({0, mark->leaf_index})) {
+      newest = own->header;
+      low = std::next(mark);
+    } else {
+      high = mark;
+    }
+  }
+  return newest;
+}
+
+}  // namespace tallyfold
