@@ -10,6 +10,9 @@
 
 **A failed attempt.** With only the larger reserve, one range took all the room, and left none for the marks that must come before any log is freed.
 
+**A second cause.** A later run of the tester's script failed again, with 492 KiB free. A disk that an earlier release has filled never had the larger reserve, and half of its own was kept back for recovery.
+The smallest range may now leave recovery only 32 KiB, the least that any node keeps. The test starts from 416 KiB.
+
 **Test.** `FullDisk.TheReserveOfASmallNodeIsEnoughToSeal`, `FullDisk.LogsOfSmallVersionsAreSealedWithUnderAMebibyteFree`.
 
 **Cost.** Commits resume at 8 MiB free.

@@ -34,12 +34,15 @@ TEST(FullDisk, TheReserveOfASmallNodeIsEnoughToSeal) {
 }
 
 TEST(FullDisk, LogsOfSmallVersionsAreSealedWithUnderAMebibyteFree) {
-  ExpectSealingFrees([](CrashRig& rig) {
-    // Earlier releases kept a far smaller one.
-    ASSERT_OK(rig.disk().Remove(std::string(CrashRig::kDirectory) + "/reserve"));
-    ASSERT_OK(rig.disk().SetQuota({.bytes = *rig.disk().Usage()->bytes + (700 << 10)}));
-    ASSERT_OK(rig.Open());
-  });
+  for (const std::uint64_t free_bytes : {700 << 10, 560 << 10, 492 << 10, 416 << 10}) {
+    SCOPED_TRACE(free_bytes);
+    ExpectSealingFrees([&](CrashRig& rig) {
+      // Earlier releases kept one of only 448 KiB.
+      ASSERT_OK(rig.disk().Remove(std::string(CrashRig::kDirectory) + "/reserve"));
+      ASSERT_OK(rig.disk().SetQuota({.bytes = *rig.disk().Usage()->bytes + free_bytes}));
+      ASSERT_OK(rig.Open());
+    });
+  }
 }
 
 }  // namespace

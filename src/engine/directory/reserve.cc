@@ -21,7 +21,8 @@ std::uint64_t ReserveBytes(const EngineOptions& options) {
 
 std::uint64_t RecoveryBytes(const EngineOptions& options) {
   const std::uint64_t bytes = std::min(options.memory_bytes / 256, options.tuning.segment_bytes);
-  return RoundUp(std::clamp<std::uint64_t>(bytes, 64 << 10, 64 << 20), kPageBytes) / 2;
+  return RoundUp(std::clamp<std::uint64_t>(bytes, 2 * kLeastRecoveryBytes, 64 << 20), kPageBytes) /
+         2;
 }
 
 Reserve::Reserve(const Site& site)

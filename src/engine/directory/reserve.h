@@ -14,6 +14,7 @@ inline constexpr std::string_view kReserveName = "reserve";
 std::uint64_t ReserveBytes(const EngineOptions& options);
 // The part of it that sealing leaves to recovery and to catalogs.
 std::uint64_t RecoveryBytes(const EngineOptions& options);
+inline constexpr std::uint64_t kLeastRecoveryBytes = 32 << 10;
 
 // A file of zeros that makes a full disk stop commits before it stops recovery (C6). It is given
 // up when the disk fills, so that recovery and pruning have room, and no block is prepared until

@@ -20,7 +20,7 @@ constexpr Duration kLongestRetryPause = std::chrono::minutes(10);
 constexpr Duration kTurnOfMending = std::chrono::seconds(10);
 constexpr Duration kPauseBetweenScrubs = std::chrono::minutes(1);
 // The smallest files of a range, marks included, take this much. A range must free more.
-constexpr std::uint64_t kLeastRoomBytes = 400 << 10;
+constexpr std::uint64_t kLeastRoomBytes = 384 << 10;
 constexpr std::uint64_t kRoomPerRangeByte = 3;
 constexpr std::uint64_t kLogBytesPerRoomByte = 4;
 constexpr std::uint64_t kMemoryPerUnsealedByte = 16;
@@ -312,14 +312,17 @@ std::uint64_t Sealer::LoggedBytes() const {
   return stores_.ledger().store(LedgerPart::kWriteSets).log().flushed_position();
 }
 
-// Sealing frees more than it takes, so it may use most of the reserve.
+// Sealing frees more than it takes, so it may use most of the reserve. That of an earlier release
+// may hold little more than the smallest range.
 Result<std::uint64_t> Sealer::RoomToSeal() const {
   TF_ASSIGN(std::uint64_t bytes, site_.disk.FreeBytes(workshop_.records_folder));
   for (const std::string& folder : workshop_.table_folders) {
     TF_ASSIGN(const std::uint64_t free_bytes, site_.disk.FreeBytes(folder));
     bytes = std::min(bytes, free_bytes);
   }
-  return bytes - std::min(bytes, RecoveryBytes(site_.options));
+  const std::uint64_t usual_bytes = bytes - std::min(bytes, RecoveryBytes(site_.options));
+  const bool fits_smallest_range = bytes >= kLeastRoomBytes + kLeastRecoveryBytes;
+  return fits_smallest_range ? std::max(usual_bytes, kLeastRoomBytes) : usual_bytes;
 }
 
 // Commits are left a tenth of what the ledger can use, and room for two more segments.
