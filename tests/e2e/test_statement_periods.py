@@ -25,6 +25,7 @@ from relay import Refusal, in_place_of_follower
 from revival import STUBS, empty, restore
 from tallyfold import InvalidError, NotFoundError, PrunedError, VerificationError
 from test_members import members, submit
+from test_operator import edit
 from test_readers import Connection
 from test_statements import only
 from test_sync import floor_of
@@ -308,6 +309,29 @@ def test_a_node_that_hides_a_periods_start_adds_no_line_to_it(make_cluster, clea
         for client in ledger.clients:
             assert ledger.by_python(client.statement("bob", from_time=start)) == expected
             assert ledger.by_python(client.entries("bob", from_time=start)) == expected
+
+
+def test_a_period_is_found_in_history_that_a_keeper_has_set_aside(make_cluster, cleanup):
+    cluster = make_cluster("--rules", 1, "--retain", 30, validators=1, followers=1)
+    cluster.stop("f0")
+    edit(cluster.directory / "f0/node.toml", "^retain_versions.*", "")
+    cluster.start("f0")
+    ledger = cleanup.enter_context(Ledger(cluster, "f0"))
+    ledger.pay(8)
+    cluster.converge()
+    cluster.stop("f0")
+    ledger.pay(100)
+    wait_for(lambda: floor_of(cluster, "v0") > 60, "the keeper's versions to be pruned")
+    cluster.start("f0")
+    old = ("get", "--node", "f0", "--version", 5, "--prove", "time")
+    wait_for(lambda: cluster.run(*old, code=None).returncode == 0, "the older history")
+    cluster.converge()
+    (entry,) = tomllib.loads((cluster.directory / "followers.toml").read_text())["follower"]
+    ledger.node = Connection(cluster, entry=entry)
+    times, client = {"from_time": ledger.times[2], "to_time": ledger.times[5]}, ledger.clients[0]
+    answers = [ledger.by_command(**times), ledger.by_command("--entries", **times)]
+    answers += [ledger.by_python(ask("bob", **times)) for ask in (client.statement, client.entries)]
+    assert [*answers, ledger.by_api(**times)] == [([5, 4, 3, 2], WHOLE)] * 5
 
 
 def test_a_time_needs_no_consistency_proof_across_a_gap(make_cluster, cleanup):

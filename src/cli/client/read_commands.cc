@@ -13,6 +13,7 @@
 #include "cli/common/ledger_time.h"
 #include "cli/common/target_options.h"
 #include "cli/program.h"
+#include "protocol/era.h"
 #include "rpc/client/verifier.h"
 #include "rpc/messages.h"
 #include "tallyfold/v1/ledger.grpc.pb.h"
@@ -143,6 +144,10 @@ Status ListEntries(const ReadArguments& arguments, const Period& period, Entries
   return {};
 }
 
+std::uint64_t CertifiedEra(const v1::Confirmation& confirmation) {
+  return EraOf(Term{confirmation.certificate().term()});
+}
+
 // No consistency proof crosses a gap in a node's history, but both certificates are from above it.
 Status CheckOneHistory(ProvedLedger& node, const v1::Confirmation& one,
                        const v1::Confirmation& other) {
@@ -163,6 +168,9 @@ Result<v1::FindVersionReply> ProveVersionAt(const Target& target, std::uint64_t 
   Verifier verifier(genesis, target.client.book);
   Client client(target.client);
   Provers provers(genesis, target.client);
+  // History that is served while set aside has no link to the newest version. It is taken on its
+  // certificate, as by a read of that version, but only if no node can do better.
+  std::optional<std::pair<v1::FindVersionReply, Hash>> unlinked;
   const auto check = [&](const v1::FindVersionReply& reply) -> Status {
     TF_TRY(verifier.Check(request, reply).During("checking the proof"));
     const auto& read = Version{reply.found().version()} < newest ? reply.next() : reply.found();
@@ -176,7 +184,13 @@ Result<v1::FindVersionReply> ProveVersionAt(const Target& target, std::uint64_t 
                   Ask(target, &Ledger::GetBatch, TimeRequest(newest, /*prove=*/true)));
         TF_ASSIGN(const Header certified, FromMessage(again.confirmation().header()));
         if (certified != head.header) return leads;
-        TF_TRY(CheckOneHistory(node, read.confirmation(), again.confirmation()));
+        const Status linked = CheckOneHistory(node, read.confirmation(), again.confirmation());
+        const Hash hash = HeaderHash(head.header);
+        if (linked.code() == Code::kPruned && newest_hash.value_or(hash) == hash &&
+            CertifiedEra(read.confirmation()) == CertifiedEra(again.confirmation())) {
+          unlinked = {reply, hash};
+        }
+        TF_TRY(linked);
       }
       header = head.header;
     }
@@ -186,7 +200,10 @@ Result<v1::FindVersionReply> ProveVersionAt(const Target& target, std::uint64_t 
     newest_hash = HeaderHash(header);
     return {};
   };
-  return client.Call(&Ledger::FindVersion, request, check);
+  Result<v1::FindVersionReply> reply = client.Call(&Ledger::FindVersion, request, check);
+  if (reply.status().code() != Code::kPruned || !unlinked) return reply;
+  newest_hash = unlinked->second;
+  return std::move(unlinked->first);
 }
 
 // `newest_hash` stays that of the period's newest version.

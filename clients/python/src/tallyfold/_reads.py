@@ -143,7 +143,7 @@ class Reads:
         node.call("FindVersion", request, pb.FindVersionReply, seconds)
 
     def version_at(
-        self, node: Node, seconds: float, time: int, head: Header
+        self, node: Node, seconds: float, time: int, head: Header, *, needs_link: bool = True
     ) -> tuple[VersionAt, Header | None] | None:
         """None if the ledger opened later. Time never falls, so two reads in the history of `head`
         prove the answer. The header is the answer's, if it is proved."""
@@ -172,8 +172,12 @@ class Reads:
             raise VerificationError(f"version {version} is not the last by the time {time}")
         latest = child or header
         shown = (reply.next if child else reply.found).confirmation
-        if latest and latest != head and self._later(node, seconds, shown, newest) != head:
-            raise VerificationError(f"its version {newest} is not the one that was seen")
+        try:
+            if latest and latest != head and self._later(node, seconds, shown, newest) != head:
+                raise VerificationError(f"its version {newest} is not the one that was seen")
+        except PrunedError:
+            if needs_link:
+                raise
         return VersionAt(version, own, final=version < newest), header
 
     def _later(self, node: Node, seconds: float, older: Confirmation, version: int) -> Header:

@@ -448,7 +448,13 @@ class Client:
         return Versioned(version, decode(stored))
 
     def _version_at(self, time: int, head: Header) -> tuple[VersionAt, Header | None] | None:
-        return self._ask_at(head.version, partial(self._reads.version_at, time=time, head=head))
+        ask = partial(self._reads.version_at, time=time, head=head)
+        try:
+            return self._ask_at(head.version, ask)
+        except PrunedError:
+            # History that is served while set aside has no link to the head. Since no node can do
+            # better, a certificate of the present era counts, as for a read of that version.
+            return self._ask_at(head.version, partial(ask, needs_link=False))
 
     def _period(
         self,
