@@ -1,6 +1,6 @@
 # Too little memory, or no threads
 
-**Found by** a model reader of the manual, who tried its exceptions on the program. Both are open, and the README lists them.
+**Found by** a model reader of the manual, who tried its exceptions on the program. The README lists what is still open.
 
 **A member with little memory passes its bound.** A node of 48 MiB reached 135 MiB for one legal batch of reads, and
 one of 64 MiB reached 91 MiB under full load. A follower of 96 MiB reached 223 MiB on a block that its stub's 512 MiB allowed,
@@ -11,8 +11,13 @@ members that run today under light load, so it was not done.
 An attempt had small members refuse replies of over 8 MiB. A node of 48 MiB, which rests at 35, still reached 64 for one 3 MiB write and the refused read, so it was undone.
 For blocks no fix is possible short of halting the member, since it has no say in what is ordered.
 
-**A process that is refused threads or memory aborts.** `Runtime::Spawn` has no way to fail, so after 30 s it ends
-the process, and no caller catches a failed allocation. That is as safe as a kill, but the library promises to abort only on a
-bug. A fix must give every start of a thread an error path, and was not tried.
+**A process that was refused a thread aborted.** `Runtime::Spawn` had no way to fail, so after 30 s it ended the process. It now throws as `std::thread` does, which keeps its signature for hosts that implement it, and
+`base/shortage.h` turns that into an error. Pools, the warmer and the cold volume do with fewer threads or none. Without the commit, checkpoint, sealing or upkeep thread the engine fails as `kOverloaded` until an `Abort`.
+One shortage is waited for once, not once for each thread. A node has threads of its own that it cannot do without, and exits as `overloaded`.
 
-**Tests.** `tests/e2e/test_too_little.py`. They are expected to fail.
+**A program that embeds the engine aborts if it is refused memory.** The cache's regions, zstd and the checksums asserted that they had got their memory, so no host could have helped. They now call the new-handler, as all other allocations do.
+Nodes and commands set one that waits 10 s, and then exits as `overloaded`. The library may not, since the handler is the whole process's.
+
+**Tests.** `tests/e2e/test_too_little.py`, and `src/engine/refused_threads_test.cc`, which refuses the Nth thread for every N. Those of the open issues are expected to fail.
+
+**Cost.** A node that is refused memory stands still for up to 10 s before its supervisor can restart it.

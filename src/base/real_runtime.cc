@@ -1,5 +1,6 @@
 #include <pthread.h>
 
+#include <atomic>
 #include <condition_variable>
 #include <random>
 #include <string>
@@ -9,7 +10,6 @@
 
 #include "base/allocator.h"
 #include "tallyfold/runtime.h"
-#include "tallyfold/status.h"
 
 namespace tallyfold {
 namespace {
@@ -57,15 +57,19 @@ class RealRuntime final : public Runtime {
   std::unique_ptr<Thread> Spawn(std::string_view name, std::function<void()> body) override {
     // It is shared so that it outlives an attempt that fails.
     const auto kept = std::make_shared<std::function<void()>>(std::move(body));
-    for (Duration waited{};; waited += kThreadRetryPause) {
+    while (true) {
       try {
-        return std::make_unique<RealThread>(name, kept);
+        auto thread = std::make_unique<RealThread>(name, kept);
+        refused_since_ = Time::max();
+        return thread;
       } catch (const std::system_error& error) {
-        const std::string cause =
-            "cannot start the thread " + std::string(name) + ": " + error.what();
-        // No caller can go on without its thread, and ending the process is as safe as a kill.
-        if (waited >= kThreadPatience) CheckFailed(__FILE__, __LINE__, cause);
-        if (waited == Duration{}) Log(Severity::kWarning, cause + ", so it waits");
+        const std::string cause = "cannot start the thread " + std::string(name);
+        Time since = Time::max();
+        if (refused_since_.compare_exchange_strong(since, Now())) {
+          Log(Severity::kWarning, cause + ": " + error.what() + ", so it waits");
+        } else if (Now() - since >= kThreadPatience) {
+          throw std::system_error(error.code(), cause);
+        }
       }
       Sleep(kThreadRetryPause);
     }
@@ -81,6 +85,7 @@ class RealRuntime final : public Runtime {
 
  private:
   const LogSink sink_;
+  std::atomic<Time> refused_since_ = Time::max();  // One shortage is waited for only once.
   std::mutex mutex_;
   std::mt19937_64 random_;  // Guarded by mutex_.
 };

@@ -4,6 +4,7 @@
 #include <atomic>
 
 #include "base/check.h"
+#include "base/shortage.h"
 
 namespace tallyfold {
 
@@ -21,9 +22,7 @@ struct WorkerPool::Loop {
 
 WorkerPool::WorkerPool(Runtime& runtime, std::string_view name, std::size_t width)
     : runtime_(runtime), work_offered_(runtime.NewCondition()) {
-  for (std::size_t i = 1; i < width; ++i) {
-    threads_.push_back(runtime.Spawn(name, [this] { Work(); }));
-  }
+  if (width > 1) std::ignore = SpawnUpTo(runtime, name, width - 1, threads_, [this] { Work(); });
 }
 
 WorkerPool::~WorkerPool() {

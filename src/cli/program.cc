@@ -5,9 +5,15 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include <atomic>
+#include <chrono>
 #include <csignal>
 #include <cstdio>
 #include <cstdlib>
+#include <exception>
+#include <new>
+#include <system_error>
+#include <thread>
 
 #include "base/allocator.h"
 
@@ -47,9 +53,47 @@ void HoldStandardDescriptors(int /*argc*/, char** /*argv*/, char** /*environment
 // `main` is too late, since a shared library opens a descriptor as it is initialised.
 [[gnu::used, gnu::section(".preinit_array")]] const auto kRunsFirst = &HoldStandardDescriptors;
 
+// Ending here is as safe as a kill. It allocates nothing.
+[[noreturn]] void ExitOverloaded(const char* cause) {
+  std::fprintf(stderr, "tallyfold: overloaded: %s\n", cause);
+  std::_Exit(static_cast<int>(Code::kOverloaded));
+}
+
+// The allocation is tried again each time that this returns.
+void WaitForMemory() {
+  using Clock = std::chrono::steady_clock;
+  constexpr std::chrono::milliseconds kPause(100);
+  constexpr std::chrono::seconds kPatience(10);
+  static std::atomic<Clock::time_point> first_refusal;
+  static std::atomic<Clock::time_point> last_refusal;
+  const Clock::time_point now = Clock::now();
+  if (now - last_refusal.exchange(now) > kPatience / 2) first_refusal = now;
+  PurgeFreedPages();
+  std::this_thread::sleep_for(kPause);
+  if (now - first_refusal.load() > kPatience) ExitOverloaded("the process is refused memory");
+}
+
+// The library reports a refused thread, but the rest of a node cannot go on without one.
+void ExitWhenRefused() {
+  std::set_new_handler(WaitForMemory);
+  static const std::terminate_handler kUsual = std::get_terminate();
+  std::set_terminate([] {
+    try {
+      if (const std::exception_ptr thrown = std::current_exception())
+        std::rethrow_exception(thrown);
+    } catch (const std::system_error& error) {
+      if (error.code() == std::errc::resource_unavailable_try_again) ExitOverloaded(error.what());
+    } catch (...) {
+      kUsual();
+    }
+    kUsual();
+  });
+}
+
 }  // namespace
 
 int RunProgram(int argc, char** argv, const ProgramContext& context) {
+  ExitWhenRefused();
   RaiseOpenFileLimit();
   RefuseUnaskedHugePages();
   // A write past the limit on file sizes then fails like one on a full disk.

@@ -8,11 +8,11 @@
 #include "base/aligned_buffer.h"
 #include "base/check.h"
 #include "base/coding.h"
+#include "base/shortage.h"
 
 namespace tallyfold {
 
-RunningChecksum::RunningChecksum(std::uint64_t seed) : state_(XXH3_createState()) {
-  TF_CHECK(state_ != nullptr);
+RunningChecksum::RunningChecksum(std::uint64_t seed) : state_(AllocateAsNewDoes(XXH3_createState)) {
   XXH3_64bits_reset_withSeed(state_, seed);
 }
 

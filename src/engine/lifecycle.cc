@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/shortage.h"
 #include "disk/files.h"
 #include "engine/directory/folders.h"
 #include "engine/directory/restore_record.h"
@@ -268,13 +269,16 @@ Status Lifecycle::Restart(const RecoveryRequest& request) {
     }
     return {};
   }
+  Fail(status);
+  return status;
+}
 
+void Lifecycle::Fail(const Status& status) {
   EndSession();
   const bool damaged = status.code() == Code::kCorrupt;
   gate_->Refuse(Status(damaged ? Code::kCorrupt : Code::kNotReady, status.message()));
   const std::lock_guard lock(mutex_);
   failure_ = status;
-  return status;
 }
 
 // Another directory at the same path is not locked, and may be the bare mount point of the volume.
@@ -321,9 +325,11 @@ Status Lifecycle::BeginSession(const RecoveryRequest& request,
   auto session = std::make_unique<Session>(Session{
       .folder_locks = std::move(recovered.folder_locks), .stores = std::move(recovered.stores)});
   StoreSet& stores = *session->stores;
-  session->committer = std::make_unique<Committer>(
-      *site_, stores, *gate_, commit_counters_, std::move(recovered.marker_files),
-      *std::move(recovered.stamper), std::move(recovered.marker), std::move(recovered.frontier));
+  TF_TRY(UnlessRefusedAThread([&] {
+    session->committer = std::make_unique<Committer>(
+        *site_, stores, *gate_, commit_counters_, std::move(recovered.marker_files),
+        *std::move(recovered.stamper), std::move(recovered.marker), std::move(recovered.frontier));
+  }));
   session->loader =
       std::make_unique<Loader>(*site_, stores, *session->committer, recovered.loaded_chunks);
   {
@@ -338,8 +344,7 @@ Status Lifecycle::BeginSession(const RecoveryRequest& request,
   }
   TF_TRY(TakeReserve());
   gate_->Open(stores);
-  if (phase() == Phase::kLive) StartUpkeep();
-  return {};
+  return phase() == Phase::kLive ? UnlessRefusedAThread([this] { SpawnUpkeep(); }) : Status();
 }
 
 Status Lifecycle::DropArchive() {
@@ -409,6 +414,13 @@ Status Lifecycle::KeepMakingRoom() {
 }
 
 void Lifecycle::StartUpkeep() {
+  const Status started = UnlessRefusedAThread([this] { SpawnUpkeep(); });
+  if (started.ok()) return;
+  const std::lock_guard restart_lock(restart_mutex_);
+  Fail(started);
+}
+
+void Lifecycle::SpawnUpkeep() {
   std::unique_ptr<Sealer> sealer = Sealer::Start(*session_->stores, *gate_, *session_->committer);
   {
     const std::lock_guard lock(mutex_);

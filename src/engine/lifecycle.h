@@ -59,7 +59,7 @@ class Lifecycle {
   Result<Gate::Pass> EnterAtTip();
   // kDiskFull, with nothing latched, until the reserve is back (C6).
   Status AdmitBlock();
-  // Starts the background work of a live engine.
+  // Starts the background work of a live engine. Without threads for it, later calls fail.
   void StartUpkeep();
 
   // Any thread may call these.
@@ -80,6 +80,9 @@ class Lifecycle {
   std::unique_ptr<State::Memory> EndSession(bool keeps_cache = false);
   Status BeginSession(const RecoveryRequest& request,
                       std::unique_ptr<State::Memory> kept = nullptr);
+  void SpawnUpkeep();
+  // Ends the session, and gives this reason to every call until the next.
+  void Fail(const Status& status);
   Status SealToKeep(Keeping keeping);
   Status SealAfresh(const Status& last_try);
   Status JudgeUnsealed(Keeping keeping, const Status& obstacle);

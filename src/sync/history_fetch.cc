@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/shortage.h"
 #include "sync/checks.h"
 
 namespace tallyfold {
@@ -31,11 +32,11 @@ class HistoryFetchers {
     if (range_.after >= last_) return {};
     const std::uint64_t spans = (Number(last_) - Number(range_.after) - 1) / span_ + 1;
     std::vector<std::unique_ptr<Thread>> fetchers;
-    while (fetchers.size() < std::min<std::uint64_t>(spans, session_.requests())) {
-      fetchers.push_back(session_.runtime().Spawn("history", [this] {
-        if (const Status status = Fetch(); !status.ok()) Stop(status);
-      }));
-    }
+    const std::size_t count = std::min<std::uint64_t>(spans, session_.requests());
+    Status started = SpawnUpTo(session_.runtime(), "history", count, fetchers, [this] {
+      if (const Status status = Fetch(); !status.ok()) Stop(status);
+    });
+    if (fetchers.empty()) return started;
     Status status = Consume(consume);
     Stop(Error(Code::kCancelled, "the fetch has ended"));
     return status;

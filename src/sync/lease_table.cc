@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/shortage.h"
 
 namespace tallyfold {
 namespace {
@@ -77,8 +78,18 @@ Status LeaseTable::Grant(NodeId holder, Version version) {
     leases_[version] = {.pin = std::move(pin), .granted = now, .renewed = {{holder, now}}};
     if (std::exchange(expiring_, true)) return {};
   }
-  expirer_ = runtime_.Spawn("leases", [this] { ExpireUntilEmpty(); });
-  return {};
+  auto expirer = TrySpawn(runtime_, "leases", [this] { ExpireUntilEmpty(); });
+  if (expirer.ok()) {
+    expirer_ = *std::move(expirer);
+    return {};
+  }
+  // Nothing would ever end these leases.
+  Pins dropped;
+  const std::lock_guard lock(mutex_);
+  expiring_ = false;
+  for (auto& [leased, lease] : leases_) lease.renewed.clear();
+  Sweep(dropped);
+  return expirer.status();
 }
 
 // Commands come under any number of names, and one that fails leaves its lease behind. Together

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/shortage.h"
 
 namespace tallyfold {
 namespace {
@@ -44,7 +45,9 @@ void SyncSession::HoldLease(Version version) {
     const std::lock_guard lock(mutex_);
     renewing_ = true;
   }
-  renewer_ = runtime_.Spawn("lease", [this, version] { RenewUntilStopped(version); });
+  // A lease that is not renewed may expire, which shows when its version is next asked for.
+  auto renewer = TrySpawn(runtime_, "lease", [this, version] { RenewUntilStopped(version); });
+  if (renewer.ok()) renewer_ = *std::move(renewer);
 }
 
 // A failure here needs no handling: an unreleased lease expires, and the loss of one shows when

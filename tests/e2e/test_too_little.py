@@ -2,17 +2,19 @@
 
 import random
 import resource
-import signal
 import subprocess
 from pathlib import Path
 
 import pytest
-from harness import BINARY, PATIENCE_SECONDS, block_lines, open_account
+from harness import BINARY, PATIENCE_SECONDS, block_lines, open_account, wait_for
 from known_issues import known_issue, promised
 from machine import SANITIZED
 from test_access import edit
 from test_block_limit import set_least_memory, tiny_puts
+from test_filling_in import puts
 from test_readers import MIB, Connection, insist
+
+OVERLOADED = 15
 
 
 def peak_bytes(cluster, name):
@@ -49,7 +51,6 @@ def test_a_small_member_commits_a_block_that_is_too_dear_for_it(make_cluster):
         assert peak <= 96 * MIB
 
 
-@known_issue("A process that is refused memory or a thread aborts")
 def test_an_engine_that_gets_no_thread_ends_with_an_error(tmp_path):
     def ask_for_stacks_that_no_machine_has():
         resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
@@ -64,6 +65,23 @@ def test_an_engine_that_gets_no_thread_ends_with_an_error(tmp_path):
         preexec_fn=ask_for_stacks_that_no_machine_has,
     )
     assert "cannot start the thread" in result.stderr
-    assert result.returncode > 0 or result.returncode == -signal.SIGABRT
-    with promised():
-        assert result.returncode > 0
+    assert result.returncode == OVERLOADED
+
+
+@pytest.mark.skipif(SANITIZED, reason="sanitizers need all the address space")
+def test_a_command_that_gets_no_memory_ends_with_an_error(tmp_path):
+    blocks = [[open_account("alice", 1)], [puts([f"k{i}"], 3 * MIB) for i in range(16)]]
+    arguments = ["replay", "--data", tmp_path / "data", "-"]
+    pipes = dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.PIPE)
+    with subprocess.Popen([BINARY, *arguments], text=True, **pipes) as replay:
+        try:
+            replay.stdin.write(block_lines(blocks[:1]))
+            replay.stdin.flush()
+            wait_for((tmp_path / "data/spare-copy").exists, "the ledger to open")
+            resource.prlimit(replay.pid, resource.RLIMIT_CORE, (0, 0))
+            resource.prlimit(replay.pid, resource.RLIMIT_AS, (0, 0))
+            _, errors = replay.communicate(block_lines(blocks[1:]), PATIENCE_SECONDS)
+        finally:
+            replay.kill()
+    assert replay.returncode == OVERLOADED, errors
+    subprocess.run([BINARY, *arguments], input=block_lines(blocks), text=True, check=True)

@@ -1,6 +1,7 @@
 #include "engine/cold/cold_mover.h"
 
 #include "base/check.h"
+#include "base/shortage.h"
 #include "disk/files.h"
 #include "engine/sealing/deletion.h"
 #include "sealed/file/copy.h"
@@ -62,10 +63,11 @@ Status ColdMover::Step(const sealed::MergeLimits& limits) {
   if (round.only_looks && now < look_at_) return {};
   look_at_ = now + kLookInterval;
   round_ = std::move(round);
-  thread_ = site_.runtime.Spawn("mover", [this] {
+  const auto move = [this] {
     round_.status = Work(round_);
     has_ended_ = true;
-  });
+  };
+  TF_ASSIGN(thread_, TrySpawn(site_.runtime, "mover", move));
   return {};
 }
 

@@ -7,6 +7,7 @@
 
 #include "base/aligned_buffer.h"
 #include "base/check.h"
+#include "base/shortage.h"
 #include "disk/files.h"
 #include "disk/real_disk.h"
 
@@ -219,7 +220,10 @@ std::shared_ptr<ColdVolume> ColdVolume::For(const Disk& hosts, Disk& guarded, Ru
   auto own = std::make_shared<Standalone>();
   ColdVolume* const volume = &own->volume;
   return {volume, [own = std::move(own)](ColdVolume*) mutable {
-            if (!own->volume.Drain()) std::thread([left = std::move(own)] {}).detach();
+            if (!own->volume.Drain()) {
+              std::ignore =
+                  UnlessRefusedAThread([&] { std::thread([left = std::move(own)] {}).detach(); });
+            }
             own = nullptr;
           }};
 }
@@ -278,9 +282,14 @@ bool ColdVolume::Run(std::function<void()> run, const Patience& gives_up) {
   if (std::min(++unfinished_calls_, kMostThreads) > thread_count_) {
     ++thread_count_;
     lock.unlock();
-    std::unique_ptr<Thread> thread = runtime_.Spawn("cold", [this] { Work(); });
+    Result<std::unique_ptr<Thread>> thread = TrySpawn(runtime_, "cold", [this] { Work(); });
     lock.lock();
-    threads_.push_back(std::move(thread));
+    if (thread.ok()) {
+      threads_.push_back(*std::move(thread));
+    } else if (--thread_count_ == 0) {
+      // With no thread at all, the caller has to risk a volume that hangs.
+      while (!queue_.empty()) RunNext(lock);
+    }
   }
   changed_->NotifyAll();
   if (!gives_up) return false;
@@ -299,17 +308,21 @@ void ColdVolume::Work() {
   while (true) {
     changed_->Wait(lock, [this] { return stopping_ || !queue_.empty(); });
     if (queue_.empty()) return;
-    const std::shared_ptr<Call> call = std::move(queue_.front());
-    queue_.pop_front();
-    lock.unlock();
-    std::exchange(call->run, nullptr)();
-    lock.lock();
-    call->has_ended = true;
-    --unfinished_calls_;
-    silent_since_ = runtime_.Now();
-    if (call->is_abandoned) --abandoned_calls_;
-    changed_->NotifyAll();
+    RunNext(lock);
   }
+}
+
+void ColdVolume::RunNext(std::unique_lock<std::mutex>& lock) {
+  const std::shared_ptr<Call> call = std::move(queue_.front());
+  queue_.pop_front();
+  lock.unlock();
+  std::exchange(call->run, nullptr)();
+  lock.lock();
+  call->has_ended = true;
+  --unfinished_calls_;
+  silent_since_ = runtime_.Now();
+  if (call->is_abandoned) --abandoned_calls_;
+  changed_->NotifyAll();
 }
 
 }  // namespace tallyfold

@@ -63,6 +63,7 @@ class ColdVolume {
   // Whether it ran to its end. With no patience, the caller does not wait.
   bool Run(std::function<void()> run, const Patience& gives_up);
   void Work();
+  void RunNext(std::unique_lock<std::mutex>& lock);
   bool Hangs();
   Result<std::unique_ptr<File>> OpenToRead(const std::string& path);
 

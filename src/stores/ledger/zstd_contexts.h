@@ -1,6 +1,7 @@
 #pragma once
 
 #include <zstd.h>
+#include <zstd_errors.h>
 
 #include <cstddef>
 #include <memory>
@@ -10,6 +11,7 @@
 #include <vector>
 
 #include "base/check.h"
+#include "base/shortage.h"
 
 namespace tallyfold {
 
@@ -20,7 +22,11 @@ class ContextPool {
   template <typename Body>
   std::size_t With(Body body) {
     Owned context = Take();
-    const std::size_t result = body(context.get());
+    std::size_t result = body(context.get());
+    while (ZSTD_getErrorCode(result) == ZSTD_error_memory_allocation) {
+      AwaitMemory();
+      result = body(context.get());
+    }
     const std::lock_guard lock(mutex_);
     idle_.push_back(std::move(context));
     return result;
@@ -31,10 +37,9 @@ class ContextPool {
 
   Owned Take() {
     const std::lock_guard lock(mutex_);
-    if (idle_.empty()) idle_.emplace_back(Create(), Free);
+    if (idle_.empty()) return {AllocateAsNewDoes(Create), Free};
     Owned context = std::move(idle_.back());
     idle_.pop_back();
-    TF_CHECK(context != nullptr);
     return context;
   }
 

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/shortage.h"
 #include "sync/backup/large_files.h"
 #include "sync/checks.h"
 #include "sync/chunk_fetch.h"
@@ -99,7 +100,7 @@ BackupSession::BackupSession(const BackupContext& context, Sources sources, Sync
     : session_(*context.runtime, std::move(sources), WithErrorsPassed(std::move(options))),
       ended_(context.runtime->NewCondition()) {
   if (!context.show_progress) return;
-  reporter_ = context.runtime->Spawn("progress", [this, &context] {
+  auto reporter = TrySpawn(*context.runtime, "progress", [this, &context] {
     std::unique_lock lock(mutex_);
     while (!ended_->WaitUntil(lock, context.runtime->Now() + kShowEvery, [&] { return ending_; })) {
       lock.unlock();
@@ -107,6 +108,7 @@ BackupSession::BackupSession(const BackupContext& context, Sources sources, Sync
       lock.lock();
     }
   });
+  if (reporter.ok()) reporter_ = *std::move(reporter);
 }
 
 BackupSession::~BackupSession() {

@@ -6,6 +6,7 @@
 
 #include "base/allocator.h"
 #include "base/check.h"
+#include "base/shortage.h"
 
 namespace tallyfold::paged {
 namespace {
@@ -26,9 +27,11 @@ ChunkPool::~ChunkPool() {
 void ChunkPool::AddRegion() {
   const std::size_t size_bytes = kHugePageBytes * (1 + regions_.size());
   const std::size_t mapped_bytes = size_bytes + kHugePageBytes;
-  void* start =
-      mmap(nullptr, mapped_bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  TF_CHECK(start != MAP_FAILED);
+  const auto map = [&] {
+    return mmap(nullptr, mapped_bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  };
+  void* start = map();
+  for (; start == MAP_FAILED; start = map()) AwaitMemory();
   regions_.emplace_back(static_cast<char*>(start), mapped_bytes);
   madvise(start, mapped_bytes, MADV_NOHUGEPAGE);
   std::size_t space_bytes = mapped_bytes;

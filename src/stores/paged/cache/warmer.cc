@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/check.h"
+#include "base/shortage.h"
 #include "stores/paged/cache/page_reader.h"
 
 namespace tallyfold::paged {
@@ -98,17 +99,16 @@ Warmer::Warmer(const StateOptions& options, Shards shards) {
   };
   for (const auto& shard : shards) shard->warmed() = !is_worth_it(shard);
   if (std::ranges::all_of(shards, &Shard::warmed)) return;
-  for (std::size_t i = 0; i <= options.workers->width() / kWorkersPerThread; ++i) {
-    threads_.push_back(options.runtime->Spawn("warm", [this, shards] {
-      for (std::size_t index; (index = next_shard_++) < shards.size() && !stopping_;) {
-        Shard& shard = *shards[index];
-        if (shard.warmed()) continue;
-        const bool is_whole = MayFitWhole(shard) && ReadWhole(shard);
-        if (!is_whole && MayHaveHotKeys(shard)) ReadHotKeys(shard);
-        shard.warmed() = !stopping_;
-      }
-    }));
-  }
+  const std::size_t count = 1 + options.workers->width() / kWorkersPerThread;
+  std::ignore = SpawnUpTo(*options.runtime, "warm", count, threads_, [this, shards] {
+    for (std::size_t index; (index = next_shard_++) < shards.size() && !stopping_;) {
+      Shard& shard = *shards[index];
+      if (shard.warmed()) continue;
+      const bool is_whole = MayFitWhole(shard) && ReadWhole(shard);
+      if (!is_whole && MayHaveHotKeys(shard)) ReadHotKeys(shard);
+      shard.warmed() = !stopping_;
+    }
+  });
 }
 
 // Pages are read in the order that they lie on the disk, which soon has little to do with hashes.

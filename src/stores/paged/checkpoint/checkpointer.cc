@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/shortage.h"
 
 namespace tallyfold::paged {
 namespace {
@@ -30,9 +31,9 @@ Checkpointer::Checkpointer(const StateOptions& options, Shards shards, Version c
       version_committed_(runtime_.NewCondition()),
       progressed_(runtime_.NewCondition()),
       committed_(committed) {
-  for (std::size_t i = 0; i < thread_count_; ++i) {
-    threads_.push_back(runtime_.Spawn("checkpoint", [this] { Work(); }));
-  }
+  Status started = SpawnUpTo(runtime_, "checkpoint", thread_count_, threads_, [this] { Work(); });
+  const std::lock_guard lock(mutex_);
+  if (error_.ok()) error_ = std::move(started);
 }
 
 void Checkpointer::Interrupt() {
