@@ -78,12 +78,13 @@ std::optional<Status> HoldInquiry::Drive(Time now) {
   if (std::ranges::all_of(findings_, is_clear)) return Status();
 
   // The only one that knows may be the slowest, since it has old versions to read.
-  if (answered_.size() == validators || (had_quorum_at_ && now >= *had_quorum_at_ + takeover)) {
-    const auto is_barred = [&](const Findings& hold) { return hold.accused && !is_clear(hold); };
-    if (std::ranges::none_of(findings_, is_barred)) return Status();
-    const auto barred = std::ranges::find_if(findings_, is_barred) - findings_.begin();
-    return OrphanRefusal(question_.holds[barred].key);
+  const bool has_waited = had_quorum_at_ && now >= *had_quorum_at_ + takeover;
+  const std::size_t awaited = has_waited ? 0 : validators - answered_.size();
+  for (std::size_t i = 0; i < findings_.size(); ++i) {
+    if (findings_[i].accused && !is_clear({.funded_by = findings_[i].funded_by + awaited}))
+      return OrphanRefusal(question_.holds[i].key);
   }
+  if (awaited == 0) return Status();
   if (!had_quorum_at_ && now >= began_ + 2 * takeover + kTimePerHold * std::ssize(findings_))
     return Error(Code::kOverloaded, "too few validators said in time whether its holds are funded");
 
