@@ -14,6 +14,13 @@ An independent model tester then showed the halt with an export from before the 
 
 **What remains** is a known issue: a genesis that reuses the id and keys, with neither that line nor that note. Its founders then hold nothing that tells it from the old ledger's own genesis.
 
+Two more fixes were thought through, and not built:
+
+| Idea | Why it fails |
+|---|---|
+| A founder ignores a handover that contradicts its history | Founders that were rebuilt from the very same genesis hold the same things, and there the handover is the only sign that payments were lost |
+| A handover carries a proof of version 0's header | Stubs and clients never compute that header, so they would still follow it. The handovers of earlier releases lack the proof, and theirs are the ledgers that also lack the line and the note |
+
 **Cost.** The export of a ledger that has had a change has one more line, which 0.4.0 does not open.
 
 **Test.** `tests/e2e/test_carried_ledgers.py`.

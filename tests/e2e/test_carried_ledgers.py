@@ -43,13 +43,17 @@ def carried(exported):
     """v0 and stub0 run the new ledger."""
     cluster, _ = exported
     edit(cluster.directory / "genesis.toml", "^ledger = .*", 'ledger = "successor"')
+    found(cluster)
+    return exported
+
+
+def found(cluster):
     start(cluster, "v0", STUBS[0])
     config = cluster.directory / "v0/node.toml"
     permit = "permit", "--config", config, "--version", 0
     wait_for(lambda: tallyfold(*permit, code=None).returncode == 0, "the permit")
     for number in range(4):
         open_one(cluster, f"new{number}")
-    return exported
 
 
 def has_handover(cluster, name):
@@ -99,6 +103,19 @@ def test_nor_if_only_an_old_stub_knows_of_them(exported):
     codes = [tallyfold("config", "check", config, code=None).returncode for config in configs]
     with promised():
         assert any(codes)
+
+
+@known_issue("A new ledger under a used id can be halted by the old one's handover")
+def test_a_stub_that_still_runs_the_old_ledger_of_that_id_is_ignored(exported, run_node):
+    cluster, old = exported
+    drop_note(cluster)
+    drop_line(cluster)
+    found(cluster)
+    run_node(old / "stub1/node.toml")
+    wait_for(lambda: re.search("ignor|contradicted", cluster.log("v0")), "v0 to hear the old stub")
+    with promised():
+        assert "contradicted" not in cluster.log("v0")
+    assert_unharmed(cluster)
 
 
 @pytest.mark.parametrize("dropped", ["members.cards", "stub1/stub1.cards"])

@@ -7,13 +7,18 @@ from test_settlement import RULES, keys, numbered, outcomes  # noqa: F401
 # ruff: noqa: F811
 
 
-def runs_in_both(own, other, key):
+REFUSED = ["unauthorized", "unsigned"], []
+
+
+def effect_elsewhere(own, other, key):
+    """The outcomes in `other` of a batch that is signed for `own`, and what it leaves there."""
     mint = block_lines([numbered("/setup", 1, open_account("a", 100))])
     signing = ("--genesis", own.directory / "genesis.toml", "--key", key)
     signed = tallyfold("sign", *signing, "-", input=mint).stdout
     assert outcomes(json_lines(own.run("submit", "-", input=signed).stdout)) == ["ok", "ok"]
-    other.run("submit", "-", input=signed)
-    return '"account"' in other.run("export").stdout
+    receipts = json_lines(other.run("submit", "-", input=signed).stdout)
+    state = json_lines(other.run("export").stdout)
+    return outcomes(receipts), [line for line in state if not {"rules", "time"} & line.keys()]
 
 
 def test_each_planned_ledger_has_an_id_of_its_own(adopt, cleanup, keys, tmp_path):
@@ -25,12 +30,17 @@ def test_each_planned_ledger_has_an_id_of_its_own(adopt, cleanup, keys, tmp_path
         cluster.up()
         return cluster
 
-    assert not runs_in_both(plan("own"), plan("other"), keys["R"])
+    assert effect_elsewhere(plan("own"), plan("other"), keys["R"]) == REFUSED
+
+
+def test_so_has_a_cluster_that_is_given_one(make_cluster, keys):
+    own, other = (make_cluster(*RULES, *more, validators=1) for more in ((), ("--ledger", "other")))
+    assert effect_elsewhere(own, other, keys["R"]) == REFUSED
 
 
 @known_issue("Two clusters from `cluster up` accept each other's signed payments")
 def test_a_signed_batch_runs_only_in_its_own_ledger(make_cluster, keys):
     own, other = (make_cluster(*RULES, validators=1) for _ in range(2))
-    ran = runs_in_both(own, other, keys["R"])
+    effect = effect_elsewhere(own, other, keys["R"])
     with promised():
-        assert not ran
+        assert effect == REFUSED
