@@ -24,6 +24,7 @@ bool EngineStatistics::is_whole() const {
 std::vector<VersionSpan> EngineStatistics::Dependable() const {
   std::vector<VersionSpan> spans = held;
   for (const VersionSpan& span : sealed.out_of_reach) spans = Without(spans, span);
+  for (const VersionSpan& span : sealed.stateless) spans = Without(spans, span);
   for (const LostHistory& lost : lost_history) {
     if (lost.what == LostHistory::kRecords && !lost.is_set_aside)
       spans = Without(spans, {lost.first, lost.last});

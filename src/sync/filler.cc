@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "sync/later_start.h"
 #include "sync/range_fetch.h"
 #include "sync/snapshot_sync.h"
 
@@ -14,6 +15,7 @@ namespace {
 
 constexpr std::uint64_t kFirstSpan = 16;
 constexpr std::uint64_t kMostGrowth = 64;
+constexpr std::size_t kMostStarts = 2 * kShardCount;
 // The smallest files of a snapshot and of the range that is published with it.
 constexpr std::uint64_t kLeastStartBytes = 800 << 10;
 constexpr std::uint64_t kLeastBytesPerKey = 8;
@@ -47,6 +49,34 @@ class GapFiller {
     // What is not published is fetched again, so it does not begin what clearly cannot fit.
     TF_TRY(intake_.CheckRoom(std::max(kLeastStartBytes + kLeastBytesPerKey * key_count_,
                                       options.dropped_bytes + options.dropped_bytes / 4)));
+    for (std::size_t starts = 1;; ++starts) {
+      std::vector<Prefix> failed;
+      Status started = FetchStart(version, failed);
+      if (started.ok()) return FillAfter(version);
+      const CommitPoint later = starts < kMostStarts ? LaterStart(version, failed) : std::nullopt;
+      if (!later) return started;
+      version = *later;
+      unpublished_.clear();
+      intake_.EndDrafts();
+      session_.pool().Reconsider();
+    }
+  }
+
+ private:
+  CommitPoint LaterStart(Version version, const std::vector<Prefix>& prefixes) {
+    SourcePool& pool = session_.pool();
+    FailedStart failed{{version, last_},
+                       anchor_,
+                       prefixes,
+                       session_.piece_bytes(),
+                       4 * pool.first_timeout(),
+                       [&pool] { return pool.cancelled(); }};
+    for (Source* const source : pool.TakeBackDamaged())
+      failed.span.last = FindLaterStart(*source, failed).value_or(failed.span.last);
+    return failed.span.last < last_ ? CommitPoint(failed.span.last) : std::nullopt;
+  }
+
+  Status FetchStart(Version version, std::vector<Prefix>& failed) {
     TF_ASSIGN(const SnapshotHead head, LeaseSnapshot(session_, version, anchor_));
     if (version > Version{0}) {
       const Result<sealed::ListedFile> floor = fetcher_.FetchFloor(version);
@@ -55,12 +85,11 @@ class GapFiller {
       if (floor.ok()) unpublished_.push_back(*floor);
       session_.pool().Reconsider();
     }
-    TF_ASSIGN(const auto snapshots, fetcher_.FetchSnapshots(head.header));
+    TF_ASSIGN(const auto snapshots, fetcher_.FetchSnapshots(head.header, failed));
     unpublished_.insert(unpublished_.end(), snapshots.begin(), snapshots.end());
-    return FillAfter(version);
+    return {};
   }
 
- private:
   Status FillAfter(Version start) {
     const std::uint64_t total = Number(last_) - Number(start);
     session_.meter().Begin(SyncPhase::kHistory, last_);

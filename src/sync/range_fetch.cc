@@ -368,7 +368,8 @@ Result<std::vector<ListedFile>> RangeFetcher::FetchMarks(const sealed::Descripti
   return sealed::WriteMarks(workshop_, {&file, 1}, fill, Version{0}, visit_roots);
 }
 
-Result<std::vector<ListedFile>> RangeFetcher::FetchSnapshots(const Header& header) const {
+Result<std::vector<ListedFile>> RangeFetcher::FetchSnapshots(const Header& header,
+                                                             std::vector<Prefix>& failed) const {
   Boundary end{header};
   TF_TRY(Ask([&](Source& source, Duration timeout) -> Result<std::size_t> {
     TF_ASSIGN(const ByteList encoded, source.ReadShardRoots({header.version, 1}, timeout));
@@ -377,12 +378,17 @@ Result<std::vector<ListedFile>> RangeFetcher::FetchSnapshots(const Header& heade
     return encoded.bytes().size();
   }));
 
-  std::mutex mutex;  // Guards the two counts.
+  std::mutex mutex;  // Guards the two counts and `failed`.
   std::uint64_t done_bytes = 0;
   double done_share = 0;
   const auto read = [&](const Prefix& asked) -> Result<Chunk> {
     TF_TRY(intake_.Yield());
-    TF_ASSIGN(Chunk chunk, FetchChunk(session_, header, asked));
+    Result<Chunk> fetched = FetchChunk(session_, header, asked);
+    if (!fetched.ok()) {
+      const std::lock_guard lock(mutex);
+      failed.push_back(asked);
+    }
+    TF_ASSIGN(Chunk chunk, std::move(fetched));
     const std::size_t bytes =
         chunk.entries.keys.bytes().size() + chunk.entries.values.bytes().size();
     TF_TRY(intake_.CheckRoom(kLeastFilesBytes + bytes));

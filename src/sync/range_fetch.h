@@ -31,8 +31,9 @@ class RangeFetcher {
   Result<FetchedRange> FetchRange(Version first, Version last) const;
   // The records of one version, whose parent the sources need not hold.
   Result<sealed::ListedFile> FetchFloor(Version version) const;
-  // Every shard's snapshot of a version.
-  Result<std::vector<sealed::ListedFile>> FetchSnapshots(const Header& header) const;
+  // Every shard's snapshot of a version. `failed` is given the chunks that it could not get.
+  Result<std::vector<sealed::ListedFile>> FetchSnapshots(const Header& header,
+                                                         std::vector<Prefix>& failed) const;
 
  private:
   // The ends of consecutive versions.

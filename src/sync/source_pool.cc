@@ -252,6 +252,17 @@ void SourcePool::Reconsider() {
   }
 }
 
+std::vector<Source*> SourcePool::TakeBackDamaged() {
+  const std::lock_guard lock(mutex_);
+  std::vector<Source*> sources;
+  for (Member& member : members_) {
+    if (member.standing != Standing::kLiar) continue;
+    member.standing = Standing::kUntried;
+    sources.push_back(member.source.get());
+  }
+  return sources;
+}
+
 void SourcePool::Cancel() {
   const std::lock_guard lock(mutex_);
   cancelled_ = true;

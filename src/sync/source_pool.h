@@ -68,6 +68,9 @@ class SourcePool {
 
   // Before work on other versions: takes back the sources that lacked one, or all if none is left.
   void Reconsider();
+  // Takes back, and gives, those that were dropped for bad bytes. They may only have some damage.
+  std::vector<Source*> TakeBackDamaged();
+  Duration first_timeout() const { return options_.first_timeout; }
 
   // Makes every Ask, now and later, end with kCancelled.
   void Cancel();

@@ -3,7 +3,6 @@
 #include "sync/spans.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "base/check.h"
 #include "disk/files.h"
@@ -307,15 +306,14 @@ TEST(Spans, ALostStartDoesNotKeepABackupFromTheNewestVersion) {
   });
 }
 
-// Known issue: Damage to the state at a keeper's floor keeps peers from copying its history
 TEST(Spans, ALostStartDoesNotKeepAPeerFromTheVersionsThatAreWhole) {
-  bool is_copied = false;
   WithALostStart([&](ServingLedger& ledger, TestNode& keeper, TestNode& other) {
+    EXPECT_EQ(keeper.engine().statistics().Dependable(), Spans{Span(30, 40)});
     ASSERT_OK(Hold(other, ledger, {Span(40, 40)}));
-    std::ignore = FillFrom(other, {&keeper});
-    is_copied = other.engine().ReadAt(Version{35}).ok();
+    ASSERT_OK(FillFrom(other, {&keeper}));
+    EXPECT_FALSE(FillFrom(other, {&keeper}).ok());
+    ExpectToHold(other, ledger.model(), {Span(30, 40)});
   });
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_copied), "is_copied");
 }
 
 TEST(Spans, AnEngineWithAWindowCopiesThatWindow) {

@@ -1,0 +1,57 @@
+#include "sync/later_start.h"
+
+#include <algorithm>
+#include <numeric>
+#include <tuple>
+
+#include "base/check.h"
+#include "sync/checks.h"
+
+namespace tallyfold {
+namespace {
+
+// Whole versions may lie between damaged ones, which halving alone would pass over.
+constexpr std::uint64_t kStrides = 16;
+
+Status Probe(Source& source, const FailedStart& failed, Version version) {
+  if (failed.given_up()) return Error(Code::kCancelled, "the search was cancelled");
+  Status status = [&]() -> Status {
+    TF_ASSIGN(const SnapshotHead head,
+              source.Lease({version, failed.anchor.version}, failed.timeout));
+    TF_TRY(CheckSnapshotHead(head, version, failed.anchor));
+    TF_ASSIGN(const ByteList roots, source.ReadShardRoots({version, 1}, failed.timeout));
+    TF_TRY(sealed::CheckShardRoots(roots, {&head.header, 1}).status());
+    for (const Prefix& prefix : failed.prefixes) {
+      TF_ASSIGN(const Chunk chunk,
+                source.ReadChunk({version, prefix, failed.chunk_bytes}, failed.timeout));
+      TF_TRY(CheckChunk(chunk, prefix, head.header));
+    }
+    return {};
+  }();
+  std::ignore = source.Release(version, failed.timeout);
+  return status;
+}
+
+}  // namespace
+
+CommitPoint FindLaterStart(Source& source, const FailedStart& failed) {
+  const auto [first, last] = failed.span;
+  const std::uint64_t stride = (Number(last) - Number(first)) / kStrides + 1;
+  if (Probe(source, failed, first).code() != Code::kCorrupt) return std::nullopt;
+  CommitPoint whole;
+  for (Version damaged = first; Next(damaged) < whole.value_or(last);) {
+    const Version next{whole ? std::midpoint(Number(damaged), Number(*whole))
+                             : std::min(Number(damaged) + stride, Number(last) - 1)};
+    const Status status = Probe(source, failed, next);
+    if (status.ok()) {
+      whole = next;
+    } else if (status.code() == Code::kCorrupt) {
+      damaged = next;
+    } else {
+      return std::nullopt;
+    }
+  }
+  return whole;
+}
+
+}  // namespace tallyfold
