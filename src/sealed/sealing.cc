@@ -49,6 +49,18 @@ Result<ListedFile> MergeFiles(const Workshop& workshop, std::span<const ListedFi
   return Merge(workshop, inputs);
 }
 
+Result<bool> StartsWithRoots(const Records& file) {
+  const Version before = Previous(file.description().first);
+  bool has_roots = false;
+  TF_TRY(file.VisitRoots(before, before, [&](Version, const ShardRoots& roots) {
+    has_roots = roots != ShardRoots{};
+  }));
+  if (has_roots) return true;
+  // The state may have been empty.
+  TF_ASSIGN(const Boundary start, RecordsCursor(file).Start());
+  return start.MatchesHeader();
+}
+
 Status Repack(const Workshop& workshop, std::span<const Records* const> files,
               const Address& address) {
   TF_ASSIGN(const Boundary start, RecordsCursor(*files.front()).Start());
@@ -235,8 +247,12 @@ Result<ListedFile> Merge(const Workshop& workshop, std::span<const Records* cons
   }
   std::uint64_t bytes = 0;
   for (const Records* file : files) bytes += file->sectors().file_bytes();
-  if (bytes <= kMostRepackedBytes &&
-      merged.description.largest_version_bytes <= kRecordsPieceBytes) {
+  bool copies_pieces =
+      bytes > kMostRepackedBytes || merged.description.largest_version_bytes > kRecordsPieceBytes;
+  for (std::size_t i = 1; copies_pieces && i < files.size(); ++i) {
+    TF_ASSIGN(copies_pieces, StartsWithRoots(*files[i]));
+  }
+  if (!copies_pieces) {
     TF_TRY(Repack(workshop, files, workshop.AddressOf(merged)));
     return ProveRecords(workshop, merged, [](const Slice&) { return Status(); });
   }
@@ -254,18 +270,26 @@ Result<ListedFile> MergeListed(const Workshop& workshop, std::span<const ListedF
                                                         : MergeFiles<Records>(workshop, files);
 }
 
+Result<std::shared_ptr<const Records>> OpenForRoots(const Workshop& workshop,
+                                                    const Catalog& catalog, Version version) {
+  const ListedFile* const own = catalog.Find(Kind::kRecords, 0, version);
+  if (const ListedFile* const next = catalog.Find(Kind::kRecords, 0, Next(version))) {
+    TF_ASSIGN(auto records, workshop.Open<Records>(*next));
+    TF_ASSIGN(const bool suits, own == nullptr || own == next ? true : StartsWithRoots(*records));
+    if (suits) return records;
+  }
+  return own == nullptr ? std::shared_ptr<const Records>() : workshop.Open<Records>(*own);
+}
+
 RootSource RootsIn(const Workshop& workshop, const Catalog& catalog) {
   return [&](Version first, Version last, const RootVisitor& visit) -> Status {
     while (first <= last) {
-      // A file starts with the roots of the version before its first.
-      const ListedFile* file = catalog.Find(Kind::kRecords, 0, Next(first));
-      if (file == nullptr) file = catalog.Find(Kind::kRecords, 0, first);
-      if (file == nullptr) {
+      TF_ASSIGN(const auto records, OpenForRoots(workshop, catalog, first));
+      if (records == nullptr) {
         return Error(Code::kNotFound, "the records of version {} are not sealed", Number(first));
       }
-      TF_ASSIGN(const auto records, workshop.Open<Records>(*file));
-      TF_TRY(records->VisitRoots(first, std::min(last, file->description.last), visit));
-      first = Next(file->description.last);
+      TF_TRY(records->VisitRoots(first, std::min(last, records->description().last), visit));
+      first = Next(records->description().last);
     }
     return {};
   };

@@ -109,6 +109,11 @@ Result<ListedFile> WriteTable(const Workshop& workshop, const Description& descr
 Result<ListedFile> ProveRecords(const Workshop& workshop, ListedFile file,
                                 const std::function<Status(const Slice&)>& take);
 
+// The records that give a version's roots, or null. A file starts with those of the version before
+// its first, unless nobody had them when it was written, as at a floor of this node or of its
+// peers.
+Result<std::shared_ptr<const Records>> OpenForRoots(const Workshop& workshop,
+                                                    const Catalog& catalog, Version version);
 // The roots in the catalog's records, where a gap is kNotFound. The catalog must outlive the
 // result.
 RootSource RootsIn(const Workshop& workshop, const Catalog& catalog);

@@ -181,6 +181,25 @@ TEST(SealingTest, NoByteOfATableCanBeChangedWithItsChecksums) {
   }
 }
 
+TEST(SealingTest, RecordsThatStartWithoutRootsMayFollowOthers) {
+  Rig rig;
+  TestBlock block;
+  block.AddTransaction({{"large", RandomBytes(rig.random, 2 * kGroupBytes)}});
+  rig.model.Apply(block);
+  rig.Grow(1);
+  const Catalog whole =
+      *Catalog().With({.added = {rig.Seal(1, 1)->front(), rig.Seal(2, 2)->front()}});
+  const auto second = rig.Open<Records>(whole.listed()[1]);
+  const ListedFile bare = *WriteFloor(rig.workshop, *RecordsCursor(*second).Read(Version{2}),
+                                      RootsIn(rig.workshop, whole));
+  const Catalog catalog = *Catalog().With({.added = {whole.listed()[0], bare}});
+  EXPECT_OK(RootsIn(rig.workshop, catalog)(
+      Version{1}, Version{2}, [&](Version version, const ShardRoots& roots) {
+        EXPECT_TRUE(roots == rig.After(Number(version)).shard_roots) << Number(version);
+      }));
+  EXPECT_OK(Merged<Records>(rig, catalog, catalog.listed()));
+}
+
 TEST(SealingTest, RefusesGapsAndWhatLiesOutside) {
   Rig rig;
   rig.Grow(9);

@@ -55,6 +55,12 @@ Result<MarksPiece> CheckMarks(std::string_view bytes, const sealed::MarksRequest
   return piece;
 }
 
+Result<ShardRoots> ReadRoots(Source& source, const Header& header, Duration timeout) {
+  TF_ASSIGN(const ByteList encoded, source.ReadShardRoots({header.version, 1}, timeout));
+  TF_ASSIGN(const auto roots, sealed::CheckShardRoots(encoded, {&header, 1}));
+  return roots.front();
+}
+
 // Gives the entries of one shard from left to right. `read` gives a leftmost part of a prefix.
 sealed::BaseReader ReadInOrder(std::size_t shard, std::function<Result<Chunk>(Prefix)> read) {
   return [read = std::move(read),
@@ -250,7 +256,11 @@ Result<RangeFetcher::HeldExcerpt> RangeFetcher::FetchExcerpt(const sealed::Excer
       proved.start.shard_roots = {};
     } else if (start == nullptr) {
       if (!proved.start.MatchesHeader()) {
-        return Error(Code::kPruned, "its history starts at version {}", Number(request.first));
+        // The source's file may start without them, though it holds that version.
+        const Result<ShardRoots> roots = ReadRoots(source, proved.start.header, timeout);
+        if (!roots.ok())
+          return Error(Code::kPruned, "its history starts at version {}", Number(request.first));
+        proved.start.shard_roots = *roots;
       }
       note(proved.start);
     }
@@ -372,10 +382,8 @@ Result<std::vector<ListedFile>> RangeFetcher::FetchSnapshots(const Header& heade
                                                              std::vector<Prefix>& failed) const {
   Boundary end{header};
   TF_TRY(Ask([&](Source& source, Duration timeout) -> Result<std::size_t> {
-    TF_ASSIGN(const ByteList encoded, source.ReadShardRoots({header.version, 1}, timeout));
-    TF_ASSIGN(const auto roots, sealed::CheckShardRoots(encoded, {&header, 1}));
-    end.shard_roots = roots.front();
-    return encoded.bytes().size();
+    TF_ASSIGN(end.shard_roots, ReadRoots(source, header, timeout));
+    return sizeof(ShardRoots);
   }));
 
   std::mutex mutex;  // Guards the two counts and `failed`.

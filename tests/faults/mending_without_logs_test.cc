@@ -733,9 +733,7 @@ TEST(LostHistory, TheVersionAtThePeersFloorComesBack) {
   });
 }
 
-// Known issue: A lost version at the peers' floor is not fetched if the state below it is lost too
 TEST(LostHistory, TheVersionAtThePeersFloorComesBackThoughItsTablesAreLostToo) {
-  bool is_served = false;
   CrashRig::Run(Options(), [&](CrashRig& rig) {
     ASSERT_OK(Age(rig));
     Remove(rig, {SealedPaths(rig, Kind::kRecords).front(), SealedPaths(rig, Kind::kTable).front()});
@@ -746,9 +744,13 @@ TEST(LostHistory, TheVersionAtThePeersFloorComesBackThoughItsTablesAreLostToo) {
     EXPECT_TRUE(HasCode(rig.engine().FetchLostHistory(peer), Code::kPruned));
     rig.runtime().Sleep(2min);
     ASSERT_OK(rig.engine().ReadAt(Version{3}));
-    is_served = rig.engine().ReadAt(Version{2}).ok();
+    ASSERT_OK(rig.engine().ReadAt(Version{2}));
+    EXPECT_EQ(*(*rig.engine().ReadAt(Version{2}))->Records(),
+              rig.model().block(Version{2}).records);
+    peer.floor = Version{0};
+    ASSERT_OK(Mend(rig, peer));
+    ExpectMended(rig);
   });
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_served), "is_served");
 }
 
 TEST(LostHistory, ASnapshotWhoseRecordsArePrunedIsGivenUpWithNoPeer) {

@@ -105,14 +105,16 @@ Result<sealed::ShardRoots> OldVersions::Roots(const Header& header) {
   if (fetched_roots_.empty() || fetched_roots_.front().first != version) {
     fetched_roots_.clear();
     const bool is_start = !files_.empty() && files_.front().description.first == Next(version);
-    const Result<sealed::Boundary> own =
+    Result<sealed::Boundary> own =
         FromFile(is_start ? Next(version) : version,
                  [&](sealed::RecordsCursor& cursor) -> Result<sealed::Boundary> {
                    if (is_start) return cursor.Start();
                    TF_ASSIGN(auto summary, cursor.Summarise(version));
                    return std::move(summary.end);
                  });
-    if (own.ok()) return own->shard_roots;
+    if (own.ok() && own->MatchesHeader()) return own->shard_roots;
+    if (own.ok())
+      own = Error(Code::kCorrupt, "no sealed file has the roots of version {}", Number(version));
     if (own.status().code() != Code::kCorrupt || peers_ == nullptr) return own.status();
 
     std::vector<Header> headers = {header};

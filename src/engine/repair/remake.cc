@@ -200,6 +200,10 @@ Result<ListedFile> FetchRecords(const Site& site, Gate& gate, const sealed::Work
   };
   Result<ListedFile> all_held = fetch_with_own_roots();
   if (all_held.ok()) return all_held;
+  // It then starts without them, as a floor's does.
+  floor = *held;
+  all_held = fetch_from(*held);
+  if (all_held.ok()) return all_held;
   return *held == span.last ? whole : fetch_from(Next(*held));
 }
 

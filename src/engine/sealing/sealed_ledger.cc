@@ -59,7 +59,7 @@ Result<sealed::Boundary> SealedLedger::EndOf(Version version) {
   const sealed::Catalog& part = catalog().Part(view_.PartAt(version).id);
   if (const ListedFile* const next = part.Find(Kind::kRecords, 0, Next(version));
       next != nullptr && next->description.first == Next(version) && GoTo(next)) {
-    if (const auto start = Take(cursor_->Start())) return *start;
+    if (const auto start = Take(cursor_->Start()); start && start->MatchesHeader()) return *start;
   }
   return Trouble(version);
 }
