@@ -655,7 +655,6 @@ TEST(LostHistory, WritesBelowTheFloorAreMissedThoughTheCatalogWasLostWithThem) {
   });
 }
 
-// Known issue: A catalog that is lost in mid-pruning makes whole shards count as damaged
 TEST(LostHistory, ALostCatalogCostsNothingWhenTheFloorHasPassedEverySealedFile) {
   CrashRig::Run(Options(), [](CrashRig& rig) {
     ASSERT_OK(Age(rig, 2, false));
@@ -674,9 +673,8 @@ TEST(LostHistory, ALostCatalogCostsNothingWhenTheFloorHasPassedEverySealedFile) 
     ASSERT_OK(rig.engine().Repair(nullptr));
     rig.runtime().Sleep(20s);
     ExpectEngineMatches(rig.engine(), rig.model());
-    const bool is_whole = rig.engine().statistics().is_whole();
-    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_whole), "is_whole");
-    EXPECT_OK(MendWithPeer(rig));
+    EXPECT_TRUE(rig.engine().statistics().is_whole());
+    ExpectMended(rig);
   });
 }
 

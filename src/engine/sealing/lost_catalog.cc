@@ -8,6 +8,7 @@
 #include "engine/cold/cold_folder.h"
 #include "engine/history/range_starts.h"
 #include "engine/repair/frame_source.h"
+#include "engine/repair/remake.h"
 #include "engine/sealing/lost_range.h"
 #include "sealed/policy.h"
 #include "sealed/state/subtree_hasher.h"
@@ -47,6 +48,11 @@ Status Search(const sealed::Workshop& workshop, const Hash& ledger, const std::s
   return {};
 }
 
+bool IsUnproved(const Status& status) {
+  return IsSealedDamage(status) || status.code() == Code::kInvalid ||
+         status.code() == Code::kPruned;
+}
+
 class CatalogRebuilder {
  public:
   CatalogRebuilder(StoreSet& stores, RepairSource* peers) : stores_(stores), peers_(peers) {
@@ -68,6 +74,10 @@ class CatalogRebuilder {
     for (auto& [series, files] : live) {
       TF_ASSIGN(std::vector<ListedFile> own, KeepOwn(std::move(files)));
       std::ranges::copy(Choose(std::move(own)), std::back_inserter(taken_));
+    }
+    for (std::size_t shard = 0; shard < kShardCount; ++shard) {
+      // Without them the shard counts as damaged, and the other files are still of use.
+      if (const Status taken = TakeTablesBelowFloor(shard); !IsUnproved(taken)) TF_TRY(taken);
     }
     return {};
   }
@@ -181,16 +191,75 @@ class CatalogRebuilder {
     Status other = Error(Code::kMismatch, "the snapshot is another range's");
     const sealed::StackFiles above = sealed::StackAt(part, shard, range.first);
     if (above.snapshot == nullptr) return other;
+    return ProveStack(above, nullptr, range.first, first.shard_roots[shard]);
+  }
+
+  Status ProveStack(const sealed::StackFiles& above, const sealed::BaseReader& base,
+                    Version version, const Subtree& root) const {
     TF_ASSIGN(const sealed::Stack stack,
               sealed::OpenStack(
                   above, std::bind_front(&sealed::Workshop::Open<sealed::Table>, &workshop_)));
-    const Prefix prefix = Prefix::Nth(shard, kShardBits);
+    const Prefix prefix = Prefix::Nth(stack.description().shard, kShardBits);
     sealed::SubtreeHasher hasher(prefix);
-    TF_TRY(sealed::ScanShard(&stack, nullptr, prefix, range.first, [&](const sealed::Entry& entry) {
+    TF_TRY(sealed::ScanShard(&stack, base, prefix, version, [&](const sealed::Entry& entry) {
       hasher.Add(entry.position.key_hash, *entry.value);
       return true;
     }));
-    return hasher.Finish().hash == first.shard_roots[shard].hash ? Status() : other;
+    if (hasher.Finish().hash == root.hash) return {};
+    return Error(Code::kMismatch, "the files do not give the root of version {}", Number(version));
+  }
+
+  // The floor may have passed every header that could vouch for the tables between a shard's old
+  // base and its log. They are taken if they lead to the root with which that log starts.
+  Status TakeTablesBelowFloor(std::size_t shard) {
+    const Version horizon = marker_.horizons[kStoreCount - kShardCount + shard].version;
+    if (horizon == Version{0} || horizon > marker_.floor) return {};
+    const std::unique_ptr<ShardHistory> history = stores_.state().HistoryOf(shard);
+    TF_ASSIGN(const sealed::Catalog before, Finish());
+    for (const ListedFile& newest : found_) {
+      const sealed::Description& table = newest.description;
+      if (table.kind != Kind::kTable || table.shard != shard || !table.Holds(horizon)) continue;
+      TF_ASSIGN(const BaseScan base, history->ScanStoredBase());
+      if (!LacksPrunedWrites(before, shard, base.version, marker_.floor, horizon)) return {};
+      TF_ASSIGN(const std::vector<Subtree> roots,
+                history->ReadChanges(horizon, 1, [](Version, const Write&) {}));
+      const std::vector<ListedFile> files = FilesLeadingTo(newest, base.version);
+      const Status proved = [&]() -> Status {
+        TF_ASSIGN(const sealed::Catalog after, before.With({.added = files}));
+        const sealed::StackFiles stack = sealed::StackAt(after, shard, horizon);
+        if (stack.snapshot == nullptr && !stack.Reaches(base.version))
+          return Error(Code::kMismatch, "the tables do not reach the base");
+        return ProveStack(stack, stack.snapshot == nullptr ? base.next : nullptr, horizon,
+                          roots[0]);
+      }();
+      if (IsUnproved(proved)) continue;
+      TF_TRY(proved);
+      taken_.insert(taken_.end(), files.begin(), files.end());
+      break;
+    }
+    return {};
+  }
+
+  // A table, and those of its shard that its headers lead back through, to a snapshot or the base.
+  std::vector<ListedFile> FilesLeadingTo(const ListedFile& table, Version base) const {
+    std::vector<ListedFile> files = {table};
+    while (files.back().description.kind == Kind::kTable &&
+           files.back().description.first > Next(base)) {
+      const ListedFile* best = nullptr;
+      const auto rank = [](const sealed::Description& file) {
+        return std::pair(file.kind == Kind::kTable, file.first);
+      };
+      for (const ListedFile& file : found_) {
+        const sealed::Description& held = file.description;
+        if (FormOf(held.kind) == Kind::kTable && held.shard == table.description.shard &&
+            held.last_header == files.back().description.parent_header &&
+            (best == nullptr || rank(held) < rank(best->description)))
+          best = &file;
+      }
+      if (best == nullptr) break;
+      files.push_back(*best);
+    }
+    return files;
   }
 
   Status ListGapsIn(const sealed::Catalog& found, Kind kind, std::uint8_t shard) {

@@ -3,6 +3,7 @@
 // Makes a catalog again from the files in the stores' folders. A file gets its final name only
 // after it has been proved, and names the headers at both its ends. So it is enough to show that
 // its last header is of this history: the logs hold it, or a file that has been taken does.
+// Where pruning has left no such header, the state's root must vouch for a table.
 
 #include "engine/store_set.h"
 
