@@ -1,6 +1,8 @@
 // A sealed file that was written anew, with good checksums and other contents, gives no wrong
 // answer.
 
+#include <gtest/gtest-spi.h>
+
 #include "disk/files.h"
 #include "engine/marker.h"
 #include "engine/sealing/catalog_files.h"
@@ -93,7 +95,7 @@ std::string FirstWrongAnswer(Kind kind, const Forger& forge) {
       if (wrong.empty() && (!truth.contains(question) || truth.at(question) != answer))
         wrong = question;
     }
-    if (kind != Kind::kTable) return;
+    if (kind != Kind::kTable || !wrong.empty()) return;
     rig.runtime().Sleep(std::chrono::minutes(1));
     EXPECT_TRUE(AskEverything(rig) == truth) << "the tables were not made again";
   });
@@ -101,10 +103,12 @@ std::string FirstWrongAnswer(Kind kind, const Forger& forge) {
 }
 
 // With no value, the tables leave that version's writes out.
-std::string FirstWrongAnswerOfTables(const Value& forged) {
+std::string FirstWrongAnswerOfTables(const Value& forged,
+                                     const std::function<void(CrashRig&)>& harm = {}) {
   return FirstWrongAnswer(Kind::kTable, [&](CrashRig& rig, const sealed::Records& records,
                                             const sealed::Address& address,
                                             const sealed::Description& table) {
+    if (harm) harm(rig);
     sealed::TableBuilder builder;
     const auto add = [&](sealed::Entry entry) {
       if (entry.position.version == kForged) entry.value = forged;
@@ -123,6 +127,14 @@ std::string FirstWrongAnswerOfTables(const Value& forged) {
 TEST(ForgedFiles, TablesWithOtherValues) { EXPECT_EQ(FirstWrongAnswerOfTables("forged"), ""); }
 
 TEST(ForgedFiles, TablesThatLackWrites) { EXPECT_EQ(FirstWrongAnswerOfTables(std::nullopt), ""); }
+
+// Known issue: A rewritten table is believed if the catalog had no digest of it
+TEST(ForgedFiles, TablesThatLackWritesAndWhoseDigestsAreUnknown) {
+  const std::string wrong = FirstWrongAnswerOfTables(std::nullopt, [](CrashRig& rig) {
+    ASSERT_OK(RemoveOwnFiles(rig.files(), CrashRig::kDirectory, IsCatalogFileName));
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(wrong, ""), "changes");
+}
 
 TEST(ForgedFiles, OneLargeTransactionDoesNotMakeEachChangeCostAValue) {
   CrashRig::Run({}, [](CrashRig& rig) {

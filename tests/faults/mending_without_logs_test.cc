@@ -674,7 +674,7 @@ TEST(LostHistory, ALostCatalogCostsNothingWhenTheFloorHasPassedEverySealedFile) 
     rig.runtime().Sleep(20s);
     ExpectEngineMatches(rig.engine(), rig.model());
     EXPECT_TRUE(rig.engine().statistics().is_whole());
-    ExpectMended(rig);
+    EXPECT_TRUE(ReadsBackWhole(rig));
   });
 }
 
