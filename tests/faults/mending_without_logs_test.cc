@@ -348,7 +348,6 @@ TEST(LostHistory, FilesDoNotEachWaitForARoundOfSealing) {
   });
 }
 
-// Known issue: Lost sealed files wait for the sealer's long work
 TEST(LostHistory, FetchedRecordsAreServedWhileASnapshotIsWritten) {
   bool is_served = false;
   CrashRig::Run(Options(), [&](CrashRig& rig) {
@@ -369,7 +368,47 @@ TEST(LostHistory, FetchedRecordsAreServedWhileASnapshotIsWritten) {
     rig.runtime().Sleep(1min);
     EXPECT_OK(rig.engine().ReadAt(Version{2}));
   });
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_served), "is_served");
+  EXPECT_TRUE(is_served);
+}
+
+// Leaves the sealer in the middle of a snapshot of the first shard.
+void HoldASnapshot(CrashRig& rig) {
+  rig.engine_options().tuning.stack_bytes = 1;
+  rig.disk().Inject(
+      {.kind = Fault::Kind::kHold, .operations = Operations::kSync, .path = ".sealed"});
+  ASSERT_OK(rig.Open());
+  rig.runtime().Sleep(5s);
+  ASSERT_EQ(rig.disk().tally().held, 1);
+}
+
+TEST(LostHistory, ATableIsMadeAgainWhileASnapshotIsWritten) {
+  CrashRig::Run(Options(), [&](CrashRig& rig) {
+    ASSERT_OK(Age(rig, 3, false));
+    ASSERT_NO_FATAL_FAILURE(HoldASnapshot(rig));
+    const Paths lost = SealedPaths(rig, Kind::kTable);
+    Remove(rig, lost);
+    rig.runtime().Sleep(1min);
+    EXPECT_EQ(rig.engine().statistics().sealed.repairs, lost.size());
+    EXPECT_TRUE(rig.engine().statistics().is_whole());
+    rig.disk().Release();
+    rig.runtime().Sleep(1min);
+    ExpectMended(rig);
+  });
+}
+
+TEST(LostHistory, ExpiredFilesAreDroppedWhileASnapshotIsWritten) {
+  CrashRig::Run(Options(), [&](CrashRig& rig) {
+    ASSERT_OK(Age(rig, 3, false));
+    rig.engine_options().retained_versions = 16;
+    ASSERT_NO_FATAL_FAILURE(HoldASnapshot(rig));
+    const std::string oldest = SealedPaths(rig, Kind::kRecords).front();
+    ASSERT_OK(rig.CommitBlocks(20));
+    rig.runtime().Sleep(1min);
+    EXPECT_TRUE(HasCode(rig.files().Stat(oldest), Code::kNotFound));
+    rig.disk().Release();
+    rig.runtime().Sleep(1min);
+    ExpectMended(rig);
+  });
 }
 
 TEST(SealedValues, OneThatItsRootDeniesIsRefused) {

@@ -17,6 +17,20 @@ constexpr Duration kLeastRetryPause = std::chrono::minutes(1);
 constexpr Duration kPauseAfterError = std::chrono::seconds(5);
 constexpr int kPausePerTry = 10;
 
+// The files that a table or a snapshot may be made from.
+std::vector<ListedFile> SourcesOf(const sealed::Catalog& part, const sealed::Description& lost) {
+  std::vector<ListedFile> sources;
+  std::ranges::copy_if(part.files(), std::back_inserter(sources), [&](const ListedFile& file) {
+    const sealed::Description& held = file.description;
+    return held.first <= lost.last &&
+           (held.kind == Kind::kRecords
+                ? held.last >= lost.first
+                : lost.kind == Kind::kSnapshot && FormOf(held.kind) == Kind::kTable &&
+                      held.shard == lost.shard);
+  });
+  return sources;
+}
+
 }  // namespace
 
 Mender::Mender(StoreSet& stores, Gate& gate, const sealed::Workshop& workshop, Publisher& publisher,
@@ -72,7 +86,7 @@ void Mender::Warn(const Status& trouble) {
 Result<bool> Mender::IsWhole(const ListedFile& file) {
   Result<bool> is_whole = false;
   const auto check = [&] { return (is_whole = CheckSealedFile(site_, workshop_, file)).status(); };
-  TF_TRY(file.is_cold() ? run_(check) : check());
+  TF_TRY(file.is_cold() ? run_({&file, 1}, check) : check());
   // An open file remembers that it needed parity.
   stores_.sealed().Close(file.identity);
   return is_whole;
@@ -93,7 +107,7 @@ bool Mender::CheckSuspect() {
   return true;
 }
 
-Result<bool> Mender::Mend() {
+Result<bool> Mender::Mend(std::uint64_t memory_bytes) {
   if (!std::exchange(has_checked_for_gaps_, true)) TF_TRY(CheckForGaps());
   const bool has_checked = CheckSuspect();
   site_.lost_files.KeepListed(*stores_.sealed().catalog().Pin());
@@ -104,11 +118,11 @@ Result<bool> Mender::Mend() {
       Warn(saved);
     }
   }
-  TF_ASSIGN(const bool has_mended, MendAny());
+  TF_ASSIGN(const bool has_mended, MendAny(memory_bytes));
   return has_checked || has_mended;
 }
 
-Result<bool> Mender::MendAny() {
+Result<bool> Mender::MendAny(std::uint64_t memory_bytes) {
   const std::vector<LostFiles::Lost> all = site_.lost_files.ListWithSetAside();
   if (all.empty()) return false;
   // Nothing is sealed meanwhile, so the logs that are to replace a file stay.
@@ -122,7 +136,7 @@ Result<bool> Mender::MendAny() {
   for (const auto& [file, cause, replacement] : all) {
     if (!catalog.Lists(file) || !MayNeed(*gate_.marker(), file)) continue;
     TF_ASSIGN(const bool has_worked,
-              replacement ? TakeOffer(file, *replacement) : MendFile(catalog, file));
+              replacement ? TakeOffer(file, *replacement) : MendFile(file, memory_bytes));
     if (has_worked) return true;
   }
   return false;
@@ -164,20 +178,23 @@ sealed::CatalogChange Mender::Taking(const sealed::Catalog& catalog, const Liste
   return is_end ? ReplacingEnd(lost, offered) : change;
 }
 
-Result<bool> Mender::MendFile(const sealed::Catalog& catalog, const ListedFile& file) {
+Result<bool> Mender::MendFile(const ListedFile& file, std::uint64_t memory_bytes) {
+  if (is_remaking_ && file.description.kind != Kind::kRecords) return false;
   const Time began = site_.runtime.Now();
   if (began < retry_at_[file.identity]) return false;
   const auto postpone = [&] {
     retry_at_[file.identity] =
         began + kLeastRetryPause + kPausePerTry * (site_.runtime.Now() - began);
   };
+  postpone();
   // Someone may have put it back.
   const Result<bool> is_back = IsWhole(file);
   postpone();
   if (!is_back.ok()) Warn(is_back.status());
   if (!is_back.ok() || *is_back) return false;
   TF_TRY(publisher_.TakeBackInputsOf(file));
-  if (!site_.lost_files.Has(file.identity)) return true;
+  const sealed::Catalog catalog = Current();
+  if (!site_.lost_files.Has(file.identity) || !catalog.Lists(file)) return true;
 
   const sealed::Description& range = file.description;
   const sealed::Catalog& part = catalog.Part(file.range);
@@ -189,8 +206,12 @@ Result<bool> Mender::MendFile(const sealed::Catalog& catalog, const ListedFile& 
   if (!has_room) return false;
 
   Result<ListedFile> remade = file;
-  const Status made = run_([&] { return (remade = Remake(part, file)).status(); });
+  is_remaking_ = true;
+  const Status made = run_(SourcesOf(part, range),
+                           [&] { return (remade = Remake(part, file, memory_bytes)).status(); });
+  is_remaking_ = false;
   postpone();
+  if (!Current().Lists(file)) return true;
   if (made.ok()) return Publish(Replacing(file, *remade, NeededFrom(part, file)));
   if (!IsSealedDamage(made) && made.code() != Code::kUnavailable) return made;
   site_.runtime.Log(Severity::kWarning,
@@ -208,7 +229,8 @@ Version Mender::NeededFrom(const sealed::Catalog& part, const ListedFile& file) 
   return Next(start == nullptr ? Version{0} : start->description.last);
 }
 
-Result<ListedFile> Mender::Remake(const sealed::Catalog& catalog, const ListedFile& file) {
+Result<ListedFile> Mender::Remake(const sealed::Catalog& catalog, const ListedFile& file,
+                                  std::uint64_t memory_bytes) {
   const sealed::Description& range = file.description;
   const ShardHistory::BaseScan base =
       stores_.state().HistoryOf(range.shard)->ScanBase(Prefix::Nth(range.shard, kShardBits));
@@ -221,7 +243,7 @@ Result<ListedFile> Mender::Remake(const sealed::Catalog& catalog, const ListedFi
   }
   if (range.kind == Kind::kTable) {
     const Version start = Previous(NeededFrom(catalog, file));
-    return RemakeTable(workshop_, file, start, versions, SealerBytes(site_.options));
+    return RemakeTable(workshop_, file, start, versions, memory_bytes);
   }
   TF_ASSIGN(const auto below, StackBelow(catalog, range.shard, range.last,
                                          is_live ? std::optional(base.version) : std::nullopt));

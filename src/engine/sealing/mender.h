@@ -16,21 +16,24 @@ namespace tallyfold {
 class Mender {
  public:
   using RoomCheck = std::function<Result<bool>(std::uint64_t more_bytes)>;
-  // Runs long work on another thread, and goes on sealing meanwhile.
-  using Runner = std::function<Status(const std::function<Status()>&)>;
+  // Runs long work on another thread. Meanwhile it seals, calls Mend, and drops none of the inputs.
+  using Runner = std::function<Status(std::span<const sealed::ListedFile> inputs,
+                                      const std::function<Status()>&)>;
   Mender(StoreSet& stores, Gate& gate, const sealed::Workshop& workshop, Publisher& publisher,
          BackgroundPace& pace, RoomCheck has_room, Runner run);
 
-  // Checks one suspect and deals with one lost file, and says whether there was any.
-  Result<bool> Mend();
+  // Checks one suspect and deals with one lost file, and says whether there was any. While
+  // one file is being made again, it begins no other.
+  Result<bool> Mend(std::uint64_t memory_bytes);
 
  private:
   sealed::Catalog Current() const { return *stores_.sealed().catalog().Pin(); }
-  Result<sealed::ListedFile> Remake(const sealed::Catalog& catalog, const sealed::ListedFile& file);
+  Result<sealed::ListedFile> Remake(const sealed::Catalog& catalog, const sealed::ListedFile& file,
+                                    std::uint64_t memory_bytes);
   Result<bool> IsWhole(const sealed::ListedFile& file);
   bool CheckSuspect();
-  Result<bool> MendAny();
-  Result<bool> MendFile(const sealed::Catalog& catalog, const sealed::ListedFile& file);
+  Result<bool> MendAny(std::uint64_t memory_bytes);
+  Result<bool> MendFile(const sealed::ListedFile& file, std::uint64_t memory_bytes);
   Result<bool> TakeOffer(const sealed::ListedFile& lost, const sealed::ListedFile& offered);
   sealed::CatalogChange Taking(const sealed::Catalog& catalog, const sealed::ListedFile& lost,
                                const sealed::ListedFile& offered) const;
@@ -52,6 +55,7 @@ class Mender {
   std::string last_warning_;
   Time save_at_{};
   bool has_checked_for_gaps_ = false;
+  bool is_remaking_ = false;
   std::map<sealed::Identity, Time> retry_at_;  // Of the files that could not be made again.
 };
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <set>
 
 #include "base/check.h"
 #include "engine/directory/reserve.h"
@@ -18,6 +19,7 @@ constexpr Duration kLookInterval = std::chrono::seconds(1);
 constexpr Duration kDelayStep = std::chrono::milliseconds(200);
 constexpr Duration kLongestRetryPause = std::chrono::minutes(10);
 constexpr Duration kTurnOfMending = std::chrono::seconds(10);
+constexpr unsigned kMostTurnsOfMending = 2;
 constexpr Duration kPauseBetweenScrubs = std::chrono::minutes(1);
 // The smallest files of a range, marks included, take this much. A range must free more.
 constexpr std::uint64_t kLeastRoomBytes = 384 << 10;
@@ -224,11 +226,19 @@ Status Sealer::Bridge(const Header& last, const Header& anchor, std::span<const 
   return InTurn([&] { return ranges_.Bridge(last, anchor, path); });
 }
 
-// Under load the other steps take long, and a lost folder may have held thousands of files.
 Status Sealer::Mend() {
+  if (turns_of_mending_ == kMostTurnsOfMending) return {};
+  ++turns_of_mending_;
+  Status status = MendForATurn();
+  --turns_of_mending_;
+  return status;
+}
+
+// Under load the other steps take long, and a lost folder may have held thousands of files.
+Status Sealer::MendForATurn() {
   for (const Time until = site_.runtime.Now() + kTurnOfMending; site_.runtime.Now() < until;) {
     TF_TRY(publisher_.Settle());
-    TF_ASSIGN(const bool has_mended, mender_.Mend());
+    TF_ASSIGN(const bool has_mended, mender_.Mend(BytesToSeal()));
     if (!has_mended) break;
     has_more_ = true;
     TF_TRY(pace_.Yield());
@@ -245,13 +255,32 @@ Status Sealer::ShortenLogs() {
   return {};
 }
 
+// Says whether every step succeeded.
+bool Sealer::MendAndDrop() {
+  const auto run = [&](Status (Sealer::*step)()) {
+    return pace_.Yield().ok() && publisher_.Settle().ok() && (this->*step)().ok();
+  };
+  const auto is_older = [](std::span<const ListedFile> files) {
+    return !files.empty() && files.back().range != sealed::kLiveRange;
+  };
+  const bool has_dropped = run(&Sealer::Drop);
+  const bool has_dropped_ranges =
+      std::ranges::any_of(spared_, is_older) || run(&Sealer::DropRanges);
+  return run(&Sealer::Mend) && has_dropped && has_dropped_ranges;
+}
+
+bool Sealer::AreListed(std::span<const ListedFile> files) const {
+  const std::shared_ptr<const sealed::Catalog> catalog = stores_.sealed().catalog().Pin();
+  return std::ranges::all_of(files, [&](const ListedFile& file) { return catalog->Lists(file); });
+}
+
 template <typename Work>
 std::invoke_result_t<Work> Sealer::BesideSealing(const Work& work) {
   Runtime& runtime = site_.runtime;
   std::mutex mutex;  // Guards the outcome.
   const std::unique_ptr<Condition> ended = runtime.NewCondition();
   std::optional<std::invoke_result_t<Work>> outcome;
-  is_beside_work_ = true;
+  ++long_works_;
   publisher_.SpareDrafts(true);
   std::unique_ptr<Thread> thread = runtime.Spawn("sealer", [&] {
     auto result = work();
@@ -261,10 +290,17 @@ std::invoke_result_t<Work> Sealer::BesideSealing(const Work& work) {
   });
   // Short work has the memory to itself. A step that fails here is reported in its own turn.
   const Time long_at = runtime.Now() + interval_;
+  Time mend_at = runtime.Now() + kTurnOfMending;
+  Duration mending_pause = kTurnOfMending;
   for (Duration pause = goal_ && pace_.IsPressed() ? Duration::zero() : kLookInterval;;) {
     std::unique_lock lock(mutex);
     if (ended->WaitUntil(lock, runtime.Now() + pause, [&] { return outcome.has_value(); })) break;
     lock.unlock();
+    if (runtime.Now() >= mend_at) {
+      mending_pause =
+          MendAndDrop() ? kTurnOfMending : std::min(2 * mending_pause, kLongestRetryPause);
+      mend_at = runtime.Now() + mending_pause;
+    }
     const bool can_wait = runtime.Now() < long_at && !HasMuchToSeal() && !pace_.IsPressed();
     if (pause > Duration::zero() && can_wait) continue;
     if (ShortenLogs().ok()) {
@@ -274,12 +310,20 @@ std::invoke_result_t<Work> Sealer::BesideSealing(const Work& work) {
     }
   }
   thread.reset();
-  publisher_.SpareDrafts(false);
-  is_beside_work_ = false;
+  publisher_.SpareDrafts(--long_works_ > 0);
   return *std::move(outcome);
 }
 
-Status Sealer::RunBesideSealing(const std::function<Status()>& work) { return BesideSealing(work); }
+Status Sealer::RunSparing(std::span<const ListedFile> files, const std::function<Status()>& work) {
+  spared_.push_back(files);
+  Status status = BesideSealing(work);
+  spared_.pop_back();
+  return status;
+}
+
+Status Sealer::RunBesideSealing(const std::function<Status()>& work) {
+  return RunSparing(Current().listed(), work);
+}
 
 bool Sealer::HasMuchToSeal() const {
   return stores_.MeasureLogs().written_bytes - written_when_sealed_ >= kLongLogsBytes;
@@ -296,10 +340,10 @@ std::uint64_t Sealer::LeastGrowth(std::span<const ListedFile> series) {
 
 // One thread costs commits the least, so it works alone for as long as that keeps up.
 void Sealer::ChooseWorkers() {
-  if (is_beside_work_ && workshop_.workers != nullptr) return;
+  if (long_works_ > 0 && workshop_.workers != nullptr) return;
   const bool hurries = pace_.IsPressed() || (goal_ && site_.runtime.Now() >= alone_until_);
   pace_.Hurry(hurries ? std::min(kMostThreads, memory_bytes_ / kMemoryPerThreadBytes) : 1);
-  if (!is_beside_work_) workshop_.workers = pace_.workers();
+  if (long_works_ == 0) workshop_.workers = pace_.workers();
 }
 
 sealed::Workshop Sealer::OwnWorkshop() const {
@@ -356,6 +400,10 @@ Result<bool> Sealer::HasRoom(std::uint64_t more_bytes) const {
 Status Sealer::Drop() {
   const sealed::Catalog catalog = Current();
   sealed::CatalogChange change{.expired_through = stores_.sealed().unread_below()};
+  std::set<sealed::Identity> spared;
+  for (const std::span<const ListedFile> files : spared_) {
+    for (const ListedFile& file : files) spared.insert(file.identity);
+  }
   for (const std::span<const ListedFile> series :
        AllSeries(catalog, {Kind::kRecords, Kind::kTable, Kind::kMarks, Kind::kSnapshot})) {
     const sealed::Description& first = series.front().description;
@@ -364,6 +412,7 @@ Status Sealer::Drop() {
       base = stores_.state().HistoryOf(first.shard)->base_version();
     }
     for (const ListedFile& file : sealed::Expired(series, change.expired_through, base)) {
+      if (spared.contains(file.identity)) break;
       change.retired.push_back(file.identity);
     }
   }
@@ -577,6 +626,7 @@ Status Sealer::MergeIn(const Part& part) {
   const auto merge = [&](std::size_t index) {
     const std::span<const ListedFile> inputs = merges[index];
     const Result<ListedFile> merged = sealed::MergeListed(workshop_, inputs);
+    if (!AreListed(inputs)) return Status();
     if (merged.ok()) outputs[index] = *merged;
     if (IsSealedDamage(merged.status())) {
       for (const ListedFile& input : inputs) stores_.sealed().Suspect(input.identity);
@@ -590,7 +640,7 @@ Status Sealer::MergeIn(const Part& part) {
 
   sealed::CatalogChange change;
   for (std::size_t index = 0; index < merges.size(); ++index) {
-    if (!outputs[index]) continue;
+    if (!outputs[index] || !AreListed(merges[index])) continue;
     change.added.emplace_back(*outputs[index]).range = part.id;
     const std::span<const ListedFile> inputs = merges[index];
     change.added.back().certificate = inputs.back().certificate;
@@ -628,6 +678,7 @@ Status Sealer::MergeMarksIn(const Part& part) {
     return sealed::MergeMarks(workshop_, groups, limits.floor, sealed::RootsIn(workshop_, catalog),
                               memory_bytes_ / 2);
   });
+  if (!AreListed(inputs) || (!merged.ok() && !AreListed(limits.records))) return {};
   TF_TRY(Doubt(merged.status(), inputs));
   sealed::CatalogChange change{.added = *merged};
   for (ListedFile& file : change.added) file.range = part.id;
@@ -668,6 +719,7 @@ Status Sealer::TakeSnapshotIn(const Part& part) {
     TF_ASSIGN(const auto summary, sealed::RecordsCursor(*records).Summarise(version));
     return sealed::WriteSnapshot(workshop_, *stack, read_base, summary.end);
   });
+  if (!AreListed(stack->tables.last(1))) return {};
   TF_TRY(Doubt(snapshot.status(), {}));
   has_more_ = true;
   snapshot->range = part.id;

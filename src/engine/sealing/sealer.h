@@ -48,6 +48,9 @@ class Sealer {
 
   void Run();
   Status Mend();
+  Status MendForATurn();
+  // As BesideSealing, and none of these files is dropped meanwhile, or none at all.
+  Status RunSparing(std::span<const sealed::ListedFile> files, const std::function<Status()>& work);
   Status RunBesideSealing(const std::function<Status()>& work);
   Status Drop();
   Status JoinRanges() { return ranges_.Join(); }
@@ -68,10 +71,12 @@ class Sealer {
   Status TakeSnapshotIn(const Part& part);
 
   // Runs work that writes drafts and may take long on a thread of its own, and keeps the logs short
-  // meanwhile. That only adds to the catalog, so the work's inputs stay.
+  // meanwhile. It also mends and drops files, so the work's inputs may be retired before it ends.
   template <typename Work>
   std::invoke_result_t<Work> BesideSealing(const Work& work);
   Status ShortenLogs();
+  bool MendAndDrop();
+  bool AreListed(std::span<const sealed::ListedFile> files) const;
   // For another thread's call.
   Status InTurn(const std::function<Status()>& step, const std::function<bool()>& given_up = {});
   // Takes each step until it has no more to do.
@@ -95,7 +100,7 @@ class Sealer {
   // For sealing, which may have been given workers since the work beside it began.
   sealed::Workshop OwnWorkshop() const;
   // Sealing and the work beside it have half of the memory each.
-  std::uint64_t BytesToSeal() const { return memory_bytes_ / (is_beside_work_ ? 2 : 1); }
+  std::uint64_t BytesToSeal() const { return memory_bytes_ >> long_works_; }
   Result<std::uint64_t> RoomToSeal() const;
   // For work that frees nothing: whether every folder would keep the space that is left to commits.
   Result<bool> HasRoom(std::uint64_t more_bytes) const;
@@ -125,7 +130,7 @@ class Sealer {
                  publisher_,
                  pace_,
                  [this](std::uint64_t bytes) { return HasRoom(bytes); },
-                 std::bind_front(&Sealer::RunBesideSealing, this)};
+                 std::bind_front(&Sealer::RunSparing, this)};
   RangeKeeper ranges_{stores_,
                       gate_,
                       committer_,
@@ -146,7 +151,9 @@ class Sealer {
   std::atomic<bool> has_more_ = false;  // The next round need not wait.
   Version hurried_through_ = stores_.opened_at().log_floor();
   Time scrub_at_;
-  bool is_beside_work_ = false;  // It may be using the workers.
+  unsigned long_works_ = 0;        // Under way. They may be using the workers.
+  unsigned turns_of_mending_ = 0;  // Under way, each beside the long work of the last.
+  std::vector<std::span<const sealed::ListedFile>> spared_;
 
   std::unique_ptr<Thread> thread_;
 };
