@@ -347,6 +347,13 @@ Result<std::vector<ListedFile>> WriteMarks(const Workshop& workshop,
   return files;
 }
 
+Result<ListedFile> ProveWrittenMarks(const Workshop& workshop, ListedFile file,
+                                     const RootSource& roots) {
+  TF_ASSIGN(const Marks marks, ReadBack<Marks>(workshop, file));
+  TF_TRY(ProveMarks(std::array{&marks}, Version{0}, roots));
+  return file;
+}
+
 Result<std::vector<ListedFile>> MergeMarks(const Workshop& workshop,
                                            std::span<const std::span<const ListedFile>> groups,
                                            Version floor, const RootSource& roots,

@@ -123,13 +123,16 @@ Result<ListedFile> WriteFloor(const Workshop& workshop, const VersionRecords& ve
                               const RootSource& roots);
 
 Description DescribeMarks(std::uint8_t shard, const Header& before, const Header& last);
-// These two write several files of marks, so that one reading of the roots proves them all. They
+// This and MergeMarks write several files, so that one reading of the roots proves them all. They
 // take as many of the workers as fit in `memory_bytes`, and those call `fill` together.
 using MarksSource = std::function<Status(const Description&, MarksWriter&)>;
 Result<std::vector<ListedFile>> WriteMarks(const Workshop& workshop,
                                            std::span<const Description> wanted,
                                            const MarksSource& fill, Version floor,
                                            const RootSource& roots, std::uint64_t memory_bytes = 0);
+// For a file of marks that was just written.
+Result<ListedFile> ProveWrittenMarks(const Workshop& workshop, ListedFile file,
+                                     const RootSource& roots);
 // Each group is of another shard, and its files are consecutive.
 Result<std::vector<ListedFile>> MergeMarks(const Workshop& workshop,
                                            std::span<const std::span<const ListedFile>> groups,

@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "sync/later_start.h"
+#include "sync/marks_fetch.h"
 #include "sync/range_fetch.h"
 #include "sync/snapshot_sync.h"
 
@@ -289,6 +290,9 @@ Status FillHistory(SyncSession& session, Engine& engine, FillOptions options) {
     if (!status.ok() && !may_go_on) break;
   }
   session.meter().Begin(SyncPhase::kIdle, std::nullopt);
+  // No version depends on marks, and the next call tries again.
+  if (options.fetches_missing_marks && obstacle.code() != Code::kDiskFull)
+    std::ignore = FetchMissingMarks(session, engine);
   if (obstacle.code() != Code::kDiskFull) return obstacle;
   const bool holds_below_gap = engine.statistics().held.size() > 1;
   return Error(Code::kDiskFull, "{}. It keeps what it has fetched{}", obstacle.message(),

@@ -25,6 +25,8 @@ struct FillOptions {
   std::uint64_t dropped_bytes = 0;
   // The most that it borrows to decode one transaction, which is not proved until then.
   std::uint64_t largest_loan_bytes = 1 << 30;
+  // Also of the versions that it held before.
+  bool fetches_missing_marks = true;
 };
 
 // Success means that there is nothing more to do with these sources: no gap is left that the

@@ -7,6 +7,7 @@
 #include "base/check.h"
 #include "sync/chunk_fetch.h"
 #include "sync/chunk_plan.h"
+#include "sync/marks_fetch.h"
 
 namespace tallyfold {
 namespace {
@@ -38,21 +39,6 @@ void Free(Value& value) {
 MarksDepth ProperDepth(std::uint64_t key_count) {
   if (key_count > kShardCount << 20) return MarksDepth::kDeep;
   return key_count > kShardCount << 12 ? MarksDepth::kShallow : MarksDepth::kNone;
-}
-
-// `roots` start with those of the version before the request's first.
-Result<MarksPiece> CheckMarks(std::string_view bytes, const sealed::MarksRequest& request,
-                              std::span<const ShardRoots> roots) {
-  const Status wrong = Error(Code::kCorrupt, "the marks of shard {} from version {} on are false",
-                             request.shard, Number(request.first));
-  if (bytes.size() > 2 * sealed::kMarksPieceBytes) return wrong;
-  TF_ASSIGN(MarksPiece piece, MarksPiece::Decode(request.first, bytes));
-  if (piece.last() > request.last) return wrong;
-  if (piece.marks.empty()) return piece;
-  const std::vector<Hash> given = piece.Roots();
-  const auto root_of = [&](const ShardRoots& all) { return all[request.shard].hash; };
-  if (!std::ranges::equal(given, roots.first(given.size()), {}, {}, root_of)) return wrong;
-  return piece;
 }
 
 Result<ShardRoots> ReadRoots(Source& source, const Header& header, Duration timeout) {
@@ -325,57 +311,45 @@ Result<ListedFile> RangeFetcher::FetchFloor(Version version) const {
   return sealed::ProveRecords(workshop_, file, [](const sealed::Slice&) { return Status(); });
 }
 
-// Only proofs get slower without marks, so a source that withholds them is not known to lie.
-Result<MarksPiece> RangeFetcher::FetchMarksPiece(const sealed::MarksRequest& request,
-                                                 std::span<const ShardRoots> roots) const {
-  std::optional<MarksPiece> deepest;
-  const auto fetch = [&](Source& source, Duration timeout) -> Result<std::size_t> {
-    TF_ASSIGN(const std::string bytes, source.ReadMarks(request, timeout));
-    intake_.HasWaited();
-    TF_ASSIGN(MarksPiece piece, CheckMarks(bytes, request, roots));
-    if (!deepest || piece.depth > deepest->depth) deepest = std::move(piece);
-    return bytes.size();
-  };
-  TF_TRY(Ask(fetch));
-  if (deepest->depth < proper_depth_) {
-    session_.pool().AskInPassing([&](Source& source, Duration timeout) -> Result<std::size_t> {
-      TF_ASSIGN(const std::size_t bytes, fetch(source, timeout));
-      if (deepest->depth < proper_depth_) return Error(Code::kNotFound, "its marks are shallow");
-      return bytes;
-    });
-  }
-  return *std::move(deepest);
-}
-
+// A file would hide that some of its versions have no marks, so FetchMissingMarks is left those.
 Result<std::vector<ListedFile>> RangeFetcher::FetchMarks(const sealed::Description& file,
                                                          std::span<const ShardRoots> roots) const {
-  const auto fetch = [&](Version first) -> Result<MarksPiece> {
-    TF_ASSIGN(MarksPiece piece,
-              FetchMarksPiece({file.shard, first, file.last, workshop_.marks_piece_bytes},
-                              roots.subspan(Number(first) - Number(file.first))));
-    if (!piece.marks.empty()) TF_TRY(intake_.CheckRoom(piece.plain_bytes()));
-    return piece;
-  };
   const auto is_inner = [&](const ShardRoots& all) {
     return all[file.shard].shape == Subtree::Shape::kInner;
   };
   if (std::ranges::none_of(roots, is_inner)) return std::vector<ListedFile>();
-  TF_ASSIGN(MarksPiece piece, fetch(file.first));
-  if (piece.marks.empty() && piece.last() == file.last) return std::vector<ListedFile>();
-  const auto fill = [&](const sealed::Description&, sealed::MarksWriter& writer) -> Status {
-    for (Version next = Next(piece.last()); next <= file.last; next = Next(piece.last())) {
-      TF_TRY(writer.Add(std::exchange(piece, {})));
-      TF_ASSIGN(piece, fetch(next));
-    }
-    return writer.Add(std::move(piece));
-  };
   const auto visit_roots = [&](Version first, Version last, const sealed::RootVisitor& visit) {
     for (; first <= last; first = Next(first)) {
       visit(first, roots[Number(Next(first)) - Number(file.first)]);
     }
     return Status();
   };
-  return sealed::WriteMarks(workshop_, {&file, 1}, fill, Version{0}, visit_roots);
+  bool lacks_some = false;
+  const auto fetch = [&](Version first) -> Result<MarksPiece> {
+    TF_ASSIGN(MarksPiece piece,
+              FetchMarksPiece(session_, intake_,
+                              {file.shard, first, file.last, workshop_.marks_piece_bytes},
+                              proper_depth_, visit_roots));
+    lacks_some = piece.marks.empty();
+    if (lacks_some) return Error(Code::kNotFound, "no source gave these marks");
+    TF_TRY(intake_.CheckRoom(piece.plain_bytes()));
+    return piece;
+  };
+  Result<MarksPiece> piece = fetch(file.first);
+  const auto fill = [&](const sealed::Description&, sealed::MarksWriter& writer) -> Status {
+    while (piece.ok()) {
+      const Version next = Next(piece->last());
+      TF_TRY(writer.Add(std::exchange(*piece, {})));
+      if (next > file.last) break;
+      piece = fetch(next);
+    }
+    return piece.status();
+  };
+  auto written = piece.ok()
+                     ? sealed::WriteMarks(workshop_, {&file, 1}, fill, Version{0}, visit_roots)
+                     : piece.status();
+  if (lacks_some) return std::vector<ListedFile>();
+  return written;
 }
 
 Result<std::vector<ListedFile>> RangeFetcher::FetchSnapshots(const Header& header,

@@ -64,8 +64,6 @@ class RangeFetcher {
   // `roots` are of the range's versions, and of the one before them.
   Result<std::vector<sealed::ListedFile>> FetchMarks(
       const sealed::Description& file, std::span<const sealed::ShardRoots> roots) const;
-  Result<sealed::MarksPiece> FetchMarksPiece(const sealed::MarksRequest& request,
-                                             std::span<const sealed::ShardRoots> roots) const;
 
   SyncSession& session_;
   Intake& intake_;

@@ -1,7 +1,6 @@
 #include "sync/filler.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "base/check.h"
 #include "disk/files.h"
@@ -748,7 +747,6 @@ Interceptor ForgesMarks(const std::function<void(sealed::MarksPiece&)>& forge) {
   };
 }
 
-// Known issue: Marks that are lost or withheld are never fetched again
 TEST(Filler, MarksThatOnePeerWithheldComeFromAnother) {
   bool has_marks = false;
   Simulate(1, [&](Runtime& runtime) {
@@ -773,7 +771,7 @@ TEST(Filler, MarksThatOnePeerWithheldComeFromAnother) {
         has_marks = false;
     }
   });
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_marks), "has_marks");
+  EXPECT_TRUE(has_marks);
 }
 
 TEST(Filler, TakesMarksFromLogsAndFilesAndForgedOnesCostARetry) {

@@ -31,6 +31,20 @@ Status Intake::Publish(OlderBatch batch) {
   return lifecycle_.AddOlder(std::move(batch));
 }
 
+Result<std::vector<MissingMarks>> Intake::FindMissingMarks() const {
+  TF_ASSIGN(const Gate::Pass pass, lifecycle_.gate()->Enter());
+  return tallyfold::FindMissingMarks(*pass);
+}
+
+Result<sealed::Catalog> Intake::FilesOf(std::uint64_t range) const {
+  TF_ASSIGN(const Gate::Pass pass, lifecycle_.gate()->Enter());
+  return pass->stores->sealed().catalog().Pin()->Part(range);
+}
+
+Status Intake::PublishMarks(const sealed::ListedFile& file) {
+  return lifecycle_.WithSealer([&](Sealer& sealer) { return sealer.AddMarks(file, stopped_); });
+}
+
 Result<std::shared_ptr<void>> Intake::Borrow(std::uint64_t bytes) {
   if (!site_.options.lend) return std::shared_ptr<void>();
   TF_ASSIGN(std::shared_ptr<Pin> loan, site_.options.lend({.bytes = bytes, .given_up = stopped_}));

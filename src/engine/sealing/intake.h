@@ -9,6 +9,7 @@
 #include <memory>
 
 #include "engine/history/older.h"
+#include "engine/sealing/missing_marks.h"
 #include "engine/sealing/pace.h"
 
 namespace tallyfold {
@@ -24,6 +25,10 @@ class Intake {
   // Files that are written here and never published are removed after this has been destroyed.
   const sealed::Workshop& workshop() { return drafts_.workshop(); }
   Status Publish(OlderBatch batch);
+  // These three are for versions that the engine holds already.
+  Result<std::vector<MissingMarks>> FindMissingMarks() const;
+  Result<sealed::Catalog> FilesOf(std::uint64_t range) const;
+  Status PublishMarks(const sealed::ListedFile& file);
   // Gives up all that has been written and not published.
   void EndDrafts() { site_.lost_files.EndDrafts(&drafts_); }
 

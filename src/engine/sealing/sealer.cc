@@ -218,6 +218,10 @@ Status Sealer::AddStart(const ListedFile& snapshot) {
   return InTurn([&] { return ranges_.AddStart(snapshot); });
 }
 
+Status Sealer::AddMarks(const ListedFile& file, const std::function<bool()>& given_up) {
+  return InTurn([&] { return ranges_.AddStart(file); }, given_up);
+}
+
 Status Sealer::Join() {
   return InTurn([&] { return ranges_.Join(); });
 }

@@ -34,6 +34,7 @@ class Sealer {
   Status SetAsideBeyondDamage();
   Status AddOlder(OlderBatch batch);
   Status AddStart(const sealed::ListedFile& snapshot);
+  Status AddMarks(const sealed::ListedFile& file, const std::function<bool()>& given_up);
   Status Join();
   Status Bridge(const Header& last, const Header& anchor, std::span<const Hash> path);
   // Makes them end soon.

@@ -473,7 +473,7 @@ void Lifecycle::Settle(Time now) {
     return std::ranges::any_of(gaps, std::bind_front(&Holding::HasAnyOf, &member));
   };
   const std::vector<Holding> holdings = census_.Holdings();
-  if (!first && !storage_.HasArchive() && !storage_.HasLostRecords() &&
+  if (!first && !storage_.HasArchive() && !storage_.HasLostRecords() && !storage_.WantsMarks() &&
       std::ranges::none_of(holdings, fills_a_gap))
     return;
   jobs_.Post([this, peers = context_.LikelySources()] { storage_.Settle(peers); });

@@ -103,6 +103,10 @@ bool Storage::HasLostRecords() const {
   return std::ranges::any_of(engine()->statistics().lost_history, &LostHistory::MayNeedPeers);
 }
 
+bool Storage::WantsMarks() const {
+  return context_.runtime.Now() >= marks_at_.load() && engine()->statistics().sealed.lacks_marks;
+}
+
 bool Storage::HasArchive() const {
   return paused_bytes_ > 0 || engine()->statistics().archive_unopened;
 }
@@ -292,8 +296,8 @@ void Storage::Settle(std::vector<NodeId> peers) {
   const bool lacks_older = !backfilling && engine()->floor() > Version{0} &&
                            (!options_.prunes() || engine()->held().size() > 1 ||
                             OpeningProofIsDamaged(context_.disk, options_.directory));
-  if (backfilling ||
-      !(lacks_older || HasLostRecords() || !engine()->statistics().set_aside.empty()))
+  if (backfilling || !(lacks_older || HasLostRecords() || WantsMarks() ||
+                       !engine()->statistics().set_aside.empty()))
     return;
   StartBackfill();
 }
@@ -474,10 +478,14 @@ Status Storage::TryBackfill(const std::vector<NodeId>& peers) {
   if (const Status bridged = FetchBridges(*session, *engine()); mended.ok()) mended = bridged;
   const std::vector<VersionSpan> held = engine()->held();
   const Time began = context_.runtime.Now();
+  const bool wants_marks = WantsMarks();
   const Status filled =
       FillHistory(*session, *engine(),
                   {.dropped_bytes = dropped_bytes_,
-                   .largest_loan_bytes = context_.options.largest_filling_loan_bytes});
+                   .largest_loan_bytes = context_.options.largest_filling_loan_bytes,
+                   .fetches_missing_marks = wants_marks});
+  if (!engine()->statistics().sealed.lacks_marks) marks_attempts_ = 0;
+  if (wants_marks) marks_at_ = AfterRest(marks_attempts_++);
   if (engine()->held() != held) {
     dropped_bytes_ = 0;
   } else if (filled.code() == Code::kDiskFull) {
@@ -490,9 +498,11 @@ Status Storage::TryBackfill(const std::vector<NodeId>& peers) {
 
 // Only another attempt can tell whether a quota has been raised or damage can be mended, and it may
 // read the whole archive.
-void Storage::PostponeBackfill() {
-  const int rest = kBackfillRest << std::min(postponements_++, kMostRestDoublings);
-  backfill_at_ = context_.runtime.Now() + rest * context_.timing.takeover;
+void Storage::PostponeBackfill() { backfill_at_ = AfterRest(postponements_++); }
+
+Time Storage::AfterRest(int doublings) const {
+  const int rest = kBackfillRest << std::min(doublings, kMostRestDoublings);
+  return context_.runtime.Now() + rest * context_.timing.takeover;
 }
 
 void Storage::CancelBackfill() {

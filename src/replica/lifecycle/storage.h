@@ -54,6 +54,8 @@ class Storage {
   bool HasArchive() const;
   // Whether it has sealed records to fetch again. The engine is open.
   bool HasLostRecords() const;
+  // The same for marks. Nobody may have them, so it is false for ever longer after each attempt.
+  bool WantsMarks() const;
   // False for a while after an attempt has failed.
   bool can_set_aside(Time now) const { return now >= set_aside_at_.load(); }
   // The size of an earlier release's archive, unless that is being imported.
@@ -120,6 +122,7 @@ class Storage {
   Status ImportAndFetch();
   Status TryBackfill(const std::vector<NodeId>& peers);
   void PostponeBackfill();
+  Time AfterRest(int doublings) const;
   void CancelBackfill();  // Needs mutex_.
 
   Context& context_;
@@ -132,6 +135,7 @@ class Storage {
   std::unique_ptr<SyncServer> server_;
   std::atomic<Engine*> engine_ = nullptr;  // Set after the two above.
   std::atomic<Time> set_aside_at_ = Time::min();
+  std::atomic<Time> marks_at_ = Time::min();
   std::atomic<Version> given_up_ = Version{0};
   std::atomic<std::uint64_t> paused_bytes_ = 0;
   std::atomic<bool> sharing_ = false;
@@ -150,6 +154,7 @@ class Storage {
   // Only that thread may use these, if it runs.
   std::uint64_t dropped_bytes_ = 0;  // As for Backfill.
   int postponements_ = 0;
+  int marks_attempts_ = 0;
   Time backfill_at_ = Time::min();
 };
 
