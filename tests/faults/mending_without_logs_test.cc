@@ -1,7 +1,6 @@
 // Whatever a node mends while its logs are whole, it mends once sealed files have replaced them.
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "base/coding.h"
 #include "disk/files.h"

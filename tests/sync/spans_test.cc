@@ -316,6 +316,38 @@ TEST(Spans, ALostStartDoesNotKeepAPeerFromTheVersionsThatAreWhole) {
   });
 }
 
+TEST(Spans, DamagedBasesCostAPeerOnlyTheVersionsBeforeEveryShardHasASnapshot) {
+  Simulate(1, [](Runtime& runtime) {
+    ServingLedger ledger(runtime, {.accounts = 200, .versions = 20});
+    TestNode keeper(runtime, 1);
+    keeper.options().tuning.logged_versions = 0;
+    keeper.options().tuning.stack_bytes = 1;
+    ASSERT_OK(Hold(keeper, ledger, {Span(10, 20)}));
+    ASSERT_OK(keeper.engine().Compact());
+    runtime.Sleep(std::chrono::seconds(30));
+    keeper.options().tuning.stack_bytes = Tuning().stack_bytes;
+    ASSERT_OK(keeper.PowerCycle());
+    ledger.Grow(60);
+    ASSERT_OK(SyncUpTo(keeper, ledger.Peers(1), ledger.newest()));
+    ASSERT_OK(keeper.engine().Compact());
+    ASSERT_EQ(keeper.engine().held(), Spans{Span(10, 80)});
+    const std::vector<std::string> paths = *ListFiles(keeper.disk(), keeper.options().directory);
+    for (const std::string& path : paths) {
+      if (path.find("3/base_") == std::string::npos || path.find("index") != std::string::npos)
+        continue;
+      std::string bytes = *ReadRawFile(keeper.disk(), path);
+      bytes[100] ^= 1;
+      ASSERT_OK(WriteRawFile(keeper.disk(), path, bytes));
+    }
+
+    TestNode other(runtime, 2);
+    ASSERT_OK(Hold(other, ledger, {Span(80, 80)}));
+    ASSERT_OK(FillFrom(other, {&keeper}));
+    ExpectToHold(other, ledger.model(), {Span(20, 80)});
+    EXPECT_EQ(keeper.engine().statistics().Dependable(), Spans{Span(20, 80)});
+  });
+}
+
 TEST(Spans, AnEngineWithAWindowCopiesThatWindow) {
   Simulate(1, [](Runtime& runtime) {
     ServingLedger ledger(runtime, {.accounts = 20, .versions = 20});
