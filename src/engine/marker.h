@@ -50,9 +50,11 @@ inline constexpr std::uint64_t kHorizonFeature = 2;
 inline constexpr std::uint64_t kColdFeature = 64;  // The cold folder follows the horizons.
 // The older ranges follow the cold folder, and the catalog may have parts.
 inline constexpr std::uint64_t kRangesFeature = 128;
-inline constexpr std::uint64_t kKnownFeatures = kRangesFeature | kColdFeature | kCatalogFeature |
-                                                kHorizonFeature | kMarksFeature | kRulesFeature |
-                                                kSeatsFeature | kMembersFeature;
+// A cold folder may name its owner, and tables have digests. Any records may start without roots.
+inline constexpr std::uint64_t kOwnerFeature = 256;
+inline constexpr std::uint64_t kKnownFeatures = kOwnerFeature | kRangesFeature | kColdFeature |
+                                                kCatalogFeature | kHorizonFeature | kMarksFeature |
+                                                kRulesFeature | kSeatsFeature | kMembersFeature;
 
 enum class ArchiveState : std::uint8_t {
   kNone,  // Whatever is in the archive's directory belongs to whoever is building it.

@@ -63,6 +63,12 @@ TEST(Marker, ALaterFormatOrAnUnknownFeatureIsRefused) {
   }
 }
 
+// It would ignore the owner of a cold folder, and so delete another directory's files.
+TEST(Marker, Release040RefusesIt) {
+  constexpr std::uint64_t kItsFeatures = 255;
+  EXPECT_NE(DecodeMarkerCopy(EncodeMarkerCopy(LiveAt(9), 1))->features & ~kItsFeatures, 0);
+}
+
 TEST(Marker, EachEarlierFormatIsRead) {
   for (const std::uint32_t format : {1, 2, 3, 3001, 3002}) {
     OverallMarker marker = LiveAt(9);

@@ -17,7 +17,6 @@ constexpr std::uint64_t kEndOfNotes = 0;
 constexpr std::uint64_t kLogSpanNote = 1;
 constexpr std::uint64_t kColdNote = 2;
 constexpr std::uint64_t kRangeNote = 3;
-// Release 0.4.0 keeps this note of any file, and reads only that of records.
 constexpr std::uint64_t kVoucherNote = 4;
 
 using SeriesName = std::tuple<std::uint64_t, Kind, std::size_t>;
