@@ -14,6 +14,8 @@
 #include "engine/history/set_aside.h"
 #include "engine/history/set_aside_view.h"
 #include "engine/repair/frame_source.h"
+#include "engine/repair/stateless.h"
+#include "engine/sealing/missing_marks.h"
 #include "engine/sealing/sealed_ledger.h"
 
 namespace tallyfold {
@@ -526,6 +528,10 @@ EngineStatistics Lifecycle::statistics() const {
   statistics.sealed.log_bytes = session_->stores->MeasureLogs().kept_bytes;
   statistics.lost_history = site_->lost_files.Ranges();
   if (seen.committed) statistics.key_count = session_->stores->state().key_count();
+  if (const View view{marker, session_->stores.get()}; marker->commit_point()) {
+    statistics.sealed.stateless = StatelessSpans(view, statistics.damage);
+    statistics.sealed.lacks_marks = !FindMissingMarks(view).empty();
+  }
   if (const Committer* committer = session_->committer.get()) {
     statistics.prepared = committer->prepared();
     statistics.error = committer->error().ok() ? disk_full_ : committer->error();
