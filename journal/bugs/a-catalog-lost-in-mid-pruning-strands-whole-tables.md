@@ -1,7 +1,5 @@
 # A catalog that is lost in mid-pruning makes whole shards count as damaged
 
-**Open.**
-
 **Found by** the simulation's runs that put history at risk.
 
 **How it shows.** A node with a short window loses power after it has raised its floor, and before every shard has a new base. Then both copies of its catalog are lost.
@@ -11,6 +9,8 @@ Once, just after such a repair, a copy of the disk did not open for reading, sin
 **Cause.** A file joins the new catalog only if the logs, or a later file, give its last header. When the floor has passed every sealed file, nothing does. The tables become strays,
 though the shards' old bases still need them.
 
-**Not tried.** Taking a table that merely fits the gap could take another history's, and so give wrong answers. The shard could instead write a base at the floor from its own pages, as pruning does.
+**Fix.** A shard's tables are taken if, laid over its base or a snapshot, they give the root with which its log starts. Taking a table that merely fits the gap could take another history's. A new base from the pages would have lacked the large values and long keys that only those tables hold.
 
-**Test.** `LostHistory.ALostCatalogCostsNothingWhenTheFloorHasPassedEverySealedFile`, which is expected to fail.
+**Cost.** Such a start reads each of those shards once.
+
+**Test.** `LostHistory.ALostCatalogCostsNothingWhenTheFloorHasPassedEverySealedFile`, which failed before.

@@ -9,6 +9,8 @@ The same tester found that a backup never passed over a span that could not be p
 
 **Fix.** A backup's last attempt saves the newest version alone, and reports the gap, which `--since` can narrow. A span is passed over whatever the other sources say.
 
-**Still open.** Peers still copy nothing, and `status` counts the keeper as a holder. An offer would have to name the versions whose state is whole. Trying later starts blindly would cost a copy of the state whenever a source was only slow.
+Peers at first still copied nothing. An offer cannot name the versions whose state is whole, since a keeper may not know of the damage, nor where it ends. Trying later starts blindly would cost a copy of the state whenever a source was only slow.
+So if a source itself says that a chunk is damaged, the filler asks it for that chunk at later versions, and starts at the lowest that it gets and proves.
+`status` leaves out the versions from a lost table, snapshot or base up to the shard's next snapshot or its log.
 
-**Test.** `Spans.ALostStart*`, of which the second is expected to fail. The second case has no test of its own.
+**Test.** `Spans.ALostStart*`, and `Spans.DamagedBasesCostAPeerOnlyTheVersionsBeforeEveryShardHasASnapshot`. The second case has no test of its own.

@@ -6,6 +6,9 @@
 
 **Cause.** Only sealing and the raising of horizons run beside long work, since the other steps may retire its inputs.
 
-**Still open.** No fix has been tried. Those steps would have to spare the inputs of the work under way.
+**Fix.** Mending and dropping now run every ten seconds beside long work. A merge or a snapshot whose inputs have gone meanwhile is simply not published. Work that may hold the last way to some data, such as making a table again, names its inputs, and none of those is dropped.
+Files are still made again one at a time.
 
-**Test.** `FetchedRecordsAreServedWhileASnapshotIsWritten`, expected to fail, in `tests/faults/mending_without_logs_test.cc`.
+**Cost.** While a file is made again beside a merge, it and sealing each have half their usual memory.
+
+**Test.** `FetchedRecordsAreServedWhileASnapshotIsWritten`, which failed before, and the two after it in `tests/faults/mending_without_logs_test.cc`.

@@ -13,4 +13,6 @@ At first the version at the peers' floor stayed lost. A file starts with the sha
 
 **Test.** `TheRestOfAFileThatWasFetchedInPartComesBackLater` in `tests/faults/mending_without_logs_test.cc`.
 
-**Still open.** If those tables are lost too, nobody has the roots, and that one version's records are not fetched. A file with no roots at its start would hold them, but merges, marks and the excerpts that peers copy all take it for granted that only a range's first file lacks them. `LostHistory.TheVersionAtThePeersFloorComesBackThoughItsTablesAreLostToo` is expected to fail.
+If those tables are lost too, nobody has the roots, so the file starts without them, as a floor's does. Its readers had taken it for granted that only a range's first file does.
+They now turn to the file before it, a peer that copies it asks for the roots, and a merge writes them in.
+`LostHistory.TheVersionAtThePeersFloorComesBackThoughItsTablesAreLostToo` failed before, and `SealingTest.RecordsThatStartWithoutRootsMayFollowOthers` covers the readers.

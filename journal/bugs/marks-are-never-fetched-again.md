@@ -6,6 +6,8 @@
 
 **Cause.** Marks only save time, so the filler asks once, and a lost file of them is given up.
 
-**Still open.** No fix has been tried. No answer is wrong, and no version is lost.
+**Fix.** The engine lists the sealed versions that have no marks, unless it has under 8,192 keys. The filler fetches them, and proves them by the node's own records. It no longer stores a file in which some versions have none, since that would hide them.
 
-**Test.** `Filler.MarksThatOnePeerWithheldComeFromAnother`, which is expected to fail.
+**Cost.** Nobody has the marks of a ledger's small beginnings, so a node goes on asking, ever less often.
+
+**Test.** `Filler.MarksThatOnePeerWithheldComeFromAnother`, which failed before, and `tests/e2e/test_lost_marks.py`.

@@ -40,7 +40,7 @@ About 150 episodes and 600 simulated seeds found these, after the testers' bugs 
 - A restore listed files that pruning had deleted.
 - A backup of a set-aside range with no certificate did not restore, even with no damage.
 - A leaver took along the last copy of what it had set aside.
-- [A catalog that is lost in mid-pruning](../bugs/a-catalog-lost-in-mid-pruning-strands-whole-tables.md) makes whole shards count as damaged.
+- [A catalog that is lost in mid-pruning](../bugs/a-catalog-lost-in-mid-pruning-strands-whole-tables.md) made whole shards count as damaged.
 - A node that prunes, is restored to an earlier version and at once takes a snapshot, can list versions whose state it lacks. That was seed 1939.
 
 The simulation still has a false alarm in about one seed of 600, such as 2910. It owes the versions of a destroyed file of records, though a resync had nothing to prove their starting state by.
