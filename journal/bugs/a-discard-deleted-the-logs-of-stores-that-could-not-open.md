@@ -16,9 +16,10 @@
 
 **A regression.** An independent model tester found that a store which had gone with its folder made the discard fail for good. The folders are now made first (`DamagedDiscard.AStoreMayHaveGoneWithItsFolder`).
 
-**Still open.** A sealed file needs each version's header and shards' roots. So records still go if the Merkle store and a shard are both lost, or the accumulator and the metadata. `DamagedDiscard.WholeRecordsOutlastTheMerkleStoreAndAShard` is expected to fail.
+**Records that cannot be proved.** A sealed file needs each version's header, its shards' roots and all three logs of records. So records still went if the Merkle store and a shard were both lost, or the accumulator and the metadata, or one of the three.
+A discard of a last copy now first copies every whole frame that it has not sealed into files of their own (`history/unproved.h`). Nothing serves them, since nothing proves them.
+Sealing them with blank roots would have made files that every reader calls damaged. Moving the logs aside would have left a live marker without them after a crash.
+`DamagedDiscard.RecordsThatCannotBeProvedStayUntilAWindowPassesThem` and `test_records_that_a_resync_cannot_prove_go_only_when_dropped` show it.
 
-If a shard's base is lost, and neither the genesis nor a peer has the range's first state, its records stay but cannot be backed up. The shard's pages could have given its newest state, but only an open engine reads them.
+**Still open.** If a shard's base is lost, and neither the genesis nor a peer has the range's first state, its records stay but cannot be backed up. The shard's pages could have given its newest state, but only an open engine reads them.
 That has not been tried. `SetAside.TheNewestStateOfAShardOutlastsItsBase` is expected to fail.
-
-The simulation's seed 1939 loses a start with no damage: a node with a window is restored to within its history, and at once takes a snapshot. The later versions are then listed as held, and lack their state. That has not been traced, and has no test of its own.

@@ -4,8 +4,10 @@
 
 **How it shows.** A stopped node loses its catalog and one table, and is restored over. The backup of what it set aside lacks the state, though the records are whole.
 
-**Cause.** It has not been traced. The rebuilt catalog may not list the table, and then nothing would make it again.
+**Cause.** Such stores cannot open, so no mender runs, and the catalog that the discard rebuilds lists only the files that it finds. Nothing missed the table, and with that gap the shard got no start before its base went.
 
-**Fix.** None has been tried. It is a known issue.
+**Fix.** The discard makes every table that the range's records have and its catalog lacks, and then the starts.
 
-**Test.** `DamagedDiscard.ATableThatIsLostWithTheCatalogIsMadeAgainToo`, which is expected to fail.
+**The same with records.** The simulation's seed 812 lost a range's first records with the catalog. Starts were tried only at its first version, so the later, whole versions lost their state. They are now written at the first version that can be proved.
+
+**Test.** `DamagedDiscard.ATableThatIsLostWithTheCatalogIsMadeAgainToo` and `RecordsThatAreLostWithTheCatalogCostNoLaterVersion`.

@@ -351,10 +351,13 @@ class Recovery {
       TF_TRY(MakeFolders());
       for (const std::string& store : StoreNames())
         TF_TRY(CreateDirectories(site_.disk, site_.DirectoryOf(store)));
-      TF_ASSIGN(change.added, SalvageLogs(site_, *unsealed, catalog, marker()));
+      TF_ASSIGN(change.added, SalvageLogs(site_, *unsealed, catalog, request_.keeping, marker()));
     }
     TF_ASSIGN(sealed::Catalog next, catalog.With(change));
     for (OlderRange& range : marker().set_aside) {
+      TF_ASSIGN(const auto tables, SalvageTables(site_, next, range));
+      change.added.insert(change.added.end(), tables.begin(), tables.end());
+      TF_ASSIGN(next, next.With({.added = tables}));
       const auto starts = SalvageStarts(site_, next, range);
       const bool has_other_source =
           std::ranges::count(marker().set_aside, range.first, &OlderRange::last) > 0;

@@ -10,6 +10,7 @@
 #include "engine/directory/folders.h"
 #include "engine/history/opening_proof.h"
 #include "engine/history/range_starts.h"
+#include "engine/history/unproved.h"
 #include "engine/sealing/sealed_ledger.h"
 #include "engine/sealing/sealed_shard.h"
 
@@ -248,6 +249,7 @@ Status Upkeep::RaiseFloor(Version wanted) {
     if (claimed <= gate_.marker()->oldest_kept()) return {};
     TF_TRY(KeepOpening());
     TF_TRY(KeepLandmarks(claimed));
+    TF_TRY(RemoveUnprovedBelow(site_.disk, site_.options.directory, claimed));
     if (gate_.marker()->oldest_kept() < old_floor) {
       TF_TRY(committer_.Amend([&](OverallMarker& marker) { marker.KeepFrom(claimed); }));
       in_a_hurry_ = in_a_hurry_ && claimed > old_floor;

@@ -3,9 +3,9 @@
 import shutil
 
 from harness import wait_for
+from saved_data import inspect
 from test_freeing_space import rewrite_records
 from test_history import edit
-from test_keeping_history import set_aside
 from test_set_aside_history import configure
 from test_sync import data_of, floor_of
 from test_volumes import mount  # noqa: F401
@@ -38,4 +38,5 @@ def test_a_damaged_validator_keeps_its_logs_on_a_full_disk(make_cluster, mount, 
     (volume / "other").unlink()
     cluster.converge()
     cluster.down()
-    assert set_aside(data) == [(0, last)]
+    found = inspect(data)
+    assert {"first": 0, "last": last} in found["held"] + found.get("set_aside", [])

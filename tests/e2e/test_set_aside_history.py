@@ -124,7 +124,23 @@ def test_a_resync_of_stores_that_cannot_open_keeps_their_logs(cluster, lost, tmp
     wait_for(lambda: len(list(data.glob("state_03/*.sealed"))) > 1, "a table and its start")
     cluster.stop("f0")
     assert set_aside(data) == [(0, last)]
+    assert not list(data.glob("unproved-*"))
     restore_set_aside(cluster, last, tmp_path, tallyfold if lost == "markers" else cluster.run)
+
+
+def test_records_that_a_resync_cannot_prove_go_only_when_dropped(cluster):
+    last, data = cluster.converge()["version"], data_of(cluster, "f0")
+    cluster.stop("f0")
+    for store in ("merkle", "state_03"):
+        shutil.rmtree(data / store)
+    cluster.run("resync", "--node", "f0", "--yes", "--last-copy")
+    cluster.start("f0")
+    wait_for(lambda: floor_of(cluster, "f0") == 0, "f0 to hold every version")
+    cluster.run("history", "drop", "--node", "f0", "--yes", code=None)
+    assert len(list(data.glob(f"unproved-*-{last}-*"))) == 3
+    dropped = cluster.run("history", "drop", "--node", "f0", "--yes", "--last-copy")
+    assert "the unproved records of version" in dropped.stdout
+    assert not list(data.glob("unproved-*"))
 
 
 def test_history_that_was_filled_in_is_set_aside_with_a_certificate(cluster, tmp_path):

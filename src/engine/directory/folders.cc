@@ -10,6 +10,7 @@
 #include "engine/history/certificates.h"
 #include "engine/history/landmarks.h"
 #include "engine/history/opening_proof.h"
+#include "engine/history/unproved.h"
 #include "engine/repair/lost_files.h"
 #include "engine/sealing/catalog_files.h"
 #include "engine/sealing/seams.h"
@@ -35,7 +36,7 @@ bool IsTopFileName(std::string_view name) {
   return IsMarkerFileName(name) || name == kReserveName || name == kOpeningProofName ||
          name == kLostFilesName || name == kSeamsName || name == kColdTokenName ||
          name == kLandmarksName || IsCatalogFileName(name) || IsCertificateFileName(name) ||
-         IsSpareCopyName(name);
+         VersionsOfUnprovedFile(name).has_value() || IsSpareCopyName(name);
 }
 
 // A link that leads nowhere is not a directory.

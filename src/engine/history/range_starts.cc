@@ -100,8 +100,16 @@ Result<std::vector<ListedFile>> SalvageStarts(const Site& site, const sealed::Ca
                      [&] { return site.options.should_stop && site.options.should_stop(); });
   const sealed::Workshop workshop = stores->sealed().WorkshopOn(disk);
   const sealed::Catalog& part = catalog.Part(range.id);
+  Result<sealed::Boundary> readable = BoundaryIn(workshop, part, first);
+  for (const ListedFile& file : part.Series(sealed::Kind::kRecords)) {
+    for (const Version version : {Previous(file.description.first), file.description.last}) {
+      if (version > first && IsSealedDamage(readable.status()))
+        readable = BoundaryIn(workshop, part, version);
+    }
+  }
+  if (readable.ok()) first = readable->header.version;
   const auto write = [&](std::uint8_t shard, const BaseScan& base) -> Result<ListedFile> {
-    TF_ASSIGN(const sealed::Boundary start, BoundaryIn(workshop, part, first));
+    TF_ASSIGN(const sealed::Boundary start, readable);
     return WriteStart(workshop, part, shard, base, start);
   };
   for (const auto& [shard, base] : bases) {
@@ -114,6 +122,53 @@ Result<std::vector<ListedFile>> SalvageStarts(const Site& site, const sealed::Ca
     starts.back().is_set_aside = true;
   }
   return starts;
+}
+
+Result<std::vector<ListedFile>> SalvageTables(const Site& site, const sealed::Catalog& catalog,
+                                              const OlderRange& range) {
+  std::vector<ListedFile> tables;
+  const std::vector<std::uint8_t> shards = ShardsWithNoStart(catalog, range);
+  if (shards.empty()) return tables;
+  TF_ASSIGN(const auto stores,
+            StoreSet::Open(site, {.identity = site.identity()}, Access::kReadOnly));
+  StoppableDisk disk(site.disk,
+                     [&] { return site.options.should_stop && site.options.should_stop(); });
+  const sealed::Workshop workshop = stores->sealed().WorkshopOn(disk);
+  const sealed::Catalog& part = catalog.Part(range.id);
+  const std::span<const ListedFile> records = part.Series(sealed::Kind::kRecords);
+  OldVersions versions(site, workshop, records, nullptr);
+  const auto remake = [&](std::uint8_t shard, sealed::Description table) -> Result<ListedFile> {
+    TF_ASSIGN(const sealed::Boundary before, BoundaryIn(workshop, part, Previous(table.first)));
+    TF_ASSIGN(const sealed::Boundary end, versions.StateAt(table.last));
+    table.kind = sealed::Kind::kTable;
+    table.shard = shard;
+    table.parent_header = HeaderHash(before.header);
+    table.last_header = HeaderHash(end.header);
+    table.first_leaf = before.header.accumulator_size;
+    table.end_leaf = end.header.accumulator_size;
+    return RemakeTable(workshop, {.description = table}, before.header.version, versions,
+                       SealerBytes(site.options));
+  };
+  for (const std::uint8_t shard : shards) {
+    for (const ListedFile& file : records) {
+      const sealed::Description& held = file.description;
+      for (Version done = Previous(held.first); done < held.last;) {
+        const sealed::Gap gap = sealed::FirstGapIn(part.Series(sealed::Kind::kTable, shard), done);
+        done = std::min(gap.last.value_or(held.last), held.last);
+        // The records of a range's first version need no table.
+        if (gap.first > done || done <= range.first) continue;
+        sealed::Description lost = held;
+        std::tie(lost.first, lost.last) = std::pair(gap.first, done);
+        Result<ListedFile> table = remake(shard, lost);
+        if (IsOldDamage(table.status())) continue;
+        if (IsSealedDamage(table.status())) return Status(Code::kIo, table.status().message());
+        TF_ASSIGN(tables.emplace_back(), std::move(table));
+        tables.back().range = range.id;
+        tables.back().is_set_aside = true;
+      }
+    }
+  }
+  return tables;
 }
 
 Status FetchStarts(const Site& site, Gate& gate, std::uint64_t margin_bytes, RepairSource& peers,

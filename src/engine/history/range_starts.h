@@ -29,7 +29,13 @@ Result<sealed::ListedFile> WriteStart(const sealed::Workshop& workshop, const se
                                       const sealed::Boundary& start);
 // Writes them as drafts from the bases of stores that cannot open, but for those that are damaged.
 // A lost marker may leave the range's first version below a base, and they are then of that base's.
+// If its first records are lost, they are of the first version that the rest can prove.
 Result<std::vector<sealed::ListedFile>> SalvageStarts(const Site& site,
+                                                      const sealed::Catalog& catalog,
+                                                      const OlderRange& range);
+// Drafts of the tables that lead on from them, and that were lost with the catalog, so that nothing
+// would miss them.
+Result<std::vector<sealed::ListedFile>> SalvageTables(const Site& site,
                                                       const sealed::Catalog& catalog,
                                                       const OlderRange& range);
 

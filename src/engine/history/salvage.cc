@@ -1,11 +1,13 @@
 #include "engine/history/salvage.h"
 
 #include <algorithm>
+#include <set>
 
 #include "base/check.h"
 #include "disk/stoppable_disk.h"
 #include "engine/history/range_starts.h"
 #include "engine/history/set_aside.h"
+#include "engine/history/unproved.h"
 #include "engine/sealing/write_check.h"
 #include "stores/paged/format/crown.h"
 
@@ -20,12 +22,13 @@ class Salvage {
   Salvage(StoreSet& stores, const sealed::Catalog& catalog, OverallMarker& empty)
       : stores_(stores), catalog_(catalog), empty_(empty) {}
 
-  Result<std::vector<ListedFile>> Run() && {
+  Result<std::vector<ListedFile>> Run(Keeping keeping) && {
     TF_ASSIGN(const std::optional<VersionSpan> logged, FindLogged());
     for (Version done = logged ? logged->first : Version{0}; logged && done < logged->last;) {
       TF_ASSIGN(const Version reached, SealAfter(done, logged->last));
       done = Next(reached);
     }
+    if (keeping == Keeping::kWhatIsWhole) TF_TRY(KeepTheRest());
     return std::move(files_);
   }
 
@@ -39,14 +42,6 @@ class Salvage {
   Result<std::optional<VersionSpan>> FindLogged() {
     const OverallMarker& marker = stores_.opened_at();
     VersionSpan span{marker.floor, marker.commit_point().value_or(Version{UINT64_MAX})};
-    for (std::size_t index = 0; index < kStoreCount; ++index) {
-      Log* const log = stores_.stores()[index]->commit_log();
-      if (log == nullptr) return std::nullopt;
-      TF_ASSIGN(const std::optional<Progress> end, log->FindWholeFrames());
-      if (index >= kRecordParts.size()) continue;
-      if (!end) return std::nullopt;
-      span = {std::max(span.first, log->horizon().version), std::min(span.last, end->version)};
-    }
     for (std::size_t shard = 0; shard < kShardCount; ++shard) {
       const std::unique_ptr<ShardHistory> history = stores_.state().HistoryOf(shard);
       if (history == nullptr) return std::nullopt;
@@ -54,7 +49,34 @@ class Salvage {
       const Result<BaseScan> base = history->ScanStoredBase();
       if (base.ok()) span.first = std::max(span.first, base->version);
     }
-    return std::optional(span);
+    for (std::size_t index = 0; index < kStoreCount; ++index) {
+      Store* const store = stores_.stores()[index];
+      Log* const log = store->commit_log();
+      if (log == nullptr) return std::nullopt;
+      TF_ASSIGN(const std::optional<Progress> end, log->FindWholeFrames());
+      if (index < kRecordParts.size() && end)
+        logged_.emplace_back(store, Common(span, {log->horizon().version, end->version}));
+    }
+    for (const auto& [store, own] : logged_) span = Common(span, own);
+    return logged_.size() == kRecordParts.size() ? std::optional(span) : std::nullopt;
+  }
+
+  static VersionSpan Common(VersionSpan one, VersionSpan other) {
+    return {std::max(one.first, other.first), std::min(one.last, other.last)};
+  }
+
+  Status KeepTheRest() {
+    TF_ASSIGN(const sealed::Catalog all, catalog_.With({.added = files_}));
+    for (const ListedFile& file : files_) own_ranges_.insert(file.range);
+    for (const OlderRange& range : stores_.opened_at().older) own_ranges_.insert(range.id);
+    const auto is_sealed = [&](Version version) {
+      return std::ranges::any_of(own_ranges_, [&](std::uint64_t id) {
+        return all.Part(id).Find(sealed::Kind::kRecords, 0, version) != nullptr;
+      });
+    };
+    for (const auto& [store, span] : logged_)
+      TF_TRY(KeepUnproved(site_, store->name(), *store->commit_log(), span, is_sealed));
+    return {};
   }
 
   // Seals the versions that follow this one, up to the first that is not whole. Gives the last that
@@ -64,6 +86,7 @@ class Salvage {
     if (IsLostForGood(header.status())) return start;
     TF_TRY(header.status());
     TF_ASSIGN(OlderRange* const own, RangeWith(*header));
+    if (own != nullptr) own_ranges_.insert(own->id);
     if (own != nullptr && own->last >= last) return last;
     Result<Boundary> end = EndOf(own != nullptr ? own->last : start);
     if (IsLostForGood(end.status()) && own != nullptr)
@@ -228,15 +251,18 @@ class Salvage {
   const sealed::Workshop workshop_ = stores_.sealed().WorkshopOn(disk_);
   std::array<ShardHistory::ChangeReader, kShardCount> shards_;
   std::vector<ListedFile> files_;
+  std::vector<std::pair<Store*, VersionSpan>> logged_;  // The retained versions of records.
+  std::set<std::uint64_t> own_ranges_ = {empty_.former_live_range};  // Of the logs' history.
 };
 
 }  // namespace
 
 Result<std::vector<ListedFile>> SalvageLogs(const Site& site, const OverallMarker& before,
-                                            const sealed::Catalog& catalog, OverallMarker& empty) {
+                                            const sealed::Catalog& catalog, Keeping keeping,
+                                            OverallMarker& empty) {
   TF_ASSIGN(const auto stores, StoreSet::Open(site, before, Access::kReadOnly));
   OverallMarker extended = empty;
-  Result<std::vector<ListedFile>> files = Salvage(*stores, catalog, extended).Run();
+  Result<std::vector<ListedFile>> files = Salvage(*stores, catalog, extended).Run(keeping);
   // Damage to the logs has been passed over, so this is a new file that did not read back.
   if (IsSealedDamage(files.status())) return Status(Code::kIo, files.status().message());
   if (files.ok()) empty.set_aside = std::move(extended.set_aside);

@@ -16,9 +16,10 @@
 namespace tallyfold {
 
 // `before` is the live marker, or any other if that is lost. Extends the ranges that `empty` has
-// set aside, or adds some, and returns their new files, which are drafts.
+// set aside, or adds some, and returns their new files, which are drafts. If all that is whole must
+// stay, it also keeps the records that it cannot prove (unproved.h).
 Result<std::vector<sealed::ListedFile>> SalvageLogs(const Site& site, const OverallMarker& before,
-                                                    const sealed::Catalog& catalog,
+                                                    const sealed::Catalog& catalog, Keeping keeping,
                                                     OverallMarker& empty);
 
 }  // namespace tallyfold

@@ -10,6 +10,7 @@
 #include "engine/history/certificates.h"
 #include "engine/history/range_starts.h"
 #include "engine/history/set_aside.h"
+#include "engine/history/space_margin.h"
 #include "engine/repair/remake.h"
 #include "engine/repair/sealed_scrub.h"
 #include "engine/sealing/seal_range.h"
@@ -419,6 +420,29 @@ Status RangeKeeper::SettleOverlap(OlderRange& range, OverallMarker& marker) {
   }
 }
 
+// The versions that stay set aside rest on the files that leave them, which a window deletes first.
+// What damage or a lack of room prevents here is left to FetchStarts.
+Status RangeKeeper::StartTheRest(const sealed::Catalog& part, Version first,
+                                 std::vector<ListedFile>& starts) {
+  const std::uint64_t margin_bytes = MarginBytes(0, stores_.Statistics());
+  const auto write = [&](std::size_t shard) -> Status {
+    TF_TRY(CheckMargin(workshop_.disk, workshop_.table_folders[shard], margin_bytes));
+    TF_ASSIGN(const sealed::Boundary start, BoundaryIn(workshop_, part, first));
+    TF_ASSIGN(
+        ListedFile snapshot,
+        sealed::WriteSnapshot(workshop_, sealed::StackAt(part, shard, first), nullptr, start));
+    std::tie(snapshot.range, snapshot.is_set_aside) = std::pair(part.files().front().range, true);
+    starts.push_back(std::move(snapshot));
+    return {};
+  };
+  for (std::size_t shard = 0; shard < kShardCount; ++shard) {
+    const Status written = write(shard);
+    if (written.code() == Code::kDiskFull || written.code() == Code::kUnavailable) break;
+    if (!IsOldDamage(written)) TF_TRY(written);
+  }
+  return {};
+}
+
 Status RangeKeeper::Adopt(const OlderRange& aside, const Header& last, const Header& anchor,
                           std::span<const Hash> path) {
   const sealed::Catalog catalog = Current();
@@ -460,6 +484,8 @@ Status RangeKeeper::Adopt(const OlderRange& aside, const Header& last, const Hea
       std::tie(file.range, file.is_set_aside) = std::pair(range.id, false);
   }
   sealed::CatalogChange whole_change = change;
+  if (range.last < aside.last)
+    TF_TRY(run_([&] { return StartTheRest(part, range.last, whole_change.added); }));
   for (const OlderRange& served : before.older) {
     if (after.RangeOf(served.id) != nullptr) continue;
     for (const ListedFile& file : catalog.Part(served.id).files())

@@ -71,6 +71,8 @@ class RangeKeeper {
   // Serves the range from the start of the gap that `last` lies in or ends.
   Status Adopt(const OlderRange& aside, const Header& last, const Header& anchor,
                std::span<const Hash> path);
+  Status StartTheRest(const sealed::Catalog& part, Version first,
+                      std::vector<sealed::ListedFile>& starts);
   // The part of a file that lies within the range, made again from the records.
   Result<sealed::ListedFile> Cut(const sealed::Catalog& part, sealed::ListedFile file,
                                  const OlderRange& range);

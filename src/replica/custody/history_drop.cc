@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "base/text.h"
+#include "engine/history/unproved.h"
 
 namespace tallyfold::replica {
 namespace {
@@ -72,6 +73,11 @@ Status HistoryDrop::CarryOut(const Plan& plan) {
       !std::ranges::equal(now.stakes, plan.stakes, same_header)) {
     return Error(Code::kCancelled, "its history changed meanwhile, so it has dropped nothing");
   }
+  if (now.has_unproved) {
+    TF_TRY(
+        RemoveUnprovedBelow(context_.disk, context_.options.engine.directory, Version{UINT64_MAX}));
+    if (!now.archive && !now.ranges_below) return {};
+  }
   if (!now.ends_wait_for_room) return storage_.DropHistory(now.archive, now.ranges_below);
   storage_.GiveUpWhatLacksRoom();
   return {};
@@ -100,6 +106,7 @@ Result<HistoryDrop::Plan> HistoryDrop::Survey(const DropRequest& request) const 
   if (!plan.ends_wait_for_room) {
     TF_TRY(AddArchives(plan));
     TF_TRY(AddRanges(plan));
+    if (request.last_copy) TF_TRY(AddUnproved(plan));
   }
   if (plan.stakes.empty()) {
     return Error(Code::kNotFound, "{} has no older history{}", context_.options.engine.directory,
@@ -142,6 +149,17 @@ Status HistoryDrop::AddRanges(Plan& plan) const {
       plan.description += RangeText(plan.stakes.back().versions);
     }
   }
+  return {};
+}
+
+// No peer can vouch for records that have no header.
+Status HistoryDrop::AddUnproved(Plan& plan) const {
+  TF_ASSIGN(const auto span, FindUnproved(context_.disk, context_.options.engine.directory));
+  if (!span) return {};
+  plan.has_unproved = true;
+  plan.stakes.push_back({Stake::Kind::kUnknown});
+  if (!plan.description.empty()) plan.description += " and ";
+  plan.description += "the unproved records of " + RangeText({span->first, span->last});
   return {};
 }
 

@@ -44,6 +44,7 @@ class HistoryDrop {
     std::optional<FoundArchive> archive;  // The outermost that goes.
     CommitPoint ranges_below;             // As for Engine::DropOlder, if any range goes.
     bool ends_wait_for_room = false;      // Of a resync. Nothing else goes then.
+    bool has_unproved = false;
     std::vector<Stake> stakes;
     std::string description;
   };
@@ -58,6 +59,7 @@ class HistoryDrop {
   Status AddArchives(Plan& plan) const;
   Status AddWhatLacksRoom(Plan& plan) const;
   Status AddRanges(Plan& plan) const;
+  Status AddUnproved(Plan& plan) const;
   Status CarryOut(const Plan& plan);
   void End(const Done& done, Result<std::string> outcome);
 
