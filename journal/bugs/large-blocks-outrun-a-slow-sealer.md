@@ -6,7 +6,8 @@
 
 **Cause.** The delay has a bound, so that it never passes for a stall.
 
-**Fix.** The bound starts at 0.2 s, and doubles after each interval that ends with more than that owed. What the last block owes is carried into the next interval, or a block that takes the sealer longer than one would go free. A stop, or a sealer that has caught up, ends a wait within 0.2 s.
+**Fix.** The bound starts at 0.2 s, and doubles after each interval that ends with more than that owed. What the last block owes is carried into the next interval, or a block that takes the sealer longer than one would go free. A wait ends within 0.2 s at a stop, or once the sealer has caught up or wants to borrow memory, which the waiting block may hold.
+The second test also showed that a sealer ten times slower than commits passed for stuck, so what it frees is now added up.
 
 **Cost.** A long wait can show as a stall, and a rollback waits for it.
 

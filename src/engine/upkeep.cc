@@ -469,7 +469,7 @@ Time Upkeep::Scrub() {
   Result<State::ScrubStep> step = State::ScrubStep{};
   if (scrub_stage_ == kLedgerStage) step = stores_.ledger().Scrub(budget_bytes);
   if (scrub_stage_ == kStateStage) step = stores_.Watch(stores_.state().Scrub(budget_bytes));
-  if (scrub_stage_ == kSealedStage) step = stores_.sealed().Scrub(budget_bytes);
+  if (scrub_stage_ == kSealedStage) step = stores_.sealed().Scrub(*gate_.marker(), budget_bytes);
   Report("scrubbing", step.status());
   const std::uint64_t checked_bytes = step.ok() ? step->checked_bytes : 0;
   counters_.checked_bytes += checked_bytes;

@@ -167,7 +167,7 @@ Status Stack::Scan(const Prefix& prefix, Version version, const Visitor& visit) 
   TableCursor::Preload(seeks);
   for (TableCursor& cursor : cursors) {
     heads.push_back({&cursor});
-    TF_TRY(settle(heads.size() - 1, cursor.SeekAfter({prefix.bits})));
+    TF_TRY(settle(heads.size() - 1, cursor.SeekAtOrAfter({prefix.bits})));
   }
   while (!heads.empty()) {
     Head least = heads.front();

@@ -693,18 +693,41 @@ TEST(LostHistory, WritesBelowTheFloorAreMissedThoughTheCatalogWasLostWithThem) {
   });
 }
 
-TEST(LostHistory, ALostCatalogCostsNothingWhenTheFloorHasPassedEverySealedFile) {
+void PruneBeyondEverySealedFile(CrashRig& rig) {
+  ASSERT_OK(Age(rig, 2, false));
+  rig.engine_options().retained_versions = 2;
+  // The shard gets no base at the new floor, as if the power had failed before its turn.
+  rig.disk().Inject({.kind = Fault::Kind::kFail, .path = "state_03/base_", .times = UINT64_MAX});
+  ASSERT_OK(rig.Open());
+  rig.runtime().Sleep(20s);
+  rig.Stop();
+  rig.disk().ClearFaults();
+  ASSERT_LT(CatalogOf(rig).Series(Kind::kTable, kShard).back().description.last,
+            MarkerOf(rig).floor);
+}
+
+TEST(LostHistory, ALostCatalogTakesNoTableThatMerelyFitsBelowTheFloor) {
   CrashRig::Run(Options(), [](CrashRig& rig) {
-    ASSERT_OK(Age(rig, 2, false));
-    rig.engine_options().retained_versions = 2;
-    // The shard gets no base at the new floor, as if the power had failed before its turn.
-    rig.disk().Inject({.kind = Fault::Kind::kFail, .path = "state_03/base_", .times = UINT64_MAX});
+    ASSERT_NO_FATAL_FAILURE(PruneBeyondEverySealedFile(rig));
+    const sealed::ListedFile table = CatalogOf(rig).Series(Kind::kTable, kShard).front();
+    const sealed::Address address{PathOf(kFolder), table.identity};
+    Remove(rig, {address.path()});
+    sealed::Compressor compressor;
+    ASSERT_OK(
+        sealed::TableWriter::Create(rig.files(), address, table.description, compressor)->Finish());
+    ASSERT_OK(sealed::GiveFinalName(rig.files(), address));
+    LoseCatalog(rig);
     ASSERT_OK(rig.Open());
     rig.runtime().Sleep(20s);
-    rig.Stop();
-    rig.disk().ClearFaults();
-    ASSERT_LT(CatalogOf(rig).Series(Kind::kTable, kShard).back().description.last,
-              MarkerOf(rig).floor);
+    EXPECT_FALSE(rig.engine().statistics().is_whole());
+    ASSERT_OK(MendWithPeer(rig));
+    EXPECT_OK(rig.files().Stat(address.path()));
+  });
+}
+
+TEST(LostHistory, ALostCatalogCostsNothingWhenTheFloorHasPassedEverySealedFile) {
+  CrashRig::Run(Options(), [](CrashRig& rig) {
+    ASSERT_NO_FATAL_FAILURE(PruneBeyondEverySealedFile(rig));
     LoseCatalog(rig);
     ASSERT_OK(rig.Open());
     rig.Settle();

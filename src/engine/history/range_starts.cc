@@ -56,14 +56,12 @@ std::vector<std::uint8_t> ShardsWithNoStart(const sealed::Catalog& catalog,
 
 Result<sealed::Boundary> BoundaryIn(const sealed::Workshop& workshop, const sealed::Catalog& part,
                                     Version version) {
-  const ListedFile* file = part.Find(sealed::Kind::kRecords, 0, Next(version));
-  if (file == nullptr) file = part.Find(sealed::Kind::kRecords, 0, version);
-  if (file == nullptr) {
+  TF_ASSIGN(const auto records, sealed::OpenForRoots(workshop, part, version));
+  if (records == nullptr) {
     return Error(Code::kCorrupt, "a range has lost the records of version {}", Number(version));
   }
-  TF_ASSIGN(const auto records, workshop.Open<sealed::Records>(*file));
   sealed::RecordsCursor cursor(*records);
-  if (file->description.first > version) return cursor.Start();
+  if (records->description().first > version) return cursor.Start();
   TF_ASSIGN(const auto summary, cursor.Summarise(version));
   return summary.end;
 }

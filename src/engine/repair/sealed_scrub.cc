@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "engine/sealing/deletion.h"
 #include "engine/sealing/sealed_files.h"
 
 namespace tallyfold {
@@ -88,6 +89,7 @@ void SealedScrubber::StartAt(const sealed::Catalog& catalog, std::uint64_t offse
 
 Result<State::ScrubStep> SealedScrubber::Step(const Site& site, const sealed::Workshop& workshop,
                                               const sealed::Catalog& catalog,
+                                              const OverallMarker& marker,
                                               std::uint64_t budget_bytes) {
   const auto end_of = [](const ListedFile& file) {
     return std::tuple(file.range, file.description.kind, file.description.shard,
@@ -106,6 +108,11 @@ Result<State::ScrubStep> SealedScrubber::Step(const Site& site, const sealed::Wo
     }
     if (next->identity != file_.identity) group_ = 0;
     file_ = *next;
+    // It may be gone before the catalog says so.
+    if (!MayNeed(marker, catalog, file_)) {
+      reached.first = Next(reached.last);
+      continue;
+    }
     const std::uint64_t left_bytes = file_.file_bytes - group_ * sealed::kGroupBytes;
     const std::uint64_t count = (budget_bytes - step.checked_bytes - 1) / sealed::kGroupBytes + 1;
     const Result<bool> is_whole = CheckGroups(site, workshop, file_, group_, count);

@@ -11,6 +11,8 @@
 
 namespace tallyfold {
 
+struct OverallMarker;
+
 // Reads all of it, and says whether it is whole. If so, it no longer counts as lost.
 Result<bool> CheckSealedFile(const Site& site, const sealed::Workshop& workshop,
                              const sealed::ListedFile& file);
@@ -23,7 +25,8 @@ class SealedScrubber {
   void StartAt(const sealed::Catalog& catalog, std::uint64_t offset);
   // A file that cannot be read just now is passed over, and its error ends the pass.
   Result<State::ScrubStep> Step(const Site& site, const sealed::Workshop& workshop,
-                                const sealed::Catalog& catalog, std::uint64_t budget_bytes);
+                                const sealed::Catalog& catalog, const OverallMarker& marker,
+                                std::uint64_t budget_bytes);
 
  private:
   // The pass has reached this file, or whichever has since taken in its first version.

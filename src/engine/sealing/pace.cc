@@ -109,8 +109,10 @@ Result<std::shared_ptr<Pin>> BackgroundPace::Borrow(Version version, std::uint64
   std::shared_ptr<Pin> loan;
   if (site_.options.lend) {
     if (!HasAged(version)) return Error(Code::kNotReady, "commits may need that memory");
-    TF_ASSIGN(loan,
-              site_.options.lend({.bytes = bytes, .given_up = [this] { return stopping(); }}));
+    awaits_loan_ = true;
+    auto lent = site_.options.lend({.bytes = bytes, .given_up = [this] { return stopping(); }});
+    awaits_loan_ = false;
+    TF_ASSIGN(loan, std::move(lent));
   }
   const std::lock_guard lock(mutex_);
   loan_ = loan;

@@ -43,6 +43,8 @@ class BackgroundPace {
   // the result is destroyed. Large blocks come in bursts and need the same memory, so a version
   // is kNotReady until it has been seen committed for one interval of sealing.
   Result<std::shared_ptr<Pin>> Borrow(Version version, std::uint64_t bytes);
+  // Whether that is waiting. Any thread may call it.
+  bool awaits_loan() const { return awaits_loan_; }
 
   void Stop();
   bool stopping() const { return stopping_; }
@@ -60,6 +62,7 @@ class BackgroundPace {
   std::mutex mutex_;  // Guards the rest, but for the workers.
   const std::unique_ptr<Condition> stopped_or_lent_;
   std::atomic<bool> stopping_ = false;
+  std::atomic<bool> awaits_loan_ = false;
   Time turn_at_;    // All threads rest until then.
   Version seen_{};  // The commit point before the last rest.
   std::weak_ptr<Pin> loan_;

@@ -138,6 +138,7 @@ TEST(BackgroundPace, ABurstOfLargeVersionsHasTheMemoryToItselfForOneInterval) {
   Simulate(16, [](Paced& paced) {
     int loans = 0;
     paced.site.options.lend = [&](const auto&) {
+      EXPECT_TRUE(paced.pace.awaits_loan());
       ++loans;
       return std::make_unique<Pin>();
     };
@@ -151,6 +152,7 @@ TEST(BackgroundPace, ABurstOfLargeVersionsHasTheMemoryToItselfForOneInterval) {
     EXPECT_OK(paced.pace.Borrow(Version{2}, 1).status());
     EXPECT_EQ(paced.pace.Borrow(Version{3}, 1).status().code(), Code::kNotReady);
     EXPECT_EQ(loans, 2);
+    EXPECT_FALSE(paced.pace.awaits_loan());
   });
 }
 

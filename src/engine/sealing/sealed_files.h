@@ -91,8 +91,8 @@ class SealedFiles {
   void OnFailedRead(const sealed::ListedFile& records);
 
   // As in State. For the one thread that scrubs.
-  Result<State::ScrubStep> Scrub(std::uint64_t budget_bytes) {
-    return scrubber_.Step(site_, workshop_, *catalog_.Pin(), budget_bytes);
+  Result<State::ScrubStep> Scrub(const OverallMarker& marker, std::uint64_t budget_bytes) {
+    return scrubber_.Step(site_, workshop_, *catalog_.Pin(), marker, budget_bytes);
   }
   void StartScrubAt(std::uint64_t offset) { scrubber_.StartAt(*catalog_.Pin(), offset); }
 

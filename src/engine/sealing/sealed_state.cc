@@ -46,7 +46,7 @@ class FileSource final : public sealed::StateSource {
     });
     has_failed_ = !scanned.ok() || is_closing;
     TF_TRY(scanned);
-    return is_closing ? Error(Code::kCancelled, "the stores are closing") : Status();
+    return is_closing ? Error(Code::kNotReady, "the stores are closing") : Status();
   }
 
  private:

@@ -158,9 +158,10 @@ Result<bool> TableCursor::SkipThrough(const Position& position) {
   return SeekAtOrBefore(position);
 }
 
-Result<bool> TableCursor::SeekAfter(const Position& position) {
+Result<bool> TableCursor::SeekAtOrAfter(const Position& position) {
   TF_ASSIGN(const bool found, SeekAtOrBefore(position));
-  return found ? Next() : SeekFirst();
+  if (!found) return SeekFirst();
+  return this->position() == position ? true : Next();
 }
 
 Result<bool> TableCursor::SeekFirst() {

@@ -83,10 +83,9 @@ class TableCursor {
       : table_(&table), large_values_(large_values), pieces_(table.file_) {}
 
   Result<bool> SeekFirst();
-  // To the last entry at or before the position, or to the first entry after it. No entry is of
-  // version 0, so SeekAfter({hash}) finds the first from that hash on.
+  // To the last entry at or before the position, or to the first at or after it.
   Result<bool> SeekAtOrBefore(const Position& position);
-  Result<bool> SeekAfter(const Position& position);
+  Result<bool> SeekAtOrAfter(const Position& position);
   // As SeekAtOrBefore, from an entry that is at or before the position.
   Result<bool> SkipThrough(const Position& position);
   // To the key's last write at or before the version.

@@ -105,7 +105,8 @@ TEST_F(TableTest, EveryMoveMatchesASortedList) {
                writes.begin();
       };
       is_at(cursor.SeekAtOrBefore(probe), after(probe) - 1);
-      is_at(cursor.SeekAfter(probe), after(probe));
+      is_at(cursor.SeekAtOrAfter(probe),
+            std::ranges::lower_bound(writes, probe, {}, &FoundWrite::position) - writes.begin());
       const std::ptrdiff_t last = after(Position::EndOf(probe.key_hash, probe.version)) - 1;
       const bool was_written = last >= 0 && writes[last].position.key_hash == probe.key_hash;
       is_at(cursor.Find(probe.key_hash, probe.version), was_written ? last : -1);
