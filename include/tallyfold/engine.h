@@ -389,6 +389,10 @@ class Engine {
   // other errors, and may then be tried again. If it is then not live, kCorrupt means that only a
   // fresh restore will do.
   virtual Status Repair(RepairSource* peers) = 0;
+  // Mends those damaged frames of the ledger's logs that need no rollback. What statistics() then
+  // still lists is for Repair. One thread at a time may call it, beside reads and commits, but not
+  // beside a call that recovers or discards.
+  virtual Status RepairBesideCommits(RepairSource* peers) = 0;
   // Fetches the records that statistics() lists as lost history, which the engine then puts in
   // place by itself. One thread at a time may call it, beside any call but Discard and
   // BeginRestore.

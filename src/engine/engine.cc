@@ -9,6 +9,7 @@
 #include "engine/history/range_starts.h"
 #include "engine/history/space_margin.h"
 #include "engine/lifecycle.h"
+#include "engine/repair/live_repair.h"
 #include "engine/repair/remake.h"
 #include "engine/sealing/history_export.h"
 #include "engine/sealing/intake.h"
@@ -155,6 +156,12 @@ class LocalEngine final : public Engine {
   Status Abort() override { return lifecycle_.Abort({.keeps_cache = true}); }
   Status Reload() override { return lifecycle_.Abort({}); }
   Status Repair(RepairSource* peers) override { return lifecycle_.Repair(peers); }
+  Status RepairBesideCommits(RepairSource* peers) override {
+    TF_ASSIGN(Session* const session, lifecycle_.Writable(Phase::kLive));
+    TF_ASSIGN(const bool has_mended, RepairLive(gate(), *session->committer, peers));
+    if (has_mended) lifecycle_.CountRepair();
+    return {};
+  }
   using Engine::Discard;
   Status Discard(Keeping keeping) override { return lifecycle_.Discard(keeping); }
   Status JoinSetAside() override { return lifecycle_.WithSealer(&Sealer::Join); }

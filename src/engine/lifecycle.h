@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <mutex>
 #include <vector>
@@ -67,6 +68,7 @@ class Lifecycle {
   const std::shared_ptr<Gate>& gate() const { return gate_; }
   Annexes& annexes() const { return annexes_; }
   Phase phase() const;
+  void CountRepair() { ++repairs_; }
   Status CheckWritable() const;
   RecoveryReport recovery_report() const;
   EngineStatistics statistics() const;
@@ -117,7 +119,7 @@ class Lifecycle {
   Status disk_full_;  // Why there is no reserve.
   RecoveryReport report_;
   std::uint64_t recoveries_ = 0;
-  std::uint64_t repairs_ = 0;
+  std::atomic<std::uint64_t> repairs_ = 0;
 };
 
 }  // namespace tallyfold

@@ -120,6 +120,12 @@ KnownDamage DamageLog::known() const {
   return known_;
 }
 
+void DamageLog::ForgetLedgerIf(const std::function<bool(const LedgerDamage&)>& is_mended) {
+  const std::lock_guard lock(mutex_);
+  std::erase_if(known_.ledger, is_mended);
+  std::erase_if(left_, is_mended);
+}
+
 void DamageLog::Replace(KnownDamage left) {
   const std::lock_guard lock(mutex_);
   left_ = left.ledger;

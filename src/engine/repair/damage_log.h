@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <mutex>
 #include <optional>
 #include <string>
@@ -34,6 +35,7 @@ class DamageLog {
   void AddState(const Status& error);
   void Recall(const std::vector<DamageNote>& notes);
   KnownDamage known() const;
+  void ForgetLedgerIf(const std::function<bool(const LedgerDamage&)>& is_mended);
   void Clear() { Replace({}); }
   // With what a repair had to leave. That, and damage to still older versions, may then take only
   // half of the room, so that damage that can be mended is always noticed.

@@ -20,10 +20,9 @@ class FrameSource {
  public:
   // `peers` may be null.
   FrameSource(StoreSet& stores, RepairSource* peers)
-      : view_(ViewForRepair(stores)),
-        ledger_(stores.ledger()),
-        marker_(stores.opened_at()),
-        peers_(peers) {}
+      : FrameSource(ViewForRepair(stores), peers) {}
+  FrameSource(const View& view, RepairSource* peers)
+      : view_(view), ledger_(view.stores->ledger()), marker_(*view.marker), peers_(peers) {}
 
   Result<std::string> Frame(LedgerPart part, Version version);
   // For a version whose stores disagree, so that none of them can be believed.
