@@ -70,6 +70,23 @@ TEST(RefusedThreads, GiveAnErrorThatPassesWithTheShortage) {
   EXPECT_GE(errors, 6);
 }
 
+TEST(RefusedThreads, StopNeitherCommitsNorSealingOnceTheEngineRuns) {
+  TestLedger ledger;
+  ASSERT_NO_FATAL_FAILURE(ledger.Start());
+  ASSERT_NO_FATAL_FAILURE(ledger.CommitBlocks(12));
+  RationedRuntime runtime(*ledger.runtime, INT_MAX);
+  const auto engine = Engine::Open(ledger.OptionsFor("other"), *ledger.disk, runtime);
+  ASSERT_OK(engine);
+  ASSERT_OK((*engine)->Initialize(GenesisOf(ledger.history.genesis())));
+  runtime.threads_left = 0;
+  for (std::uint64_t version = 1; version <= 12; ++version) {
+    ASSERT_NO_FATAL_FAILURE(ledger.CatchUp(**engine, Version{version}));
+    ASSERT_OK((*engine)->Compact());
+  }
+  EXPECT_TRUE(ledger.Eventually([&] { return runtime.threads_left < 0; }));
+  ledger.ExpectMatchesModel(**engine);
+}
+
 class DiskWithNoMemory final : public ForwardingDisk {
  public:
   using ForwardingDisk::ForwardingDisk;

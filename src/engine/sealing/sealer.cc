@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/check.h"
+#include "base/shortage.h"
 #include "engine/directory/reserve.h"
 #include "engine/sealing/seal_range.h"
 #include "sealed/policy.h"
@@ -286,12 +287,14 @@ std::invoke_result_t<Work> Sealer::BesideSealing(const Work& work) {
   std::optional<std::invoke_result_t<Work>> outcome;
   ++long_works_;
   publisher_.SpareDrafts(true);
-  std::unique_ptr<Thread> thread = runtime.Spawn("sealer", [&] {
+  const auto run = [&] {
     auto result = work();
     const std::lock_guard lock(mutex);
     outcome.emplace(std::move(result));
     ended->NotifyAll();
-  });
+  };
+  std::unique_ptr<Thread> thread;
+  if (!UnlessRefusedAThread([&] { thread = runtime.Spawn("sealer", run); }).ok()) run();
   // Short work has the memory to itself. A step that fails here is reported in its own turn.
   const Time long_at = runtime.Now() + interval_;
   Time mend_at = runtime.Now() + kTurnOfMending;
