@@ -3,7 +3,6 @@
 import grpc
 import pytest
 from harness import transfer
-from known_issues import known_issue, promised
 from tallyfold.v1 import ledger_pb2 as pb
 from test_large_work import documents
 from test_readers import (
@@ -82,11 +81,10 @@ def test_a_large_reply_outlasts_a_dear_block_that_fits_beside_it(make_cluster):
     node.check_peak()
 
 
-@known_issue("A block near the limit cancels a very large reply")
 @pytest.mark.quiet
 def test_a_large_reply_outlasts_a_block_near_the_limit(make_cluster):
     node = Connection(make_cluster("--memory", BOUND, validators=1))
     unread = unread_reply(node, 15)
     insist(lambda: node.call("Submit", transactions=documents(6, value_at(2))))
-    with promised():
-        assert values_in(unread) == [value_at(1)] * 15
+    assert values_in(unread) == [value_at(1)] * 15
+    node.check_peak()

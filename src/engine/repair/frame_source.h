@@ -19,8 +19,7 @@ View ViewForRepair(StoreSet& stores);
 class FrameSource {
  public:
   // `peers` may be null.
-  FrameSource(StoreSet& stores, RepairSource* peers)
-      : FrameSource(ViewForRepair(stores), peers) {}
+  FrameSource(StoreSet& stores, RepairSource* peers) : FrameSource(ViewForRepair(stores), peers) {}
   FrameSource(const View& view, RepairSource* peers)
       : view_(view), ledger_(view.stores->ledger()), marker_(*view.marker), peers_(peers) {}
 

@@ -44,9 +44,9 @@ class LiveRepair {
       if (known.version) return *known.version > start.version && *known.version <= end.version;
       return known.position >= start.end_position && known.position < end.end_position;
     });
-    site_.runtime.Log(Severity::kInfo, fmt::format("repaired versions {} to {} of {}",
-                                                   Number(Next(start.version)), Number(end.version),
-                                                   ledger_.store(part_).name()));
+    site_.runtime.Log(Severity::kInfo,
+                      fmt::format("repaired versions {} to {} of {}", Number(Next(start.version)),
+                                  Number(end.version), ledger_.store(part_).name()));
     return true;
   }
 

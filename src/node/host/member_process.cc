@@ -22,6 +22,7 @@
 #include "node/host/fault_seams.h"
 #include "node/host/log_writer.h"
 #include "node/host/process.h"
+#include "node/host/scratch_file.h"
 #include "replica/voting/pin.h"
 #include "replica/voting/pin_writer.h"
 #include "rpc/client/grpc_library.h"
@@ -114,6 +115,7 @@ class MemberProcess {
                            .memory_bytes = setup_.config.memory_bytes,
                            .block_limit = limit,
                            .headroom = &headroom_,
+                           .spill = std::bind_front(SpillInto, setup_.config.data_dir),
                            .book = setup_.network.cards.get(),
                            .orphans = orphans,
                            .status = [this] { return Describe(); },

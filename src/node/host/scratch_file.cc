@@ -5,7 +5,9 @@
 
 #include <cerrno>
 #include <cstdlib>
+#include <deque>
 #include <functional>
+#include <memory>
 #include <system_error>
 #include <utility>
 
@@ -70,6 +72,27 @@ Status ScratchFile::Failure() const {
                "cannot keep a copy of the input in {}: {}",
                directory_.empty() ? "the temporary directory (TMPDIR)" : directory_.string(),
                std::generic_category().message(error));
+}
+
+Result<std::function<Result<std::string>()>> SpillInto(const Path& directory,
+                                                       std::string_view bytes,
+                                                       std::size_t piece_bytes) {
+  constexpr std::uint64_t kFreeBytesPerSpilled = 4;
+  std::error_code error;
+  const std::uint64_t free_bytes = std::filesystem::space(directory, error).available;
+  if (error || free_bytes < kFreeBytesPerSpilled * bytes.size()) {
+    return Error(Code::kDiskFull, "commits may need the space in {}", directory.string());
+  }
+  const auto file = std::make_shared<ScratchFile>(directory);
+  std::deque<ScratchFile::Piece> pieces;
+  for (std::size_t offset = 0; offset < bytes.size(); offset += piece_bytes) {
+    TF_ASSIGN(pieces.emplace_back(), file->Write(bytes.substr(offset, piece_bytes)));
+  }
+  return std::function([file, pieces = std::move(pieces)]() mutable {
+    const ScratchFile::Piece piece = pieces.front();
+    pieces.pop_front();
+    return file->Read(piece);
+  });
 }
 
 }  // namespace tallyfold

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <mutex>
 #include <string>
 #include <string_view>
@@ -38,5 +39,10 @@ class ScratchFile {
   int descriptor_ = -1;    // Set under mutex_, before any piece exists.
   std::uint64_t end_ = 0;  // Guarded by mutex_.
 };
+
+// A Spill of rpc/memory/read_room.h. It is kDiskFull unless it leaves most of the free space.
+Result<std::function<Result<std::string>()>> SpillInto(const Path& directory,
+                                                       std::string_view bytes,
+                                                       std::size_t piece_bytes);
 
 }  // namespace tallyfold

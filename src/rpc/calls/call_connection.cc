@@ -403,8 +403,11 @@ void CallConnection::StopReading(Stream& stream) {
 void CallConnection::Send(std::int32_t id, OutgoingMessage message) {
   Stream* stream = Find(id);
   if (stream == nullptr || stream->ending) return;
-  std::string prefix(1, 0);
-  PutFixed32(prefix, static_cast<std::uint32_t>(message.size()));
+  std::string prefix;
+  if (message.bytes_before == 0) {
+    PutByte(prefix, 0);
+    PutFixed32(prefix, static_cast<std::uint32_t>(message.size() + message.bytes_after));
+  }
   stream->outgoing.push_back({std::move(prefix), nullptr});
   stream->outgoing.push_back(std::move(message));
   if (stream->running) AwaitClient(*stream);

@@ -27,13 +27,14 @@ void ServerCall::OnConnection(Action action) {
   });
 }
 
-Status ServerCall::Write(std::string message, const std::function<void()>& meanwhile) {
+Status ServerCall::WritePiece(OutgoingMessage piece, const std::function<void()>& meanwhile) {
   constexpr std::chrono::milliseconds kStep(50);
   TF_TRY(CheckRight());
   // Dropping the promise ends the wait.
   auto hold = std::make_shared<std::promise<void>>();
   const std::future<void> dropped = hold->get_future();
-  Send({std::move(message), std::move(hold)});
+  piece.hold = std::move(hold);
+  Send(std::move(piece));
   if (meanwhile) {
     do {
       meanwhile();

@@ -22,6 +22,9 @@ struct OutgoingMessage {
   std::string bytes;
   std::shared_ptr<void> hold;
   std::string_view constant_tail;  // It follows `bytes`, and lasts as long as the service.
+  // For a message that is sent in pieces, each of which is one of these.
+  std::size_t bytes_before = 0;
+  std::size_t bytes_after = 0;
 
   std::size_t size() const { return bytes.size() + constant_tail.size(); }
   // The bytes from `offset` on that lie together in memory.
@@ -49,7 +52,11 @@ class ServerCall : public std::enable_shared_from_this<ServerCall> {
 
   // Returns once the message has left the node. It fails if the caller has gone, or has lost its
   // right. It is not for the loop's thread. It calls `meanwhile`, if set, at once and then often.
-  Status Write(std::string message, const std::function<void()>& meanwhile = nullptr);
+  Status Write(std::string message, const std::function<void()>& meanwhile = nullptr) {
+    return WritePiece({std::move(message)}, meanwhile);
+  }
+  // A call that cannot send all of a message's pieces must be cancelled.
+  Status WritePiece(OutgoingMessage piece, const std::function<void()>& meanwhile);
 
   // These do not wait. Only the handler may finish its call.
   void Send(OutgoingMessage message);

@@ -16,6 +16,7 @@ constexpr std::uint64_t kBrowsingBytesPerKey = 8 << 10;
 constexpr std::uint64_t kMostUncountedKeys = 4;
 // A stream keeps its loan from other calls for this long, so that reading again is worth its while.
 constexpr std::chrono::seconds kStreamsTurn(1);
+constexpr std::size_t kReplyPieceBytes = 1 << 20;
 
 }  // namespace
 
@@ -131,6 +132,48 @@ bool ReadRoom::Claim::ShouldGiveWay() const {
   const std::optional<Budget::Rank> waiting = room_.headroom_.waiting();
   return waiting &&
          (*waiting != Budget::Rank::kOrdinary || Budget::Clock::now() > built_at_ + kStreamsTurn);
+}
+
+Result<OutgoingMessage> ReadRoom::Claim::Deliver(std::string reply, const Spill& spill) {
+  Keep(reply.size());
+  Result<OutgoingMessage> rest = OutgoingMessage{std::move(reply)};
+  if (spill && loan_.share().held() > 0) rest = WriteAllButLastPiece(std::move(rest->bytes), spill);
+  if (!rest.ok()) {
+    call_.TryCancel();
+    return rest;
+  }
+  Keep(rest->size());
+  Sending(rest->size());
+  return rest;
+}
+
+// It keeps its part of the room throughout, so the disk holds one reply at most.
+Result<OutgoingMessage> ReadRoom::Claim::WriteAllButLastPiece(std::string reply,
+                                                              const Spill& spill) {
+  const std::size_t size = reply.size();
+  due_ = Budget::Clock::now() + TimeToTake(size);
+  EvictWhenDue(seat_);
+  EvictWhenDue(memory_);
+  std::size_t taken = 0;
+  bool can_give_way = true;
+  SpilledPieces from_disk;
+  const auto give_way = [&] {
+    if (!can_give_way || !ShouldGiveWay()) return;
+    can_give_way = false;
+    Result<SpilledPieces> spilled = spill(std::string_view(reply).substr(taken), kReplyPieceBytes);
+    if (!spilled.ok()) return EvictWhenDue(loan_.share());
+    from_disk = *std::move(spilled);
+    std::string().swap(reply);
+    loan_.ShrinkTo(0);
+  };
+  while (true) {
+    OutgoingMessage piece{.bytes_before = taken};
+    TF_ASSIGN(piece.bytes, from_disk ? from_disk() : reply.substr(taken, kReplyPieceBytes));
+    taken += piece.size();
+    piece.bytes_after = size - taken;
+    if (taken == size) return piece;
+    TF_TRY(call_.WritePiece(std::move(piece), give_way));
+  }
 }
 
 Status ReadRoom::Claim::Write(std::string part, const std::function<void()>& forget) {

@@ -11,7 +11,8 @@
 // A claim that is larger than the whole room runs alone in it, and borrows from the headroom.
 // Memory that is needed only during a build may have a part of its own, which no client can hold.
 //
-// A client that does not take what is sent to it is cancelled, once others need its room.
+// A client that does not take what is sent to it is cancelled, once others need its room. A
+// reply that has borrowed goes to the disk instead, if what they need is the loan.
 
 #include <cstddef>
 #include <cstdint>
@@ -26,6 +27,10 @@
 #include "tallyfold/runtime.h"
 
 namespace tallyfold {
+
+// Puts bytes on a disk. The result gives them back in order, `piece_bytes` at each call.
+using SpilledPieces = std::function<Result<std::string>()>;
+using Spill = std::function<Result<SpilledPieces>(std::string_view bytes, std::size_t piece_bytes)>;
 
 // The room for one kind of call. Any thread may use it.
 class ReadRoom {
@@ -78,6 +83,9 @@ class ReadRoom {
     void Keep(std::size_t bytes);
     // The call now waits for its client to take `bytes`, until the claim's end.
     void Sending(std::size_t bytes);
+    // Ends a build with Keep and Sending, and gives what is left to send. Of a reply that has
+    // borrowed, it first waits for the client to take all but the last piece.
+    Result<OutgoingMessage> Deliver(std::string reply, const Spill& spill);
     // Returns once a stream's client has taken `part`. If others need the loan meanwhile, it calls
     // `forget`, if set, which must free all that was built.
     Status Write(std::string part, const std::function<void()>& forget);
@@ -93,6 +101,7 @@ class ReadRoom {
     Status Grow(const Need& need);
     void EvictWhenDue(Budget::Share& share);
     bool ShouldGiveWay() const;
+    Result<OutgoingMessage> WriteAllButLastPiece(std::string reply, const Spill& spill);
     template <typename Share>
     Status Await(Share& share, std::uint64_t amount);
     std::uint64_t Borrowed(std::size_t bytes) const;

@@ -153,6 +153,7 @@ class LedgerService final : public StatusService {
         orphans_(context.orphans),
         most_submitted_items_(context.block_limit.most_keys() + kMaxBlockTransactions),
         parsing_(RoomForParsing(context.memory_bytes), *context.headroom),
+        spill_(context.spill),
         reads_(RoomForReads(context.memory_bytes), *context.headroom),
         streams_(RoomForStreams(context.memory_bytes), *context.headroom) {
     AddCall<std::string, v1::SubmitReply>({.path = "/tallyfold.v1.Ledger/Submit",
@@ -232,8 +233,8 @@ class LedgerService final : public StatusService {
       out.bytes = reply.SerializeAsString();
       return {};
     }));
-    claim.Keep(out.bytes.size());
-    claim.Sending(out.bytes.size());
+    snapshot.reset();
+    TF_ASSIGN(out, claim.Deliver(std::move(out.bytes), spill_));
     out.hold = held;
     return {};
   }
@@ -418,6 +419,7 @@ class LedgerService final : public StatusService {
   Turnstile strangers_{"reads of version 0 by strangers", 32};
   const std::size_t most_submitted_items_;
   ReadRoom parsing_;
+  const Spill spill_;
   ReadRoom reads_;
   ReadRoom streams_;
 };

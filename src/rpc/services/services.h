@@ -11,6 +11,7 @@
 #include "rpc/calls/service.h"
 #include "rpc/cards/card_book.h"
 #include "rpc/memory/headroom.h"
+#include "rpc/memory/read_room.h"
 #include "tallyfold/v1/status.pb.h"
 
 namespace tallyfold {
@@ -20,6 +21,7 @@ struct ServiceContext {
   std::uint64_t memory_bytes = 0;  // The bound on the whole process.
   BlockLimit block_limit;
   Headroom* headroom = nullptr;
+  Spill spill;
   const CardBook* book = nullptr;
   OpeningOrphans orphans = HoldList();
   std::function<v1::NodeStatus()> status;
