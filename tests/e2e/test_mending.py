@@ -2,6 +2,7 @@
 
 import shutil
 import signal
+import time
 
 from control_group import memory_group
 from harness import (
@@ -206,3 +207,25 @@ def test_a_key_of_very_many_parts_is_refused_with_its_line(tmp_path):
     (tmp_path / "node.toml").write_text("\n" + "a." * 200_000 + "a = 1\n")
     refused = tallyfold("config", "check", tmp_path / "node.toml", code=INVALID)
     assert "line 2: a key has too many parts" in refused.stderr
+
+
+def test_a_node_answers_while_it_repairs_an_old_version(make_cluster):
+    cluster = make_cluster("--allow-faults", "--segment-size", "64KiB")
+    cluster.forbid_sealing("v0")
+    open_accounts(cluster)
+    pay_bob(cluster, 40)
+    cluster.converge()
+    cluster.fault("v0", "hold op=write store=transactions")
+    segment = segments(cluster, "v0", "transactions")[0]
+    whole = segment.read_bytes()
+    with segment.open("r+b") as file:
+        file.seek(len(whole) // 3)
+        file.write(b"damage")
+    wait_for(lambda: "damage in transactions" in cluster.log("v0"), "the scrub")
+    until = time.monotonic() + 3  # A repair begins within a second.
+    while time.monotonic() < until:
+        assert cluster.balance("bob", "--node", "v0") == 40
+    cluster.fault("v0", "release")
+    wait_for(lambda: "repaired versions" in cluster.log("v0"), "the repair")
+    assert segment.read_bytes() == whole
+    assert "repairing its stores" not in cluster.log("v0")

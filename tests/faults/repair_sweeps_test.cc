@@ -69,5 +69,66 @@ TEST_P(RepairSweep, PowerCutInStateRepair) { Run(Fault::Kind::kPowerCut, LoseSta
 TEST_P(RepairSweep, KillInStateRepair) { Run(Fault::Kind::kKill, LoseState); }
 TEST_P(RepairSweep, FailureInStateRepair) { Run(Fault::Kind::kFail, LoseState); }
 
+// The damage is in the segment that commits append to.
+struct LiveRepairSweep : SweepTest {
+  static Status Damage(CrashRig& rig) {
+    rig.engine_options().tuning.segment_bytes = 1 << 20;
+    rig.engine_options().tuning.seal_interval_ms = UINT32_MAX;
+    TF_TRY(rig.Boot(3 * kVersions));
+    rig.Stop();
+    const std::string path = LastSegmentOf(rig, "transactions");
+    TF_ASSIGN(std::string bytes, ReadRawFile(rig.files(), path));
+    bytes.replace(kPageBytes + 1536, 1536, 1536, 'x');
+    TF_TRY(WriteRawFile(rig.files(), path, bytes));
+    TF_TRY(rig.Open());
+    for (int pass = 0; pass < 3; ++pass) {
+      TF_TRY(rig.engine().ReadBack(0).status());
+      rig.Settle();
+    }
+    EXPECT_FALSE(rig.engine().statistics().damage.empty());
+    return {};
+  }
+
+  static Status MendBesideCommits(CrashRig& rig) {
+    CrashRig peer(rig.runtime(), rig.options());
+    TF_TRY(Follow(peer, rig.model(), Version{kVersions}));
+    HealthyPeer source(peer);
+    const std::uint64_t recoveries = rig.engine().statistics().recoveries;
+    Status mended;
+    auto mender =
+        rig.runtime().Spawn("mend", [&] { mended = rig.engine().RepairBesideCommits(&source); });
+    const Status committed = rig.CommitBlocks(1);
+    mender.reset();
+    TF_TRY(mended);
+    TF_TRY(committed);
+    EXPECT_TRUE(rig.engine().statistics().damage.empty());
+    EXPECT_EQ(rig.engine().statistics().recoveries, recoveries);
+    return {};
+  }
+
+  static void Run(Fault::Kind kind) {
+    RunSweep({.rig = {.seed = 5, .damages_files = true},
+              .fault = {.kind = kind},
+              .before = Damage,
+              .during = MendBesideCommits,
+              .after = [](CrashRig& rig) {
+                if (!rig.disk().down()) rig.disk().ClearFaults();
+                ASSERT_OK(rig.Recover());
+                // A crash forgets the damage that no repair has noted yet.
+                ASSERT_OK(rig.engine().ReadBack(0));
+                rig.Settle();
+                ASSERT_OK(RepairFromPeer(rig));
+                rig.CutPower();
+                rig.engine_options().await_repair = false;
+                rig.RecoverAndCheck();
+              }});
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Sweep, LiveRepairSweep, AllSlices());
+TEST_P(LiveRepairSweep, PowerCuts) { Run(Fault::Kind::kPowerCut); }
+TEST_P(LiveRepairSweep, Kills) { Run(Fault::Kind::kKill); }
+TEST_P(LiveRepairSweep, Failures) { Run(Fault::Kind::kFail); }
+
 }  // namespace
 }  // namespace tallyfold

@@ -204,7 +204,7 @@ void Lifecycle::Watch(Time now) {
     Halt({HaltReason::kNeedsUpgrade, failure.message()});
   } else if (!failure.ok()) {
     Apply(event::CommitFailed{failure});
-  } else if (!damage.ok()) {
+  } else if (!damage.ok() && !IsRepairedBesideCommits(damage, now)) {
     Apply(event::DamageFound{damage});
   }
   if (!IsRunning(state_)) {
@@ -219,6 +219,24 @@ void Lifecycle::Watch(Time now) {
     Apply(event::PeersPruned{});
   }
   if (committer_.outdated()) Apply(event::BlocksReplaced{});
+}
+
+// Damage that such a try leaves, or that comes back, needs the repair that stops the pipeline.
+bool Lifecycle::IsRepairedBesideCommits(const Status& damage, Time now) {
+  if (is_repairing_) return true;
+  if (!Is<state::Serving>() || !setbacks_.RepairIsDue(now) ||
+      std::exchange(last_repaired_beside_commits_, damage.message()) == damage.message()) {
+    return false;
+  }
+  is_repairing_ = true;
+  jobs_.Post([this, peers = context_.LikelySources()] {
+    std::ignore = storage_.RepairBesideCommits(peers);
+    context_.loop.Post([this] {
+      is_repairing_ = false;
+      inspect_at_ = Time::min();
+    });
+  });
+  return true;
 }
 
 void Lifecycle::WatchProgress(Time now) {

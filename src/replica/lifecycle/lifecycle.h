@@ -78,6 +78,8 @@ class Lifecycle {
   Facts Gather() const;
   CommitPoint Target() const;
   void Watch(Time now);
+  // Begins a try, unless one is under way or has been made.
+  bool IsRepairedBesideCommits(const Status& damage, Time now);
   void WatchProgress(Time now);
   void NoteProgress();
   void DriveResync(Time now);
@@ -146,6 +148,8 @@ class Lifecycle {
   CommitPoint stranded_at_;
   Time stranded_until_{};
   Time inspect_at_ = Time::min();
+  bool is_repairing_ = false;  // Beside commits.
+  std::string last_repaired_beside_commits_;
   Time make_room_at_ = Time::min();
   bool has_run_ = false;
   Time settle_at_ = Time::min();

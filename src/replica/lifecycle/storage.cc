@@ -207,6 +207,14 @@ Status Storage::Repair(const std::vector<NodeId>& peers, Version newest) {
   return stores.Repair(&repair);
 }
 
+Status Storage::RepairBesideCommits(const std::vector<NodeId>& peers) {
+  const std::optional<Committed> committed = engine()->committed();
+  if (!committed || peers.empty()) return engine()->RepairBesideCommits(nullptr);
+  const Session session = NewSyncSession(peers, kShortPatience);
+  PeerRepair from_peers(*session, committed->header);
+  return engine()->RepairBesideCommits(&from_peers);
+}
+
 Status Storage::SyncSnapshot(const std::vector<NodeId>& peers, Version minimum_version,
                              Keeping keeping) {
   StopBackfill();
