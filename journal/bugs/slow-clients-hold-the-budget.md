@@ -16,10 +16,14 @@ that is not enough. Work that fits passes work that waits for a client. Reading 
 
 **Test.** `tests/e2e/test_thin_links.py`, and the last two tests in `src/rpc/memory/read_room_test.cc`.
 
-**What remains** is a known issue: work near the limit still cancels a finished reply.
+**What remained:** work near the limit still cancelled a finished reply.
 
 **A failed attempt.** Blocks were allowed to overdraw the budget beside a reply, instead of cancelling it. An idle node of 256 MiB then kept a 60 MiB reply through 24 MiB blocks, and peaked at 222 MiB.
 With 20,000 transfers a second as well it reached 254 MiB, against 202 with a small reply, which leaves nothing for streams or peers. With 192 MiB the reply was still lost. A cancelled read can be made again,
-while a node that passes a hard limit is killed, so that was undone. Waiting for the client would let one reader stop commits for half a minute. Writing such replies to disk would end the issue, and was not built.
+while a node that passes a hard limit is killed, so that was undone. Waiting for the client would let one reader stop commits for half a minute.
+
+**The second fix.** A reply that has borrowed is sent by its own thread, a MiB at a time. When other work wants the loan, the rest goes to a nameless file in the data directory, and is sent from there.
+The connections' loop never touches the disk. It takes no more than a quarter of the free space, and the disk holds one reply at a time. It costs one more copy of such a reply, whose request stays counted until it has left.
+`test_a_large_reply_outlasts_a_block_near_the_limit` shows it.
 
 **Cost.** Another 32nd of the memory for reads. A contended stream may read its version once for each part.
