@@ -446,7 +446,9 @@ void Sealer::PaceCommits() {
   const auto& should_stop = site_.options.should_stop;
   for (Duration left = backlog_.Delay(SampleLogs()); left > Duration::zero(); left -= kDelayStep) {
     site_.runtime.Sleep(std::min(left, kDelayStep));
-    if (has_caught_up_ || pace_.stopping() || (should_stop && should_stop())) break;
+    // This block may hold the very memory that the sealer needs.
+    if (has_caught_up_ || pace_.awaits_loan() || pace_.stopping() || (should_stop && should_stop()))
+      break;
   }
 }
 
