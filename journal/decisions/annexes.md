@@ -12,4 +12,4 @@ An archive is tied to the node by a header that both have, and gives the accumul
 
 A range with no bridge was served on its certificate alone, which [was wrong](../bugs/a-keeper-served-versions-that-were-replaced.md). [Landmarks](landmarks.md) now prove it, so only archives are annexes.
 
-An annex is not counted as a copy or offered to peers, so nobody deletes anything on its word. Each reader has its own threads, and may cache an eighth of the engine's memory.
+An annex is [offered to peers](../bugs/an-archive-was-not-passed-on.md), but not counted as a copy, so nobody deletes anything on its word. Each reader has its own threads, and may cache an eighth of the engine's memory.

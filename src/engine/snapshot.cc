@@ -1,6 +1,7 @@
 #include "engine/snapshot.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/check.h"
 #include "engine/accumulator_nodes.h"
@@ -10,6 +11,7 @@
 #include "engine/sealing/sealed_ledger.h"
 #include "engine/sealing/sealed_reads.h"
 #include "engine/sealing/sealed_state.h"
+#include "merkle/ledger_leaves.h"
 #include "merkle/sha256.h"
 #include "merkle/sha256_lanes.h"
 #include "merkle/verify.h"
@@ -123,7 +125,17 @@ class GatedSnapshot final : public Snapshot {
 
   Result<WritesPage> Writes(std::string_view key, const WritesQuery& query) const override {
     TF_ASSIGN(const Gate::Pass pass, Enter());
-    return ReadKeyWrites(*pass, header(), key, query);
+    Version top = version();
+    if (query.before && query.before->version > Version{0}) {
+      const auto [resumed, index] = *query.before;
+      top = std::min(top, index == 0 ? Previous(resumed) : resumed);
+    }
+    const std::shared_ptr<const Engine> archive = annexes_.Serving(top);
+    if (archive == nullptr) return ReadKeyWrites(*pass, header(), key, query);
+    TF_ASSIGN(const auto archived, archive->ReadAt(top));
+    TF_ASSIGN(WritesPage page, archived->Writes(key, query));
+    TF_TRY(ProveAgain(*pass, page));
+    return page;
   }
 
   Result<ReadingBytes> BytesToRead() const override {
@@ -316,6 +328,32 @@ class GatedSnapshot final : public Snapshot {
       Result<Hash> archived = annexes_.Node(node);
       return archived.status().code() == Code::kPruned ? own : archived;
     };
+  }
+
+  // For a page of earlier versions than this one.
+  Status ProveAgain(const View& view, WritesPage& page) const {
+    std::vector<PlacedLeaf> leaves;
+    for (const VersionWrites& each : page.versions | std::views::reverse) {
+      for (const KeyWrite& write : each.writes | std::views::reverse) {
+        const StoredTransaction& stored = write.records;
+        leaves.push_back({each.parent.accumulator_size + 1 + write.index,
+                          TransactionLeafHash({stored.transaction, stored.outcome, stored.events,
+                                               stored.write_set})});
+      }
+      leaves.push_back({each.header.accumulator_size, HeaderLeafHash(each.header)});
+    }
+    if (leaves.empty()) return {};
+    AccumulatorNodes nodes(view, header());
+    const NodeSource source = WithArchives(nodes);
+    page.between.clear();
+    for (std::size_t next = 0; next <= leaves.size(); ++next) {
+      for (const AccumulatorNode node :
+           SubtreesOf(next == 0 ? 0 : leaves[next - 1].index + 1,
+                      next == leaves.size() ? head().size : leaves[next].index)) {
+        TF_ASSIGN(page.between.emplace_back(), source(node));
+      }
+    }
+    return VerifyLeaves(head(), leaves, page.between);
   }
 
   Status WrongNodes(const View& view) const {

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "base/check.h"
+#include "engine/history/annexes.h"
 #include "merkle/sparse_tree.h"
 #include "sync/spans.h"
 
@@ -44,7 +45,7 @@ Status SetPaths(std::span<HistoryVersion> versions, const Snapshot& anchor) {
 Result<Offer> EngineSource::Describe(Duration) {
   const EngineStatistics statistics = engine_.statistics();
   const std::optional<Committed> newest = engine_.committed();
-  const std::vector<VersionSpan> spans = ReadableSpans(statistics);
+  const std::vector<VersionSpan> spans = engine_.annexes().AddReadable(ReadableSpans(statistics));
   if (!newest || spans.empty()) return Error(Code::kNotReady, "no version is committed");
   const auto offered = std::span(spans).last(std::min(spans.size(), kMostOfferedSpans));
   return Offer{
@@ -166,6 +167,20 @@ Result<HistoryBatch> EngineSource::ReadHistoryUntil(const HistoryRequest& reques
     TF_TRY(SetPaths(std::span(batch.versions).last(1), *anchor));
   }
   return batch;
+}
+
+Result<ByteList> EngineSource::ReadShardRoots(const RootsRequest& request, Duration) {
+  const auto annex = engine_.annexes().Serving(request.first);
+  return (annex ? *annex : engine_).ShardRoots(request.first, request.count);
+}
+
+Result<sealed::Excerpt> EngineSource::ReadExcerpt(const sealed::ExcerptRequest& request, Duration) {
+  return engine_.annexes().ExportExcerpt(engine_, request);
+}
+
+Result<std::string> EngineSource::ReadMarks(const sealed::MarksRequest& request, Duration) {
+  const auto annex = engine_.annexes().ServingChangesOf(request.first);
+  return (annex ? *annex : engine_).ExportMarks(request);
 }
 
 Result<AnchoredRecords> EngineSource::ReadRecords(const VersionRequest& request, Duration) {

@@ -25,17 +25,10 @@ class EngineSource final : public Source {
   Result<Chunk> ReadChunk(const ChunkRequest& request, Duration timeout) override;
   Result<HistoryBatch> ReadHistory(const HistoryRequest& request, Duration timeout) override;
   Result<AnchoredRecords> ReadRecords(const VersionRequest& request, Duration timeout) override;
-  Result<ByteList> ReadShardRoots(const RootsRequest& request, Duration /*timeout*/) override {
-    return engine_.ShardRoots(request.first, request.count);
-  }
+  Result<ByteList> ReadShardRoots(const RootsRequest& request, Duration timeout) override;
   Result<sealed::Excerpt> ReadExcerpt(const sealed::ExcerptRequest& request,
-                                      Duration /*timeout*/) override {
-    return engine_.ExportExcerpt(request);
-  }
-  Result<std::string> ReadMarks(const sealed::MarksRequest& request,
-                                Duration /*timeout*/) override {
-    return engine_.ExportMarks(request);
-  }
+                                      Duration timeout) override;
+  Result<std::string> ReadMarks(const sealed::MarksRequest& request, Duration timeout) override;
   Result<std::string> ReadLandmarks(Version anchor, Duration /*timeout*/) override {
     return engine_.ExportLandmarks(anchor);
   }

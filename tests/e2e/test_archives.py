@@ -77,15 +77,19 @@ def test_one_that_cannot_be_imported_is_served(network, archive, mount, tmp_path
     mount("-t", "tmpfs", "-o", "size=16m", "tmpfs", folder)
     shutil.copytree(tmp_path / "transactions", folder, dirs_exist_ok=True)
     (folder / "other").write_bytes(bytes(shutil.disk_usage(folder).free))
-    network.up()
+    for member in ("stub0", "v0"):
+        network.start(member)
+    shown = ("status", "--node", "v0")
+    wait_for(lambda: "no member that answers" in network.run(*shown).stdout, "v0 to give up")
+    network.start("f0")
     wait_for(lambda: "cannot import it now" in network.log("f0"), "the import to fail")
     assert network.balance("bob", "--node", "f0", "--version", 2, "--prove") == 1
     network.run("transaction", 2, 0, "--prove", "--node", "f0")
     statement = ("statement", "--json", "--node", "f0", "--limit", 500, "account", "bob")
-    for kind, newest in (((), 420), (("--entries",), 419)):
+    for kind, newest in (((), 420), (("--entries",), 419), (("--entries",), 420)):
         listed = network.run(*statement, *kind, "--version", newest)
         assert [line["version"] for line in json_lines(listed.stdout)] == [*range(newest, 0, -1)]
-    network.run(*statement, "--entries", "--timeout", "1s", code=UNAVAILABLE)
+    wait_for(lambda: floor_of(network, "v0") == 0, "v0 to fill in")
     network.down()
     assert archive.exists()
 
@@ -191,10 +195,10 @@ def test_an_older_copy_keeps_what_a_newer_one_put_in_it(saved, network, archive,
 def test_a_backup_does_not_call_its_versions_pruned(saved, network, archive, tmp_path):
     create = ("backup", "create", "--to", tmp_path / "backups", "--data")
     tallyfold(*create, saved / "unfinished/archive")
+    archive.rename(tmp_path / "away")
+    archive.mkdir()
     since = tallyfold(*create, archive.parent, code=UNAVAILABLE).stderr.split("--since ")[1]
-    network.up()
-    wait_for(lambda: not archive.exists(), "the import")
-    network.down()
+    (tmp_path / "away").rename(archive)
     tallyfold(*create, archive.parent, "--since", re.match(r"\d+", since)[0])
     restored = ("--data", tmp_path / "restored", "--version", 390)
     tallyfold("restore", "--from", tmp_path / "backups", *restored)

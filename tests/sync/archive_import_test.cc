@@ -1,13 +1,15 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "base/check.h"
 #include "disk/files.h"
+#include "engine/history/annexes.h"
 #include "engine/history/archive.h"
 #include "engine/marker.h"
+#include "settlement/rise_search.h"
 #include "support/sampling.h"
 #include "support/sweep.h"
 #include "support/test_ledger.h"
+#include "sync/filler.h"
 #include "sync/sweep.h"
 #include "tallyfold/backup.h"
 
@@ -235,19 +237,58 @@ TEST(ArchiveImport, OneThatDoesNotFitIsStillServed) {
   });
 }
 
-// Known issue: An earlier release's archive is not passed on until it is imported
 TEST(ArchiveImport, OneThatDoesNotFitCanStillBeCopied) {
+  using Floors = std::vector<Version>;
+  for (const Floors& floors : {Floors{Version{6}, Version{0}}, Floors{Version{6}, Version{1}},
+                               Floors{Version{6}, Version{3}, Version{0}}}) {
+    for (const Version peers_floor : {Version{2}, Version{5}, Version{6}, Version{8}}) {
+      Simulate(1, [&](Runtime& runtime) {
+        SCOPED_TRACE(fmt::format("{} floors, to {}", floors.size(), Number(peers_floor)));
+        ServingLedger ledger(runtime, {.accounts = 20, .versions = 8});
+        TestNode node(runtime, 1);
+        ASSERT_OK(OpenArchived(node, ledger, floors));
+        ASSERT_OK(node.disk().SetQuota(*node.disk().Usage()));
+        ASSERT_TRUE(HasCode(Import(node), Code::kDiskFull));
+        TestNode peer(runtime, 2);
+        ASSERT_OK(OpenArchived(peer, ledger, {peers_floor}));
+        ASSERT_OK(CopyHistory(peer.engine(), node.engine(), runtime));
+        EXPECT_TRUE(HoldsFrom(peer, ledger.model(), floors.back()));
+      });
+    }
+  }
+}
+
+TEST(ArchiveImport, SoCanOneThatIsHalfImported) {
   Simulate(1, [&](Runtime& runtime) {
     ServingLedger ledger(runtime, {.accounts = 20, .versions = 8});
     TestNode node(runtime, 1);
     ASSERT_OK(OpenArchived(node, ledger, {Version{6}, Version{0}}));
-    ASSERT_OK(node.disk().SetQuota(*node.disk().Usage()));
-    ASSERT_TRUE(HasCode(Import(node), Code::kDiskFull));
-    TestNode peer(runtime, 2);
-    ASSERT_OK(OpenArchived(peer, ledger, {Version{6}}));
-    std::ignore = CopyHistory(peer.engine(), node.engine(), runtime);
-    const bool is_copied = peer.engine().floor() == Version{0};
-    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_copied), "is_copied");
+    SyncSession session(runtime, ledger.Peers(1), {});
+    ASSERT_OK(FillSpan(session, node.engine(), {Version{0}, Version{2}}));
+    ASSERT_OK(node.engine().annexes().ServeArchives());
+    ExpectServesAll(node, ledger);
+    for (const Version floor : {Version{4}, Version{8}}) {
+      TestNode peer(runtime, 2);
+      ASSERT_OK(OpenArchived(peer, ledger, {floor}));
+      ASSERT_OK(CopyHistory(peer.engine(), node.engine(), runtime));
+      EXPECT_TRUE(HoldsFrom(peer, ledger.model(), Version{0}));
+    }
+  });
+}
+
+TEST(ArchiveImport, NoSearchCallsItPrunedBeforeItIsOpen) {
+  Simulate(1, [&](Runtime& runtime) {
+    ServingLedger ledger(runtime, {.accounts = 20, .versions = 8});
+    TestNode node(runtime, 1);
+    ASSERT_OK(OpenArchived(node, ledger, {Version{6}, Version{0}}));
+    const auto number_at = [&](Version version) -> Result<std::uint64_t> {
+      TF_TRY(node.engine().ReadAt(version).status());
+      return Number(version);
+    };
+    const auto search = [&] { return *FindRise(3, {8, 8}, node.engine().served(), number_at); };
+    EXPECT_TRUE(HasCode(search().doubt, Code::kUnavailable));
+    ASSERT_OK(node.engine().annexes().ServeArchives());
+    EXPECT_EQ(search().reached, Version{3});
   });
 }
 

@@ -16,6 +16,7 @@
 #include "cli/operator/outlook.h"
 #include "cli/operator/reach.h"
 #include "cli/program.h"
+#include "engine/history/annexes.h"
 #include "engine/marker.h"
 #include "node/config/member_setup.h"
 #include "node/config/storage_checks.h"
@@ -194,10 +195,14 @@ class BackupCommand {
     if (arguments_.set_aside) data.set_aside_through = Version{*arguments_.set_aside};
     data.confirm_earlier = ConfirmEarlier;
     TF_ASSIGN(const auto engine, Engine::OpenReadOnly(data, *disk_, *runtime_));
-    if (data.set_aside_through > Version{0} && engine->committed()->certificate.empty()) {
+    // The versions of one that cannot be opened count as away.
+    if (!data.set_aside_through) std::ignore = engine->annexes().ServeArchives();
+    if (const auto newest = engine->committed();
+        newest && newest->header.version > Version{0} && newest->certificate.empty()) {
       runtime_->Log(Severity::kWarning,
                     "the node kept no certificate of that version, so this backup verifies and "
-                    "restores only with no genesis. The end of a later range may have one");
+                    "restores only with no genesis. The end of a later range, or the directory "
+                    "around an archive, may have one");
     }
     members_.LearnFrom(*disk_, arguments_.data);
     context_.sync.pool.patience = Duration::zero();

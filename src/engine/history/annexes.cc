@@ -1,11 +1,13 @@
 #include "engine/history/annexes.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "base/check.h"
 #include "engine/accumulator_nodes.h"
 #include "engine/history/at_stake.h"
+#include "engine/sealing/history_export.h"
 
 namespace tallyfold {
 namespace {
@@ -60,6 +62,10 @@ Status Annexes::ServeArchives() {
     if (annex.reader != nullptr || annex.is_other_history) continue;
     if (Status opened = Open(annex, std::span(annexes).first(index)); !opened.ok())
       obstacle = std::move(opened);
+  }
+  for (List within; const Annex& annex : annexes | std::views::reverse) {
+    if (annex.reader != nullptr) annex.reader->annexes().Replace(within);
+    within.insert(within.begin(), annex)->gives_only_nodes = true;
   }
   Replace(std::move(annexes));
   return obstacle;
@@ -127,11 +133,21 @@ std::optional<Annexes::Annex> Annexes::Find(Version version) const {
   const View view{gate_.marker()};
   if (version > view.marker->commit_point() || view.Holds(version)) return std::nullopt;
   for (const Annex& annex : *annexes) {
-    if (annex.reader == nullptr || version > annex.end.version) continue;
+    if (annex.reader == nullptr || annex.gives_only_nodes || version > annex.end.version) continue;
     if (!annex.IsDroppedBy(*view.marker) && AnyHolds(annex.reader->held(), {version, version}))
       return annex;
   }
   return std::nullopt;
+}
+
+// Where two meet, only the older has the state that the version starts from.
+std::optional<Annexes::Annex> Annexes::FindChangesOf(Version version) const {
+  std::optional<Annex> older = Find(Previous(std::max(version, Version{1})));
+  return older ? std::move(older) : Find(version);
+}
+
+std::shared_ptr<const Engine> Annexes::ServingChangesOf(Version version) const {
+  return FindChangesOf(version).value_or(Annex{}).reader;
 }
 
 std::shared_ptr<const Engine> Annexes::Serving(Version version) const {
@@ -139,6 +155,17 @@ std::shared_ptr<const Engine> Annexes::Serving(Version version) const {
 }
 
 std::vector<VersionSpan> Annexes::AddServed(std::vector<VersionSpan> held) const {
+  const std::shared_ptr<const List> annexes = list();
+  if (const View view{gate_.marker()}; view.LacksArchive()) {
+    if (annexes->empty()) held.push_back({Version{0}, view.marker->floor});
+    for (const Annex& annex : *annexes) {
+      if (annex.is_attached && !annex.is_other_history) held.push_back(annex.stored);
+    }
+  }
+  return AddReadable(std::move(held));
+}
+
+std::vector<VersionSpan> Annexes::AddReadable(std::vector<VersionSpan> held) const {
   for (const std::shared_ptr<const List> annexes = list(); const Annex& annex : *annexes) {
     if (annex.reader == nullptr) continue;
     for (const VersionSpan& span : annex.reader->held()) {
@@ -172,6 +199,19 @@ bool Annexes::HasUnheldArchive() const {
     return !annex.is_other_history && older.first < marker->floor && !annex.IsDroppedBy(*marker) &&
            !AnyHolds(marker->held(), older);
   });
+}
+
+Result<sealed::Excerpt> Annexes::ExportExcerpt(const Engine& engine,
+                                               sealed::ExcerptRequest request) const {
+  const std::optional<Annex> annex = FindChangesOf(request.first);
+  if (!annex && !Find(request.anchor)) return engine.ExportExcerpt(request);
+  for (const VersionSpan& span : engine.held()) {
+    if (!annex && request.first <= span.last) request.last = std::min(request.last, span.last);
+  }
+  if (annex) request.last = std::min(request.last, annex->end.version);
+  TF_ASSIGN(const std::shared_ptr<const Snapshot> anchor, engine.ReadAt(request.anchor));
+  const Annexes& holder = annex ? annex->reader->annexes() : *this;
+  return tallyfold::ExportExcerpt(holder.site_, holder.gate_, request, anchor.get());
 }
 
 Result<Hash> Annexes::Node(AccumulatorNode node) const {

@@ -12,6 +12,7 @@
 
 #include "base/blocking_mutex.h"
 #include "engine/gate.h"
+#include "sealed/records/excerpt.h"
 
 namespace tallyfold {
 
@@ -35,6 +36,10 @@ class Annexes {
 
   // Null if the engine holds the version itself, or no annex serves it.
   std::shared_ptr<const Engine> Serving(Version version) const;
+  std::shared_ptr<const Engine> ServingChangesOf(Version version) const;
+  std::vector<VersionSpan> AddReadable(std::vector<VersionSpan> held) const;
+  // The same with those of an attached archive that is not open, so that no search calls them
+  // pruned.
   std::vector<VersionSpan> AddServed(std::vector<VersionSpan> held) const;
   // What a refusal of the version becomes: one that an archive has is not pruned.
   Status Refusal(Version version, Status refusal) const;
@@ -43,6 +48,9 @@ class Annexes {
 
   // From an archive. kPruned if none has it.
   Result<Hash> Node(AccumulatorNode node) const;
+  // As Engine::ExportExcerpt, for this engine, but from an archive if that serves the first
+  // version.
+  Result<sealed::Excerpt> ExportExcerpt(const Engine& engine, sealed::ExcerptRequest request) const;
 
  private:
   struct Annex {
@@ -52,6 +60,7 @@ class Annexes {
     std::shared_ptr<const Engine> reader;
     bool is_other_history = false;
     bool is_attached = false;
+    bool gives_only_nodes = false;  // To the proofs of an archive around it.
 
     bool IsDroppedBy(const OverallMarker& marker) const {
       return is_attached && marker.archive != ArchiveState::kAttached;
@@ -64,6 +73,7 @@ class Annexes {
   Result<List> WithArchivesFound() const;
   Status Open(Annex& archive, std::span<const Annex> above) const;
   std::optional<Annex> Find(Version version) const;
+  std::optional<Annex> FindChangesOf(Version version) const;
 
   const Site& site_;
   Gate& gate_;

@@ -8,9 +8,10 @@
 
 namespace tallyfold {
 
-// These are as in Engine.
+// These are as in Engine. `outer_anchor` is for an anchor that another engine holds.
 Result<sealed::Excerpt> ExportExcerpt(const Site& site, Gate& gate,
-                                      const sealed::ExcerptRequest& request);
+                                      const sealed::ExcerptRequest& request,
+                                      const Snapshot* outer_anchor = nullptr);
 Result<std::string> ExportMarks(const Site& site, Gate& gate, const sealed::MarksRequest& request);
 
 }  // namespace tallyfold
