@@ -249,7 +249,7 @@ Status Upkeep::RaiseFloor(Version wanted) {
     if (claimed <= gate_.marker()->oldest_kept()) return {};
     TF_TRY(KeepOpening());
     TF_TRY(KeepLandmarks(claimed));
-    TF_TRY(RemoveUnprovedBelow(site_.disk, site_.options.directory, claimed));
+    Report("pruning", RemoveUnprovedBelow(site_.disk, site_.options.directory, claimed));
     if (gate_.marker()->oldest_kept() < old_floor) {
       TF_TRY(committer_.Amend([&](OverallMarker& marker) { marker.KeepFrom(claimed); }));
       in_a_hurry_ = in_a_hurry_ && claimed > old_floor;
@@ -317,22 +317,26 @@ Status Upkeep::KeepOpening() {
   return kept.code() == Code::kPruned || kept.code() == Code::kCorrupt ? Status() : kept;
 }
 
-// They hold pruning up for one more try at most, and not at all on a full disk.
+// They hold pruning up for one more try at most, and not at all on a full disk. No commit needs
+// them, so their errors never latch.
 Status Upkeep::KeepLandmarks(Version floor) {
   Status kept = FindLandmarks(floor);
   if (kept.ok()) kept = WriteFoundLandmarks();
+  if (kept.code() == Code::kCancelled) return kept;
   const bool has_failed = !kept.ok() && kept.code() != Code::kDiskFull && !IsLostForGood(kept);
-  if (!std::exchange(have_landmarks_failed_, has_failed) && has_failed) return kept;
-  if (has_failed) Report("keeping landmarks", kept);
-  return kept.code() == Code::kCancelled ? kept : Status();
+  landmark_failures_ = has_failed ? landmark_failures_ + 1 : 0;
+  if (landmark_failures_ != 1) return {};
+  return Error(Code::kUnavailable, "keeping landmarks: {}", kept.message());
 }
 
 Status Upkeep::FindLandmarks(Version floor) {
   TF_ASSIGN(const Gate::Pass pass, gate_.Enter());
   if (floor <= pass->marker->oldest()) return {};
   floor = std::max(floor, pass->FloorAt(floor));
-  TF_ASSIGN(const Landmarks kept,
-            unwritten_landmarks_ ? *unwritten_landmarks_ : ReadLandmarks(site_));
+  Result<Landmarks> read = unwritten_landmarks_ ? *unwritten_landmarks_ : ReadLandmarks(site_);
+  // A file that stays unreadable is replaced.
+  if (read.status().code() == Code::kIo && landmark_failures_ > 0) read = Landmarks();
+  TF_ASSIGN(const Landmarks kept, std::move(read));
   if (kept.anchor.version >= floor && pass->Holds(kept.anchor.version)) {
     TF_ASSIGN(const VersionSummary own, SummaryAt(*pass, kept.anchor.version));
     if (own.header == kept.anchor) return {};

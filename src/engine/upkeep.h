@@ -100,7 +100,7 @@ class Upkeep {
   std::uint64_t opening_kept_for_ = 0;  // The accumulator's size then, down to a power of two.
   std::optional<OpeningProof> unwritten_opening_;
   std::optional<Landmarks> unwritten_landmarks_;
-  bool have_landmarks_failed_ = false;
+  std::uint64_t landmark_failures_ = 0;  // In a row.
   Time rest_until_{};
   Time floor_rest_until_{};
   std::size_t scrub_stage_ = 0;

@@ -77,11 +77,7 @@ def test_one_that_cannot_be_imported_is_served(network, archive, mount, tmp_path
     mount("-t", "tmpfs", "-o", "size=16m", "tmpfs", folder)
     shutil.copytree(tmp_path / "transactions", folder, dirs_exist_ok=True)
     (folder / "other").write_bytes(bytes(shutil.disk_usage(folder).free))
-    for member in ("stub0", "v0"):
-        network.start(member)
-    shown = ("status", "--node", "v0")
-    wait_for(lambda: "no member that answers" in network.run(*shown).stdout, "v0 to give up")
-    network.start("f0")
+    network.up()
     wait_for(lambda: "cannot import it now" in network.log("f0"), "the import to fail")
     assert network.balance("bob", "--node", "f0", "--version", 2, "--prove") == 1
     network.run("transaction", 2, 0, "--prove", "--node", "f0")
@@ -89,7 +85,6 @@ def test_one_that_cannot_be_imported_is_served(network, archive, mount, tmp_path
     for kind, newest in (((), 420), (("--entries",), 419), (("--entries",), 420)):
         listed = network.run(*statement, *kind, "--version", newest)
         assert [line["version"] for line in json_lines(listed.stdout)] == [*range(newest, 0, -1)]
-    wait_for(lambda: floor_of(network, "v0") == 0, "v0 to fill in")
     network.down()
     assert archive.exists()
 

@@ -138,7 +138,7 @@ TEST(Landmarks, ThoseOfAHistoryThatWasGivenUpProveNothing) {
 }
 
 TEST(Landmarks, TheyNeitherHoldPruningUpNorGoIfTheyCannotBeWritten) {
-  for (const Code error : {Code::kDiskFull, Code::kOverloaded}) {
+  for (const Code error : {Code::kDiskFull, Code::kOverloaded, Code::kIo}) {
     WithRig([&](RangeRig& rig) {
       ASSERT_OK(rig.Hold(0, 3));
       ASSERT_OK(rig.Rejoin(14, 14));
@@ -155,6 +155,23 @@ TEST(Landmarks, TheyNeitherHoldPruningUpNorGoIfTheyCannotBeWritten) {
       rig.ExpectHolds({Span(0, 3), Span(14, 14)});
     });
   }
+}
+
+TEST(Landmarks, AFileThatCannotBeReadIsReplaced) {
+  WithRig([](RangeRig& rig) {
+    ASSERT_OK(rig.Hold(0, 7));
+    ASSERT_OK(rig.Rejoin(14, 14));
+    PruningPeer peer(rig.node.runtime(), *rig.ledger);
+    ASSERT_NO_FATAL_FAILURE(peer.PruneUpTo(4));
+    peer.node.disk().Inject({.operations = Operations::kRead,
+                             .path = "/landmarks",
+                             .times = 2,
+                             .effect = Fault::Effect::kNone,
+                             .error = Code::kIo});
+    ASSERT_NO_FATAL_FAILURE(peer.PruneUpTo(14));
+    ASSERT_OK(peer.ProveFor(rig));
+    rig.ExpectHolds({Span(0, 7), Span(14, 14)});
+  });
 }
 
 TEST(Landmarks, ATableThatIsMadeAgainIsServedAtOnce) {
