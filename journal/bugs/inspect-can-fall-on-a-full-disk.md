@@ -12,6 +12,8 @@ It is looked at again every 256 markers, in case it was deleted or a snapshot sh
 **A failed attempt.** An earlier spare was withdrawn since an engine opened with all its writes refused, and since it moved the floors in a test of the filler. Neither came back.
 `FullDisk.ACopyThatMayBeOnlyInACacheIsNotServed` holds the first. We did meet its likely cause in a new test: stopping the rig clears the injected faults.
 
+**A hole in the fix,** found by an independent model tester of the core. That look needs a descriptor, so a node that was short of them stopped committing. A shortage now only puts it off, as `Marker.AShortageOfDescriptorsOnlyPutsOffTheLookAtTheSpare` shows.
+
 **Test.** `Marker.AnInterruptedRecoveryKeepsItOnAFullDiskToo` and `Marker.OnlyACommitWaitsForRoomForTheSpare`.
 
 **Cost.** One file of the marker's size, and one more encoding of each marker.

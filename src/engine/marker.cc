@@ -349,6 +349,8 @@ Status MarkerFiles::KeepSpareFor(const OverallMarker& marker) {
   Status kept = KeepSpareCopy(*disk_, directory_, bytes);
   spare_bytes_ = kept.ok() ? bytes : 0;
   spare_sequence_ = sequence_;
+  // Commits need no new descriptor otherwise. The next write looks again.
+  if (kept.code() == Code::kOverloaded) return {};
   if (kept.code() == Code::kDiskFull && marker.commit_point() <= commit_point_) return {};
   return kept;
 }

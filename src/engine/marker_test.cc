@@ -2,6 +2,7 @@
 
 #include "disk/fault_disk.h"
 #include "disk/files.h"
+#include "disk/forwarding_disk.h"
 #include "disk/memory_disk.h"
 #include "support/expect.h"
 #include "support/marker_formats.h"
@@ -194,6 +195,28 @@ TEST(Marker, OnlyACommitWaitsForRoomForTheSpare) {
   ASSERT_OK(files->Write(pruned));
   EXPECT_TRUE(HasCode(files->Write(LiveAt(7)), Code::kDiskFull));
   EXPECT_TRUE(MarkerFiles::Read(*disk, kDirectory)->FoundInBoth(pruned));
+}
+
+TEST(Marker, AShortageOfDescriptorsOnlyPutsOffTheLookAtTheSpare) {
+  struct ShortDisk final : ForwardingDisk {
+    using ForwardingDisk::ForwardingDisk;
+    Result<std::unique_ptr<File>> Open(const std::string& path, OpenMode mode) override {
+      if (is_short) return Status(Code::kOverloaded, "too many open files");
+      return below().Open(path, mode);
+    }
+    bool is_short = false;
+  };
+  const std::unique_ptr<Disk> memory = NewDisk();
+  ShortDisk disk(*memory);
+  Result<MarkerFiles> files = MarkerFiles::Read(disk, kDirectory);
+  ASSERT_OK(files->Write(LiveAt(5)));
+  ASSERT_OK(memory->Remove(kDirectory + "/spare-copy"));
+  disk.is_short = true;
+  for (std::uint64_t version = 6; version < 600; ++version)
+    ASSERT_OK(files->Write(LiveAt(version)));
+  disk.is_short = false;
+  ASSERT_OK(files->Write(LiveAt(600)));
+  EXPECT_OK(memory->Stat(kDirectory + "/spare-copy"));
 }
 
 TEST(Marker, AFullDiskDoesNotStopTheRewriteOfAStaleCopy) {
