@@ -12,4 +12,4 @@ message is asked for again like any lost one.
 
 **Test.** `test_a_stub_that_falls_silent_in_a_large_block_keeps_no_other_out` in `tests/e2e/test_link_arrivals.py`.
 
-**Cost.** A message of over 4 MiB cannot cross a link that carries under 16 KiB a second.
+**Cost.** A message of over 4 MiB cannot cross a link that carries under 16 KiB a second. That was [mended later](large-blocks-never-crossed-thin-links.md).

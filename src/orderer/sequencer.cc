@@ -532,9 +532,10 @@ void Sequencer::Review(Time now) {
     // Its own large blocks may be what holds the ballots up, and a standby's would do the same.
     const bool deaf =
         roster_.VotersSince(now - timing.takeover - 2 * transfer) < context_.genesis.quorum();
+    const bool appeals = yielder_.Appeals(deaf, head_.version > certified(), now);
     for (const NodeId stub : context_.genesis.ListedStubs()) {
       if (stub == context_.self()) continue;
-      if (deaf || yielder_.gives_way()) {
+      if (appeals) {
         context_.messenger.Send(stub, wire::Appeal{term_});
       } else {
         recipients.push_back(stub);

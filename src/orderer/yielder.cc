@@ -7,6 +7,7 @@
 namespace tallyfold::orderer {
 namespace {
 
+using std::chrono::microseconds;
 using std::chrono::milliseconds;
 
 // These count heartbeats.
@@ -16,6 +17,12 @@ constexpr int kThinRoundTrip = 50;
 constexpr int kMemory = 6000;
 // A standby's try lasts twice what this stub reports, and a few seconds.
 constexpr int kReportsRemembered = 4;
+constexpr int kLeastPersistence = 1200;
+constexpr int kPersistenceGrowth = 4;
+// A stub is starved if it waits this many times as long for a processor as a standby does.
+constexpr int kStarvedRatio = 5;
+// About how often it has to wake for one commit.
+constexpr int kWakesPerCommit = 4;
 
 }  // namespace
 
@@ -28,7 +35,8 @@ void Yielder::OnAnswer(NodeId from, const wire::Answer& answer) {
 }
 
 void Yielder::OnPace(NodeId from, const wire::Pace& pace, Time now) {
-  if (context_.genesis.IsStub(from)) standbys_[from] = {milliseconds(pace.round_trip_ms), now};
+  if (!context_.genesis.IsStub(from)) return;
+  standbys_[from] = {milliseconds(pace.round_trip_ms), microseconds(pace.lateness_us), now};
 }
 
 void Yielder::DriveOrdering(std::span<const NodeId> fed, Duration allowance, Duration overdue_for,
@@ -38,11 +46,13 @@ void Yielder::DriveOrdering(std::span<const NodeId> fed, Duration allowance, Dur
   std::erase_if(standbys_,
                 [&](const auto& entry) { return now > entry.second.heard + timing.takeover; });
   Duration bar = Duration::max();
+  bool is_starved = false;
   for (const auto& [standby, report] : standbys_) {
     bar = std::min(bar, 2 * report.round_trip + timing.heartbeat);
+    is_starved = is_starved || IsStarvedBeside(report, now);
   }
   overdue_for_ = overdue_for;
-  const bool beaten = RoundTrip(now) - allowance > bar || overdue_for > bar;
+  const bool beaten = is_starved || RoundTrip(now) - allowance > bar || overdue_for > bar;
   // A thin link drains now and then, so a good moment takes back only its own length.
   const Duration step = now - std::max(std::exchange(judged_at_, now), now - timing.heartbeat);
   const Duration enough = kBeatenEnough * timing.heartbeat;
@@ -50,12 +60,40 @@ void Yielder::DriveOrdering(std::span<const NodeId> fed, Duration allowance, Dur
   const bool is_due = gives_way() ? beaten_for_ > Duration{} : beaten_for_ == enough;
   if (is_due && !gives_way()) {
     missed_bar_ = bar;
-    context_.Log(Severity::kWarning, "asks a standby to take over: {}",
-                 overdue_for > bar ? "a block is slow to come, or to reach a quorum"
-                                   : fmt::format("it needs {} ms to reach a quorum",
-                                                 RoundTrip(now) / milliseconds(1)));
+    std::string cause =
+        fmt::format("it needs {} ms to reach a quorum", RoundTrip(now) / milliseconds(1));
+    if (overdue_for > bar) cause = "a block is slow to come, or to reach a quorum";
+    if (is_starved) cause = "it is starved of processor time";
+    context_.Log(Severity::kWarning, "asks a standby to take over: {}", cause);
   }
   phase_ = is_due ? Phase::kGivingWay : Phase::kSteady;
+}
+
+bool Yielder::Appeals(bool is_deaf, bool has_blocks, Time now) {
+  if (!ordering_since_) ordering_since_ = now;
+  if (std::exchange(stuck_at_, context_.status.certified) != context_.status.certified) {
+    persistence_ = {};
+    left_work_ = false;
+  }
+  if (!is_deaf && !gives_way()) return false;
+  if (!has_blocks && !IsReceiving()) return true;
+  if (now < *ordering_since_ + persistence_) return false;
+  left_work_ = true;
+  return true;
+}
+
+bool Yielder::IsStarvedBeside(const Report& standby, Time now) const {
+  const Duration own = lateness_.mean();
+  return own > std::max(context_.timing.heartbeat / 10, kStarvedRatio * standby.lateness) &&
+         standby.round_trip < RoundTrip(now) + kWakesPerCommit * own;
+}
+
+bool Yielder::IsReceiving() const {
+  for (std::size_t i = 0; i < context_.genesis.validators.size(); ++i) {
+    const NodeId link = context_.view->LinkOf(Genesis::Validator(i));
+    if (context_.messenger.transport().IsArriving(link)) return true;
+  }
+  return false;
 }
 
 void Yielder::DriveStandingBy(Time now) {
@@ -65,8 +103,8 @@ void Yielder::DriveStandingBy(Time now) {
   if (DriveProbe({}, now)) {
     // A slow probe was repeated many times, and the next one queues behind those repeats.
     const bool is_clearing = 2 * *round_trip_ < before;
-    if (phase_ == Phase::kDraining) {
-      // The links beyond the quorum's may not have drained yet.
+    if (phase_ == Phase::kDraining || (phase_ == Phase::kWeighing && IsReceiving())) {
+      // The links beyond the quorum's may not have drained yet, and offers hold up the echoes.
       weigh_at_ = now + context_.timing.takeover;
       phase_ = Phase::kWeighing;
     } else if (phase_ == Phase::kWeighing && probed_at_ >= weigh_at_ && !is_clearing) {
@@ -86,10 +124,13 @@ void Yielder::DriveStandingBy(Time now) {
 }
 
 void Yielder::OnTermEnded(Time now) {
+  const Duration heartbeat = context_.timing.heartbeat;
+  ordering_since_.reset();
+  if (std::exchange(left_work_, false))
+    persistence_ = std::max(kLeastPersistence * heartbeat, kPersistenceGrowth * persistence_);
   if (!gives_way()) return;
   phase_ = Phase::kDraining;
   beaten_for_ = {};
-  const Duration heartbeat = context_.timing.heartbeat;
   const bool gave_way_over_a_block = overdue_for_ > RoundTrip(now);
   held_up_for_ = std::max(RoundTrip(now), overdue_for_);
   timed_at_ = answered_at_ = now;

@@ -16,12 +16,21 @@
 // No probe shows a thin way in, since its echo passes blocks. So the time for which an inherited
 // block has been overdue counts like a probe's. So does a long wait for any block's certificate,
 // since a route may pass small packets and no others.
+//
+// Short pauses hardly show in a probe either, though every commit meets several. So a stub that
+// waits far longer for a processor than a standby does gives way too, unless that one's link is
+// worse by more.
+//
+// Each term sends a large block and its offers afresh. So a stub that gets the term back with
+// nothing certified since its appeal makes no other for a while, and ever longer, as long as it has
+// work.
 
 #include <cstdint>
 #include <map>
 #include <optional>
 #include <span>
 
+#include "orderer/lateness_meter.h"
 #include "orderer/stub_context.h"
 #include "protocol/canvass.h"
 
@@ -41,6 +50,8 @@ class Yielder {
   // or has long had no certificate for one that it sent.
   void DriveOrdering(std::span<const NodeId> fed, Duration allowance, Duration overdue_for,
                      Time now);
+  // Whether to appeal now. `has_blocks` says that some are not certified yet.
+  bool Appeals(bool is_deaf, bool has_blocks, Time now);
   void DriveStandingBy(Time now);
   void OnTermEnded(Time now);
 
@@ -56,9 +67,12 @@ class Yielder {
   };
   struct Report {
     Duration round_trip{};
+    Duration lateness{};
     Time heard;
   };
 
+  bool IsStarvedBeside(const Report& standby, Time now) const;
+  bool IsReceiving() const;
   void TimeDraining(Time now);
   // Returns whether a probe has just come back.
   bool DriveProbe(std::span<const NodeId> fed, Time now);
@@ -66,6 +80,7 @@ class Yielder {
   Duration RoundTrip(Time now) const;
 
   StubContext& context_;
+  LatenessMeter lateness_{context_.runtime, context_.timing};
   Phase phase_ = Phase::kSteady;
 
   std::optional<Canvass<wire::Echo>> probe_;
@@ -76,6 +91,11 @@ class Yielder {
   Time judged_at_ = Time::min();
   Duration beaten_for_{};
   Duration overdue_for_{};
+
+  std::optional<Time> ordering_since_;
+  bool left_work_ = false;  // In this term, it has appealed with work under way.
+  Version stuck_at_{};      // What was certified then.
+  Duration persistence_{};  // For how long of a term it does not do that again.
 
   Time report_at_ = Time::min();
   // These are of when it last gave way.

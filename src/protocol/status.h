@@ -115,6 +115,7 @@ struct ReplicaStatus {
   Version ordered{};       // The newest block that it has heard of.
   Version certified{};     // The newest certificate that it has.
   Version acknowledged{};  // The newest marker that it knows a quorum to hold.
+  Version pin{};           // What its own pin holds, unless that has been given up.
   Version noted{};         // The newest that it held before a snapshot, or that its backups had.
   Epoch epoch{};
   bool validates = false;  // Its key is in that epoch's list.

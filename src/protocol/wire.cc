@@ -45,7 +45,7 @@ void Fields(auto& f, Is<Trace> auto& m) { f(m.version); }
 void Fields(auto& f, Is<Traced> auto& m) { f(m.facts); }
 void Fields(auto& f, Is<Probe> auto& m) { f(m.nonce, m.badge); }
 void Fields(auto& f, Is<Echo> auto& m) { f(m.nonce); }
-void Fields(auto& f, Is<Pace> auto& m) { f(m.round_trip_ms); }
+void Fields(auto& f, Is<Pace> auto& m) { f(m.round_trip_ms, m.lateness_us); }
 void Fields(auto& f, Is<ShardLabel> auto& m) { f(m.term, m.serial, m.shards, m.bytes, m.root, m.stub, m.epoch); }
 void Fields(auto& f, Is<Shard> auto& m) { f(m.label, m.signature, m.index, m.proof, m.bytes); }
 void Fields(auto& /*f*/, Is<Knock> auto& /*m*/) {}

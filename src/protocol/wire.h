@@ -334,6 +334,7 @@ struct Echo {
 
 struct Pace {
   std::uint32_t round_trip_ms = 0;  // To a quorum, as the standby expects it to be if it orders.
+  std::uint32_t lateness_us = 0;    // How long it usually waits for a processor.
 };
 
 struct Seated {

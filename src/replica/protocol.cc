@@ -163,6 +163,10 @@ void Protocol::Describe(ReplicaStatus& status) const {
   status.ordered = std::max(committer_.order().head.version, status.certified);
   status.acknowledged = submitter_.acknowledged();
   status.noted = std::max(voter_.reached(), storage_.given_up());
+  const Pin& pin = voter_.pin();
+  const bool pin_counts =
+      pin.epoch >= context_.epoch() && !fences_.agreed().Voids(pin.version, pin.certified_in);
+  status.pin = pin_counts ? pin.version : Version{0};
   status.epoch = context_.epoch();
   status.validates = context_.is_validator();
   if (std::exchange(status.closed, voter_.closed()) != voter_.closed()) {

@@ -80,6 +80,16 @@ def test_a_lane_takes_up_bbr_only_once_it_needs_it(link, ends, loss, size):
     wait_for(lambda: has_bbr_after_writing(size), "the lane to take up BBR")
 
 
+@pytest.mark.quiet
+def test_a_block_that_is_long_in_crossing_a_thin_link_commits(link, ends):
+    site, cluster = ends[1]
+    site.run(cluster.submit, [[open_account("before", 1)]])
+    link.bytes_per_second = 50_000
+    put = {"key": "k", "value": base64.b64encode(random.Random(1).randbytes(400_000)).decode()}
+    (receipt,) = site.run(cluster.submit, [[{"write": {"puts": [put]}}]])
+    assert receipt["version"] == 2
+
+
 def test_a_link_that_is_cut_is_given_up_and_dialled_afresh(link, ends):
     site, cluster = ends[1]
     site.run(cluster.submit, [[open_account("before", 1)]])

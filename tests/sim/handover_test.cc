@@ -1,5 +1,7 @@
 // A stub whose own link is slow gives way to its standby, and no other stub does.
 
+#include <gtest/gtest-spi.h>
+
 #include <set>
 
 #include "settlement/transaction.h"
@@ -136,12 +138,16 @@ TEST_P(Handover, AStubWhoseBlocksAreAllLostGivesWayEvenToOneThatWasThin) {
 }
 
 // Returns the time that a numbered block of 500 KB takes to be acknowledged.
-Duration TimeLargeBlock(Scenario& s) {
+Submission LargeBlock() {
   Submission block;
   block.transactions.Add(EncodeTransaction(
       {WriteRecords{{{"large", std::string(500'000, 'x')}}, {}}, Sender{"archivist", 1}}));
+  return block;
+}
+
+Duration TimeLargeBlock(Scenario& s) {
   const Time began = s.runtime().Now();
-  EXPECT_OK(s.replica(kA)->Submit(block, seconds(300)));
+  EXPECT_OK(s.replica(kA)->Submit(LargeBlock(), seconds(300)));
   return s.runtime().Now() - began;
 }
 
@@ -198,6 +204,20 @@ TEST_P(NarrowUplinks, ARetryThatComesAfterTheAcknowledgementIsNotOrderedAgain) {
     s.Sleep(took);
     TimeLargeBlock(s);
     EXPECT_EQ(s.StubStatusOf(stub).ordered, Version{3});
+  });
+}
+
+// Known issue: A retry of a large submission must cross a thin link again
+TEST(NarrowOffers, ARetryOfWhatHasRunIsAnsweredWithinATry) {
+  Scenario::Run({.stubs = 1}, [](Scenario& s) {
+    s.BringAll();
+    const Version paid = s.Pay(kA);
+    s.network().SetWeather({.uplinks = {{kA, {.time_per_byte = microseconds(100)}}}});
+    EXPECT_FALSE(s.replica(kA)->Submit(LargeBlock(), seconds(20)).ok());
+    s.Sleep(seconds(60));
+    s.AwaitServing({kA}, Next(paid));
+    const bool is_answered = s.replica(kA)->Submit(LargeBlock(), seconds(20)).ok();
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_answered) << "crosses again", "crosses again");
   });
 }
 

@@ -1,7 +1,7 @@
 #include "sim/wide_area.h"
 
 #include <fmt/core.h>
-#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
 
 #include "support/expect.h"
 
@@ -130,15 +130,16 @@ TEST(WideArea, AReturningValidatorWithLittleMemoryServesWithinSeconds) {
   EXPECT_LT(figures.until_all_serve, 8s);
 }
 
-// Known issue: A stub that is starved of processor time keeps its term
 TEST(WideArea, AStarvedStubGivesWay) {
-  const WideAreaCase sound{.validators = 4, .transfers_per_second = 1'000, .warm_up = 10s};
+  // One lost packet would decide the p99 of either run.
+  const WideAreaCase sound{
+      .validators = 4, .loss = 0, .transfers_per_second = 1'000, .warm_up = 10s};
   WideAreaCase starved = sound;
   starved.stub = {.pause = 40ms, .between_pauses = 20ms};
   starved.standby = sound.stub;
   starved.pauses_threads = true;
   const Duration usual = Measure(sound).p99, slowed = Measure(starved).p99;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(slowed, usual * 6 / 5) << "still slow", "still slow");
+  EXPECT_LT(slowed, usual * 6 / 5);
 }
 
 }  // namespace

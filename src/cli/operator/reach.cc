@@ -66,6 +66,10 @@ Result<Reach> ReachOfAnswer(const MemberChain& chain, const Sighting& sighting,
   if (const auto noted = status.gauges().find("noted_version"); noted != status.gauges().end()) {
     reach.known = std::max(reach.known, Version{noted->second});
   }
+  if (const auto pin = status.gauges().find("pin_version");
+      pin != status.gauges().end() && sighting.member->role == Role::kValidator) {
+    reach.pinned = Version{pin->second};
+  }
   const std::string& phase = status.storage().phase();
   if (status.has_version()) {
     const Version version{status.version()};
@@ -127,7 +131,7 @@ Status NotePin(Disk& disk, const NodeConfig& config, const Network& network, con
   TF_ASSIGN(const replica::Pin pin, PinOf(network, member, config));
   reach.term = std::max(reach.term, pin.term);
   if (pin.epoch < fences.chain.epoch()) return {};
-  if (!fences.Voids(pin.version, pin.certified_in)) reach.pinned = pin.version;
+  reach.pinned = fences.Voids(pin.version, pin.certified_in) ? Version{0} : pin.version;
   if (own.intended <= own.agreed || !own.intended.Voids(pin.version, pin.certified_in)) return {};
   TF_ASSIGN(const Path path, FindPin(config, network));
   const Result<std::uint64_t> mark = replica::MarkOfPin(disk, path);

@@ -15,6 +15,7 @@ constexpr std::size_t kHeaderBytes = 17;
 // What a record or a piece costs beyond its bytes while it waits, so that tiny ones are bounded
 // too.
 constexpr std::size_t kOverheadBytes = 128;
+constexpr std::size_t kLongMessageBytes = 8 * kMaxPieceBytes;
 constexpr std::size_t kLeastCompressedBytes = 512;
 // The lowest level that has an entropy coder, which is what halves hex digits.
 constexpr int kCompressionLevel = 1;
@@ -46,6 +47,11 @@ Result<std::string_view> PieceCodec::Expand(std::string_view bytes) {
 }
 
 void LaneWriter::Add(OutgoingRecord record) {
+  const auto is_same = [&](const OutgoingRecord& queued) { return queued.body == record.body; };
+  if (record.header.kind == RecordHeader::Kind::kMessage &&
+      record.body->size() > kLongMessageBytes && std::ranges::any_of(queue_, is_same)) {
+    return;
+  }
   queued_bytes_ += record.cost();
   queue_.push_back(std::move(record));
 }

@@ -71,6 +71,7 @@ bool IsEmptyPiece(std::string_view piece);
 // One thread at a time may use it.
 class LaneWriter {
  public:
+  // It drops a long message that is still queued, which a peer on a thin link keeps asking for.
   void Add(OutgoingRecord record);
   // Empty if nothing is left to send. With a null codec the piece is not compressed.
   std::string NextPiece(Time now, PieceCodec* codec);
@@ -117,6 +118,7 @@ class LaneReader {
   // The numbers of the piece that was added last, and of the first that is missing.
   std::uint64_t last_number() const { return last_number_; }
   std::uint64_t next_number() const { return next_number_; }
+  std::uint64_t arrivals() const { return next_number_ + early_.size(); }
   // The record that has arrived in part, if any, and how much of it is still to come.
   const std::optional<RecordHeader>& partial() const { return header_; }
   std::size_t missing_bytes() const { return missing_bytes_; }

@@ -25,12 +25,17 @@ constexpr Duration kLongestHandshake = 30s;
 constexpr Duration kLongestPause = 2s;
 // How long all of a lane's strands may keep their windows shut, and how often that is looked at.
 constexpr Duration kLongestRefusal = 10s;
-constexpr Duration kDepartureInterval = 500ms;
+constexpr Duration kPathTick = 500ms;
 // How long a lane is left unread while its large message waits for room. The sender bears that.
 constexpr Duration kLongestUnread = kLongestRefusal - 2s;
 // An answer is due within one tick. The wait for it outlasts a lane that is left unread.
 constexpr Duration kSilenceTick = 1s;
-constexpr int kMostSilentTicks = kLongestRefusal / kSilenceTick;
+// Both waits are longer by this many round trips, in which TCP sends a packet three more times.
+constexpr int kRoundTripsToResend = 16;
+// A lane is widened only while each strand carries a piece within this time, and not on a few
+// packets.
+constexpr Duration kLongestPiece = 500ms;
+constexpr double kLeastPiecesTimed = 0.4;
 // A strand that can send no more must leave the next piece to the others.
 constexpr int kMostUnsentBytes = 8 << 10;
 // Beyond this, strands that are ahead wait in their sockets for the one that is behind.
@@ -42,6 +47,25 @@ bool Holds(const std::vector<std::shared_ptr<Strand>>& strands, const Strand& st
 
 bool Remove(std::vector<std::shared_ptr<Strand>>& strands, const Strand& strand) {
   return std::erase_if(strands, [&](const auto& one) { return one.get() == &strand; }) > 0;
+}
+
+bool Changes(std::uint64_t& count, std::uint64_t value) {
+  return std::exchange(count, value) != value;
+}
+
+// Their counts together, and the longest of their round trips.
+SocketFacts MeasureAll(const std::vector<std::shared_ptr<Strand>>& strands) {
+  SocketFacts all;
+  for (const auto& strand : strands) {
+    const SocketFacts one = strand->socket().Measure();
+    all.round_trip = std::max(all.round_trip, one.round_trip);
+    all.unacknowledged_bytes += one.unacknowledged_bytes;
+    all.acknowledged_bytes += one.acknowledged_bytes;
+    all.awaits_acknowledgement |= one.awaits_acknowledgement;
+    all.received_packets += one.received_packets;
+    all.received_data_packets += one.received_data_packets;
+  }
+  return all;
 }
 
 // A quiet connection's smoothed round trip includes up to 40 ms for which the other end holds its
@@ -94,6 +118,7 @@ Status Link::DialStrands(Lane lane) {
     TF_ASSIGN(Socket socket, Socket::Dial(*address_, shared_.tls));
     const auto strand =
         std::make_shared<Strand>(shared_.loop, std::move(socket), shared_from_this());
+    if (lane == Lane::kVotes) strand->HurryHandshake();
     state.joining.push_back(strand);
     strand->Start();
     shared_.loop.After(kLongestHandshake,
@@ -185,6 +210,7 @@ Status Link::OnPiece(Strand& strand, LaneState& state, std::string_view piece) {
   if (IsEmptyPiece(piece) && &state == &lanes_[Index(Lane::kVotes)] && in_order) return {};
   owes_answer_ = true;
   WatchSilence();
+  WatchPath();
   state.heard = shared_.loop.Now();
   CountArrival(state);
   WatchArrival(state);
@@ -243,7 +269,7 @@ void Link::LookForRoomSoon(LaneState& state) {
 // not keep everyone else's out.
 void Link::WatchArrival(LaneState& state) {
   if (!state.reader.holds_room() || state.watched) return;
-  const Duration left = state.heard + kLongestPause - shared_.loop.Now();
+  const Duration left = PauseEnds(state) - shared_.loop.Now();
   if (left <= Duration{}) {
     state.arrival.reset();
     return state.reader.GiveUpRoom();
@@ -257,24 +283,46 @@ void Link::WatchArrival(LaneState& state) {
   });
 }
 
-void Link::WatchDeparture(LaneState& state) {
-  shared_.loop.After(kDepartureInterval, [link = weak_from_this(), &state] {
+Time Link::PauseEnds(const LaneState& state) const {
+  return std::max(state.heard, sender_heard_) + kLongestPause;
+}
+
+Duration Link::Patience() const { return kLongestRefusal + kRoundTripsToResend * round_trip_; }
+
+void Link::WatchPath() {
+  if (std::exchange(watches_path_, true)) return;
+  shared_.loop.After(kPathTick, [link = weak_from_this()] {
     const std::shared_ptr<Link> self = link.lock();
-    if (!self || self->closed_) return;
-    std::uint64_t taken_bytes = 0;
-    std::uint64_t waiting_bytes = 0;
-    for (const auto& strand : state.strands) {
-      const SocketFacts path = strand->socket().Measure();
-      strand->BearShutWindow(path.is_window_shut);
-      taken_bytes += path.acknowledged_bytes;
-      waiting_bytes += path.unacknowledged_bytes;
-    }
-    const Time now = self->shared_.loop.Now();
-    if (waiting_bytes == 0) return state.taken_at.reset();
-    if (std::exchange(state.taken_bytes, taken_bytes) != taken_bytes) state.taken_at = now;
-    if (now < *state.taken_at + kLongestRefusal) return self->WatchDeparture(state);
-    self->Close(Error(Code::kUnavailable, "the other end takes nothing"));
+    if (self && !self->closed_) self->OnPathTick();
   });
+}
+
+void Link::OnPathTick() {
+  watches_path_ = false;
+  const Time now = shared_.loop.Now();
+  std::uint64_t packets = 0;
+  Duration round_trip{};
+  bool awaits = false;
+  for (LaneState& state : lanes_) {
+    const SocketFacts lane = MeasureAll(state.strands);
+    packets += lane.received_packets;
+    awaits = awaits || lane.awaits_acknowledgement;
+    round_trip = std::max(round_trip, lane.round_trip);
+    if (Changes(state.received_packets, lane.received_data_packets)) sender_heard_ = now;
+    if (lane.unacknowledged_bytes > 0 || state.reader.partial()) WatchPath();
+
+    if (lane.unacknowledged_bytes == 0) state.taken_at.reset();
+    if (!state.taken_at) continue;
+    if (Changes(state.taken_bytes, lane.acknowledged_bytes)) state.taken_at = now;
+    if (now >= *state.taken_at + Patience()) {
+      return Close(Error(Code::kUnavailable, "the other end takes nothing"));
+    }
+  }
+  round_trip_ = round_trip;
+  unanswered_ticks_ = Changes(received_packets_, packets) || !awaits ? 0 : unanswered_ticks_ + 1;
+  if (unanswered_ticks_ >= (kLongestUnanswered + 2 * round_trip_) / kPathTick) {
+    Close(Error(Code::kUnavailable, "nothing that it sends is acknowledged"));
+  }
 }
 
 void Link::OnHeard(Strand& strand) {
@@ -300,14 +348,15 @@ void Link::WatchSilence() {
 
 void Link::OnSilenceTick() {
   watches_silence_ = false;
-  if (silent_ticks_ && ++*silent_ticks_ > kMostSilentTicks) {
+  const auto most_ticks = Patience() / kSilenceTick;
+  if (silent_ticks_ && ++*silent_ticks_ > most_ticks) {
     return Close(Error(Code::kUnavailable, "the other end has fallen silent"));
   }
   if (silent_ticks_) WatchSilence();
   for (LaneState& state : lanes_) {
     if (state.due_pieces <= state.reader.next_number()) continue;
     state.overdue_ticks = state.unread_since ? 0 : state.overdue_ticks + 1;
-    if (state.overdue_ticks >= kMostSilentTicks) {
+    if (state.overdue_ticks >= most_ticks) {
       return Close(Error(Code::kUnavailable, "one of its connections has fallen silent"));
     }
     WatchSilence();
@@ -324,8 +373,10 @@ void Link::TellPieces() {
   bool is_news = false;
   for (const Lane lane : {Lane::kBlocks, Lane::kCalls}) {
     LaneState& state = lanes_[Index(lane)];
-    is_news |= std::exchange(state.told_pieces, state.writer.pieces()) != state.writer.pieces();
+    is_news |= Changes(state.told_pieces, state.writer.pieces());
+    is_news |= Changes(state.told_arrivals, state.reader.arrivals());
     PutVarint(tally, state.told_pieces);
+    PutVarint(tally, state.told_arrivals);
   }
   const LaneState& votes = lanes_[Index(Lane::kVotes)];
   if (!is_news || votes.strands.empty()) return;
@@ -336,7 +387,12 @@ void Link::TellPieces() {
 Status Link::OnTally(std::string_view body) {
   Reader reader(body);
   for (const Lane lane : {Lane::kBlocks, Lane::kCalls}) {
-    lanes_[Index(lane)].due_pieces = reader.ReadVarint();
+    LaneState& state = lanes_[Index(lane)];
+    state.due_pieces = reader.ReadVarint();
+    const std::uint64_t arrived =
+        std::clamp(reader.ReadVarint(), state.arrived_pieces, state.writer.pieces());
+    if (Changes(state.arrived_pieces, arrived) && state.taken_at)
+      state.taken_at = shared_.loop.Now();
   }
   WatchSilence();
   return reader.Finish("a tally of pieces");
@@ -377,10 +433,8 @@ bool Link::Produce(Strand& strand, std::string& output) {
   }
   peer_.OnSent(piece.size());
   if (compress) ReviewSoon();
-  if (lane != Lane::kVotes && !state.taken_at) {
-    state.taken_at = shared_.loop.Now();
-    WatchDeparture(state);
-  }
+  if (lane != Lane::kVotes && !state.taken_at) state.taken_at = shared_.loop.Now();
+  WatchPath();
   return !state.writer.empty();
 }
 
@@ -390,6 +444,18 @@ bool Link::IsFar(LaneState& state) {
     state.measured = now;
   }
   return state.path.least_round_trip >= kFarRoundTrip || state.path.round_trip >= kSlowRoundTrip;
+}
+
+// On a thin path more strands would only take turns, lose each other's packets and delay the votes.
+bool Link::CarriesEnoughToWiden(LaneState& state) {
+  const std::pair now(shared_.loop.Now(), MeasureAll(state.strands).acknowledged_bytes);
+  const auto [since, bytes_before] = state.backed_up.value_or(now);
+  const std::chrono::duration<double> taken = now.first - since;
+  const double pieces_each = static_cast<double>(now.second - bytes_before) /
+                             static_cast<double>(kMaxPieceBytes * state.strands.size());
+  const bool is_enough = pieces_each > std::max(taken / kLongestPiece, kLeastPiecesTimed);
+  if (!state.backed_up || is_enough || taken > 2 * kLongestPiece) state.backed_up = now;
+  return is_enough;
 }
 
 void Link::Widen(Lane lane, std::size_t strands) {
@@ -417,6 +483,7 @@ void Link::Review() {
   if (closed_) return;
   for (const Lane lane : {Lane::kBlocks, Lane::kCalls}) {
     LaneState& state = lanes_[Index(lane)];
+    if (state.writer.empty()) state.backed_up.reset();
     if (LosesMuch(state.path)) TakeUpBbr(lane);
     if (state.strands.size() < state.wanted_strands) {
       if (address_ && !DialStrands(lane).ok()) ReviewSoon();
@@ -425,7 +492,8 @@ void Link::Review() {
       TakeUpBbr(lane);
       // Each step takes a handshake, and without BBR most of the steps will be needed.
       const std::size_t wider = (has_bbr_ ? 2 : 4) * state.strands.size();
-      Widen(lane, lane == Lane::kBlocks ? std::min(wider, shared_.most_block_strands) : wider);
+      if (CarriesEnoughToWiden(state))
+        Widen(lane, lane == Lane::kBlocks ? std::min(wider, shared_.most_block_strands) : wider);
     }
     if (!state.writer.empty()) ReviewSoon();
   }
@@ -452,16 +520,20 @@ void Link::Close(const Status& reason) {
 bool Link::IsArriving() const {
   const LaneState& state = lanes_[Index(Lane::kBlocks)];
   return (state.reader.partial() || state.reader.held_bytes() > 0) &&
-         shared_.loop.Now() < state.heard + kLongestPause;
+         shared_.loop.Now() < PauseEnds(state);
 }
 
-bool Link::IsBehind() const {
+bool Link::IsBehind(Duration usual) const {
   constexpr Duration kLongestBurst = 250ms;
+  if (LastLargeWait() > kLongestPause && LastLargeWait() / 2 > usual) return true;
   return std::ranges::any_of(lanes_, [&](const LaneState& state) {
-    const LaneWriter& writer = state.writer;
-    return writer.last_large_wait() > kLongestPause ||
-           (!writer.empty() && shared_.loop.Now() > writer.oldest() + kLongestBurst);
+    return !state.writer.empty() && shared_.loop.Now() > state.writer.oldest() + kLongestBurst;
   });
+}
+
+Duration Link::LastLargeWait() const {
+  return std::max(lanes_[Index(Lane::kBlocks)].writer.last_large_wait(),
+                  lanes_[Index(Lane::kCalls)].writer.last_large_wait());
 }
 
 bool Link::HoldsLargeMessage(bool count_arrivals) const {

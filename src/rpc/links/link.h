@@ -12,11 +12,14 @@
 //   - Only the end that dialled opens strands, since it may be behind a firewall. The other asks.
 //   - A proxy, or a reader that waits for another strand, may keep one strand's window shut for
 //     long. So only a whole lane that takes nothing counts as stuck.
+//   - On a thin path any one strand may get nothing through for seconds. So the path counts as cut
+//     only if no packet comes on any strand, and a lane that is slow gets no more strands.
 //   - A strand that breaks takes pieces with it, so it ends the whole link.
 //   - A proxy may acknowledge bytes and pass none on. So an end that is sent something says
 //     something back, if only an empty piece, and one that gets no such answer ends the link.
 //   - It may do that to only some strands. So the votes' strand tells how many pieces the other
-//     lanes have sent, and an end that waits too long for one of those ends the link too.
+//     lanes have sent, and an end that waits too long for one of those ends the link too. It also
+//     tells how many have come, since a slow proxy takes bytes only in rare bursts.
 
 #include <array>
 #include <cstddef>
@@ -109,9 +112,10 @@ class Link final : public Strand::Owner, public std::enable_shared_from_this<Lin
   std::optional<PartialReply> ArrivingReply() const;
   // Whether the blocks' lane is in the middle of a message, and has not paused for long.
   bool IsArriving() const;
-  // Whether anything has waited to leave for longer than a burst takes, or the last large
-  // message did. The next one would then stay here after the other links have let go of it.
-  bool IsBehind() const;
+  // Whether anything has waited to leave for longer than a burst takes, or the last large message
+  // took far longer than `usual`. The next would then stay here after the other links let go of it.
+  bool IsBehind(Duration usual) const;
+  Duration LastLargeWait() const;
   bool HoldsLargeMessage(bool count_arrivals) const;
 
  private:
@@ -127,6 +131,7 @@ class Link final : public Strand::Owner, public std::enable_shared_from_this<Lin
     SocketFacts path;
     Time measured;
     Time heard;  // When its last piece came.
+    std::uint64_t received_packets = 0;
     bool watched = false;
     bool wants_bbr = false;
     std::uint64_t taken_bytes = 0;     // What the other end has acknowledged.
@@ -135,7 +140,11 @@ class Link final : public Strand::Owner, public std::enable_shared_from_this<Lin
     std::optional<Time> unread_since;  // Set while that message waits for room.
     std::uint64_t told_pieces = 0;     // How many this end has said that it sent.
     std::uint64_t due_pieces = 0;      // How many the other end has said so of.
-    int overdue_ticks = 0;             // Since a byte came that may be of the next one.
+    std::uint64_t told_arrivals = 0;   // How many this end has said that it got.
+    std::uint64_t arrived_pieces = 0;  // How many the other end has said so of.
+    // When it began to back up or was last widened, and what had been acknowledged by then.
+    std::optional<std::pair<Time, std::uint64_t>> backed_up;
+    int overdue_ticks = 0;  // Since a byte came that may be of the next one.
     std::map<const Strand*, std::uint64_t> last_numbers;  // Of the piece that each brought last.
   };
 
@@ -156,13 +165,17 @@ class Link final : public Strand::Owner, public std::enable_shared_from_this<Lin
   void CountArrival(LaneState& state);
   void LookForRoomSoon(LaneState& state);
   void WatchArrival(LaneState& state);
-  void WatchDeparture(LaneState& state);
+  Time PauseEnds(const LaneState& state) const;
+  Duration Patience() const;
+  void WatchPath();
+  void OnPathTick();
   void WatchSilence();
   void OnSilenceTick();
   void TellPieces();
   Status OnTally(std::string_view body);
   Status OnWiden(std::string_view body);
   bool IsFar(LaneState& state);
+  bool CarriesEnoughToWiden(LaneState& state);
   void Widen(Lane lane, std::size_t strands);
   Status DialStrands(Lane lane);
   void ReviewSoon();
@@ -180,6 +193,11 @@ class Link final : public Strand::Owner, public std::enable_shared_from_this<Lin
   // any time for which this process was stopped.
   std::optional<int> silent_ticks_;
   bool watches_silence_ = false;
+  bool watches_path_ = false;
+  std::uint64_t received_packets_ = 0;
+  Duration round_trip_{};  // The longest of any strand.
+  int unanswered_ticks_ = 0;
+  Time sender_heard_;  // When any strand last brought data, if only a part of a piece.
   bool closed_ = false;
 };
 

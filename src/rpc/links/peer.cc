@@ -124,7 +124,15 @@ Status Peer::Recognize(const Socket& socket) const {
 }
 
 Backlog::Message Peer::Admit(Backlog::Message message) {
-  const bool is_behind = std::ranges::any_of(links_, &Link::IsBehind);
+  if (message->size() <= Backlog::kSmallBytes) return message;
+  // No link that a quorum needs counts as slow, or the slower ones could keep it out for good.
+  Duration usual{};
+  if (endpoint_.validates) {
+    usual = context_.backlog.NoteWait(
+        id_, links_.empty() ? Duration::max() : links_.back()->LastLargeWait());
+  }
+  const bool is_behind =
+      std::ranges::any_of(links_, [&](const auto& link) { return link->IsBehind(usual); });
   return context_.backlog.Admit(
       std::move(message),
       {.is_behind = is_behind, .can_wait = !endpoint_.validates && !endpoint_.is_stub});

@@ -61,6 +61,7 @@ void PeerTransport::SetPeers(const std::vector<Endpoint>& members) {
       context_.largest_offers.try_emplace(NodeId{index});
     } else {
       context_.largest_offers.erase(NodeId{index});
+      context_.backlog.ForgetWait(NodeId{index});
     }
     if (index < peers_.size()) {
       peers_[index]->Update(members[index]);

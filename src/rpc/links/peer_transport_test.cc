@@ -316,6 +316,33 @@ TEST_F(PeerTransportTest, ABlockCountsAsArrivingUntilItPausesForLongOrHasCome) {
   EXPECT_FALSE(first.transport().IsArriving(kSecond));
 }
 
+TEST_F(PeerTransportTest, ALargeMessageOutlastsAPauseWhileItsSenderIsHeardAndComesOnce) {
+  ServerOptions options = OptionsOf(kSecond);
+  options.peers.queue_bytes = 8 * Noise().size();
+  TestMember second(options, *runtime_);
+  NarrowPath path(members_[1].address);
+  members_[1].address = path.address();
+  TestMember first(OptionsOf(kFirst), *runtime_);
+  first.Send(kSecond, "open the lane");
+  second.Await(1);
+  path.set_pause(20ms);
+  for (int copy = 0; copy < 2; ++copy) second.Send(kFirst, Noise() + Noise());
+  second.Send(kFirst, "last");
+  const Time give_up = runtime_->Now() + kPatience;
+  while (!first.transport().IsArriving(kSecond) && runtime_->Now() < give_up) runtime_->Sleep(5ms);
+
+  path.spare_votes();
+  path.set_frozen(true);
+  constexpr std::size_t kVotes = 35;
+  for (std::size_t vote = 0; vote < kVotes; ++vote, runtime_->Sleep(100ms))
+    second.Send(kFirst, *wire::Encode(wire::Ballot{}));
+  path.set_pause({});
+  path.set_frozen(false);
+  const std::vector<std::string> arrived = first.Await(kVotes + 2);
+  EXPECT_EQ(std::ranges::count(arrived, "1:" + Noise() + Noise()), 1);
+  EXPECT_EQ(std::ranges::count(arrived, "1:last"), 1);
+}
+
 TEST_F(PeerTransportTest, AReplyThatIsTooLargeIsRefusedAndTheLinkGoesOn) {
   ServerOptions options = OptionsOf(kFirst);
   options.peers.max_reply_bytes = Noise().size() - 1;

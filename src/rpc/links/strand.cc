@@ -12,10 +12,6 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::size_t kMaxFrameBytes = kMaxPieceBytes + 16;
-// TCP doubles its wait after each loss, so after a long outage it would sleep through the end of
-// it. A strand is ended before that wait passes a second or so, and dialled afresh. The kernel
-// answers for a process that is only busy, so a slow handshake is left to finish.
-constexpr Duration kLongestUnanswered = 2s;
 // An end that waits for its handshake has sent nothing that could go unanswered, so it probes.
 constexpr Duration kHandshakeSilence = 1s;
 // One lost probe ends a strand, so an idle one probes only to find a peer that is gone for good.
@@ -31,17 +27,14 @@ void PutFrame(std::string& out, FrameKind kind, std::string_view body) {
 
 Strand::Strand(IoLoop& loop, Socket opened, std::shared_ptr<Owner> owner)
     : Connection(loop, std::move(opened)), owner_(std::move(owner)) {
-  socket().DetectLoss(kHandshakeSilence, kLongestUnanswered);
+  socket().DetectLoss(kIdleSilence, kIdleSilence);
 }
+
+void Strand::HurryHandshake() { socket().DetectLoss(kHandshakeSilence, kLongestUnanswered); }
 
 void Strand::Send(FrameKind kind, std::string_view body) {
   PutFrame(urgent_, kind, body);
   Flush();
-}
-
-void Strand::BearShutWindow(bool is_shut) {
-  if (std::exchange(bears_shut_window_, is_shut) == is_shut) return;
-  socket().DetectLoss(kIdleSilence, is_shut ? kIdleSilence : kLongestUnanswered);
 }
 
 void Strand::OnSecured() {
@@ -61,7 +54,7 @@ void Strand::OnBytes(std::string_view bytes) {
     if (!reader.ok()) break;
     rest = reader.rest();
     if (kind == FrameKind::kHello || kind == FrameKind::kWelcome) {
-      socket().DetectLoss(kIdleSilence, kLongestUnanswered);
+      socket().DetectLoss(kIdleSilence, kIdleSilence);  // From here its link watches it.
     }
     const std::shared_ptr<Owner> owner = owner_;
     if (const Status status = owner->OnFrame(*this, kind, body); !status.ok()) Close(status);

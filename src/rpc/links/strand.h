@@ -18,13 +18,18 @@ inline constexpr std::string_view kProtocol = "tallyfold-links/2";
 inline constexpr std::string_view kOtherRelease =
     "it runs a release before 0.3.0, or another whose links differ: upgrade every member";
 
+// TCP doubles its wait after each loss, so after a long outage it would sleep through the end of
+// it. A link is ended before that wait passes a second or so, and dialled afresh. The kernel
+// answers for a process that is only busy, so a slow handshake is left to finish.
+inline constexpr Duration kLongestUnanswered = std::chrono::seconds(2);
+
 enum class FrameKind : std::uint8_t {
   kHello,    // The dialler's first: the link's id (8 bytes) and the lane (1).
   kWelcome,  // The answer, or else the next.
   kRefusal,  // The reason, as text.
   kWiden,    // To the dialler: a lane (1 byte), and how many strands it should have (1).
   kPiece,
-  kTally,  // How many pieces the blocks' lane and the calls' lane have sent, as varints.
+  kTally,  // For the blocks' lane and the calls', the pieces sent and received, as varints.
 };
 
 void PutFrame(std::string& out, FrameKind kind, std::string_view body);
@@ -52,8 +57,8 @@ class Strand final : public Connection {
   void PassTo(std::shared_ptr<Owner> owner) { owner_ = std::move(owner); }
   // It goes ahead of any piece.
   void Send(FrameKind kind, std::string_view body);
-  // The kernel takes a window that stays shut for silence, and ends the strand, unless told this.
-  void BearShutWindow(bool is_shut);
+  // For the strand that dials a link, which nothing else watches yet.
+  void HurryHandshake();
 
   using Connection::SetReading;
   using Connection::socket;
@@ -67,7 +72,6 @@ class Strand final : public Connection {
   std::shared_ptr<Owner> owner_;
   std::string input_;   // The start of a frame.
   std::string urgent_;  // Whole frames.
-  bool bears_shut_window_ = false;
 };
 
 }  // namespace tallyfold::links

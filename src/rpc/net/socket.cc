@@ -187,9 +187,11 @@ SocketFacts Socket::Measure() const {
           std::chrono::microseconds(facts.tcpi_min_rtt),
           static_cast<std::uint64_t>(unacknowledged),
           facts.tcpi_bytes_acked,
-          unacknowledged > 0 && facts.tcpi_unacked == 0,
+          facts.tcpi_unacked > 0,
           facts.tcpi_data_segs_out,
-          facts.tcpi_total_retrans};
+          facts.tcpi_total_retrans,
+          facts.tcpi_segs_in,
+          facts.tcpi_data_segs_in};
 }
 
 // These only tune a connection, so one that the kernel refuses is no reason to end it.

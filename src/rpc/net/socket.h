@@ -46,9 +46,11 @@ struct SocketFacts {
   Duration least_round_trip{};  // Of the last five minutes.
   std::uint64_t unacknowledged_bytes = 0;
   std::uint64_t acknowledged_bytes = 0;
-  bool is_window_shut = false;  // Bytes wait, and the other end has no room for them.
+  bool awaits_acknowledgement = false;  // Of bytes that have left, and so had room.
   std::uint64_t sent_packets = 0;
   std::uint64_t resent_packets = 0;
+  std::uint64_t received_packets = 0;
+  std::uint64_t received_data_packets = 0;
 };
 
 // A TCP connection that never blocks, with or without TLS. One thread at a time may use it. Every

@@ -218,6 +218,7 @@ void DescribeReplica(const Replica& replica, std::span<const Endpoint> members,
   DescribeCounters(status.counters, *out.mutable_counters());
   Add(*out.mutable_gauges(), {{"pending_submissions", status.pending_submissions},
                               {"noted_version", Number(status.noted)},
+                              {"pin_version", Number(status.pin)},
                               {"validates", status.validates ? 1 : 0},
                               {"healed", status.healed ? 1 : 0},
                               {"blank", status.blank ? 1 : 0},

@@ -1,0 +1,14 @@
+# A stub that was starved of processor time kept its term
+
+**Found by** a model's [runs on shared hosts](../decisions/high-rates-and-bare-quorums.md).
+
+**How it showed.** A host withheld 63% of its stub's time, which more than doubled the median wait for five minutes. In the simulation the p99 rose from 285 to 474 ms.
+
+**Cause.** Stubs compared only their probes, which short pauses keep under the bar. A lower bar would depose a stub that is only busy.
+
+**Fix.** A thread that does nothing else notes how late it wakes. A stub gives way if that is over 10 ms on average and five times its standby's, unless the standby's link costs more.
+It then counts as slow for ten minutes, so two stubs under a quota do not trade the term.
+
+**Cost.** One thread, which wakes 30 times a second.
+
+**Test.** `WideArea.AStarvedStubGivesWay`. Its pauses now stop the stub's threads as well as its packets. It also loses no packets, since one loss decided its p99 on two seeds of six.
