@@ -24,11 +24,14 @@ The stub asks the validators about each hold that may be an orphan, while the of
 | The node that takes the request judges it, and vouches to the stub | The hold's owner may run that node, and it may be one that has pruned |
 | `export` leaves the line out | The mark is one node's word, so a false node could make a funded hold vanish unseen |
 
-**What remains** is a known issue. If neither the stub nor a validator that answers has the file or an old enough version, all that they hold could be a sound ledger's. Refusing every such hold would lock the money of sound ledgers whose operators deleted the file, as the manual allowed.
+An independent model tester of the second fix found two holes. A hold between two assets counted as funded, though it could pay nothing. And the stub let a hold pass after waiting a second, so pausing the one validator that knew let it mint.
+A hold of which no answer knows anything is now refused until every validator has answered. `OrphanHold.OneBetweenTwoAssetsIsAnOrphanToo` and `HoldInquiry.ASilentValidatorMayBeTheOneThatKnows` failed before that.
+
+**What remains** is a known issue. If neither the stub nor any validator has the file or an old enough version, all that they hold could be a sound ledger's. Refusing every such hold would lock the money of sound ledgers whose operators deleted the file, as the manual allowed.
 An export knows only what its node knows. And a funded hold with an ended orphan's name, amount and expiry is barred once its placing is pruned, since nothing then tells the two apart.
 
 **Tests.** `tests/e2e/test_opening_holds.py`, with a ledger that 0.4.0 founded. Nine of its cases failed before the second fix. A model reviewer had called the earlier ones weak, since they took any exit code and read one balance.
 Each way of ending the hold must now be refused, and leave the whole state as it was. `OrphanHold` shows that execution is unchanged.
 
 **Cost.** Checking a file that has holds reads its sorted copy twice more. Each member of a ledger with rules and an opening file sorts that file once, and a stub does not start if it lacks the room.
-A stub without the file waits a round trip for each request that ends a hold, and later requests wait behind it. That is a second if a validator is down and the rest cannot clear the hold. The links have two more messages.
+A stub without the file waits a round trip for each request that ends a hold, and later requests wait behind it. That is a second if a validator is down and the rest cannot clear the hold. If nobody has the file, a sound hold from before every floor cannot be ended while a validator is down. The links have two more messages.

@@ -84,7 +84,13 @@ std::optional<Status> HoldInquiry::Drive(Time now) {
     if (findings_[i].accused && !is_clear({.funded_by = findings_[i].funded_by + awaited}))
       return OrphanRefusal(question_.holds[i].key);
   }
-  if (awaited == 0) return Status();
+  if (answered_.size() == validators) return Status();
+  if (has_waited) {
+    if (std::ranges::count(findings_, 0U, &Findings::funded_by) == 0) return Status();
+    return Error(Code::kOverloaded,
+                 "only a validator that does not answer may know whether its holds are funded: "
+                 "start or remove that one, or give any validator the opening file");
+  }
   if (!had_quorum_at_ && now >= began_ + 2 * takeover + kTimePerHold * std::ssize(findings_))
     return Error(Code::kOverloaded, "too few validators said in time whether its holds are funded");
 

@@ -5,7 +5,8 @@
 //
 // A stub has no state, so it asks the validators about each hold that may be an orphan: those that
 // the opening file shows, or all if it has never read that. The word of more than a third clears a
-// hold. Short of that, the file or any one validator bars it.
+// hold. Short of that, the file or any one validator bars it. One of which nobody knows anything
+// passes only once every validator has said so.
 
 #include <cstddef>
 #include <optional>

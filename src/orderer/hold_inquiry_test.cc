@@ -53,8 +53,12 @@ TEST(HoldInquiry, OtherwiseOneBarsIt) {
   EXPECT_EQ(VerdictsAfter({kOrphan, kFunded, kUnknown}), Verdicts(std::nullopt, Code::kInvalid));
 }
 
-TEST(HoldInquiry, WaitsForTheSilentOnlyForAWhile) {
-  EXPECT_EQ(VerdictsAfter({kUnknown, kUnknown, kUnknown}), Verdicts(std::nullopt, Code::kOk));
+TEST(HoldInquiry, ASilentValidatorMayBeTheOneThatKnows) {
+  EXPECT_EQ(VerdictsAfter({kUnknown, kUnknown, kUnknown}),
+            Verdicts(std::nullopt, Code::kOverloaded));
+  EXPECT_EQ(VerdictsAfter({kUnknown, kUnknown, kUnknown, kUnknown}),
+            Verdicts(Code::kOk, Code::kOk));
+  EXPECT_EQ(VerdictsAfter({kFunded, kUnknown, kUnknown}), Verdicts(std::nullopt, Code::kOk));
   EXPECT_EQ(VerdictsAfter({kFunded, kUnknown}), Verdicts(std::nullopt, Code::kOverloaded));
 }
 

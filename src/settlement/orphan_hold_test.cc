@@ -4,8 +4,10 @@
 
 #include "merkle/sha256.h"
 #include "settlement/execution.h"
+#include "settlement/orphan_holds.h"
 #include "settlement/state_keys.h"
 #include "support/expect.h"
+#include "support/temporary_directory.h"
 
 namespace tallyfold {
 namespace {
@@ -31,6 +33,23 @@ TEST(OrphanHold, IsMissingWithoutTwoAccountsOfOneAsset) {
   EXPECT_EQ(OutcomeOfVoidAfter({}), Outcome::kMissing);
   EXPECT_EQ(OutcomeOfVoidAfter({{"b", "EUR"}}), Outcome::kMissing);
   EXPECT_EQ(OutcomeOfVoidAfter({{"a", "USD"}, {"b", "EUR"}}), Outcome::kMissing);
+}
+
+TEST(OrphanHold, OneBetweenTwoAssetsIsAnOrphanToo) {
+  const std::string key = HoldKey({.id = "h", .from = "a", .to = "b"});
+  const std::string value = EncodeHold({.amount = 9, .expires = 1});
+  const TemporaryDirectory directory;
+  const auto runtime = NewRealRuntime();
+  const auto disk = NewRealDisk();
+  const auto opened = Engine::Open({.directory = directory.path()}, *disk, *runtime);
+  ASSERT_OK(opened);
+  Engine& engine = **opened;
+  ASSERT_OK(engine.Initialize(GenesisOf({{key, value},
+                                         {AccountKey("a"), EncodeAccount({0, "EUR"})},
+                                         {AccountKey("b"), EncodeAccount({0, "USD"})}})));
+  const auto snapshot = *engine.ReadAt(Version{0});
+  EXPECT_EQ(*FundingOf(engine, *snapshot, std::nullopt, key), Funding::kOrphan);
+  EXPECT_EQ(*FundingOf(engine, *snapshot, HoldList{{key, value}}, key), Funding::kOrphan);
 }
 
 // The stub orders no such block now, but a ledger that has one must keep its roots.

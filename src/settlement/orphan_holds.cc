@@ -27,6 +27,9 @@ Result<Funding> JudgeBy(const Engine& engine, VersionSpan span, std::string_view
   if (!changes.empty() && changes.front().version > span.first) return Funding::kFunded;
   TF_TRY(then.status());
   if (!(*then)[1] || !(*then)[2]) return Funding::kOrphan;
+  TF_ASSIGN(const AccountValue payer, DecodeAccount(*(*then)[1]));
+  TF_ASSIGN(const AccountValue payee, DecodeAccount(*(*then)[2]));
+  if (payer.asset != payee.asset) return Funding::kOrphan;
   return span.first == Version{0} ? Funding::kFunded : Funding::kUnknown;
 }
 
