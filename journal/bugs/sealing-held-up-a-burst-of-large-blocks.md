@@ -11,6 +11,10 @@ Waiting for a lull in commits would never seal a large version on a ledger that 
 **What is left.** Blocks near the limit that go on for over an interval still take turns with the sealer, since both do not fit. Only sealing a version in parts would end that.
 The wait can reach three intervals, holds back later versions too, and begins again at a restart.
 
+**A failed attempt.** The sealer was made to borrow nothing while commits are busy, and the expected failure passed. We then simulated its pace and its brake under a block of 64 MiB each second.
+It borrowed nothing in 30 minutes, the logs reached 112 GiB, and commits were never slowed, since a sealer that frees nothing counts as stuck. With an exception for a sealer that is losing ground, it borrowed after 60 s, exactly as it does now.
+So no order of turns ends this and keeps the logs bounded, and the change was withdrawn.
+
 **Test.** `BackgroundPace.ABurstOfLargeVersionsHasTheMemoryToItselfForOneInterval`. In three rounds side by side on a saturated machine, the test that found it took 18, 22 and 16 s before sealing,
 timed out each time without the fix, and took 19, 22 and 19 s with it. In one more crowded round even the build from before sealing overran the call's 30 s, so that test
 now runs among the quiet ones, with the same work and limits.

@@ -18,6 +18,10 @@ One shortage is waited for once, not once for each thread. A node has threads of
 **A program that embeds the engine aborts if it is refused memory.** The cache's regions, zstd and the checksums asserted that they had got their memory, so no host could have helped. They now call the new-handler, as all other allocations do.
 Nodes and commands set one that waits 10 s, and then exits as `overloaded`. The library may not, since the handler is the whole process's.
 
+An attempt caught `std::bad_alloc` in the pools, on the engine's four kinds of thread and in `Prepare` and `Commit`, and latched `kOverloaded`. A throwaway test then failed every tenth allocation of a commit in turn.
+With one refusal, 61 runs gave the error and recovered rightly, and 3 still aborted. With 50 refusals in a row, as in a real shortage, 2 gave the error, 51 threw at the host and 20 aborted, since making and latching an error allocates too.
+It was withdrawn. Errors that need no memory would mend part of that. But the tree changes in place, so a reader or a checkpoint could meet a change that stopped halfway, where an abort is always safe.
+
 **Tests.** `tests/e2e/test_too_little.py`, and `src/engine/refused_threads_test.cc`, which refuses the Nth thread for every N. Those of the open issues are expected to fail.
 
 **Cost.** A node that is refused memory stands still for up to 10 s before its supervisor can restart it.

@@ -41,4 +41,7 @@ The start that merged the last eight shards took 5.0 s of processor time, and th
 - Tier nodes that recent traffic has touched stay. Under heavy traffic that keeps up to 131,000 buckets, or 8 million in a state that had over 300 million keys.
 - A node that never prunes keeps every deleted key's hash.
 
+An attempt ran the merge at the end of a shard's sweep, with blocks held back until the tip was committed and had a checkpoint. The expected failure passed, and so did commits beside it.
+But a read that waits for a page during the swap still names the old tree, and a throwaway test of that crashed. So do prefetched blocks, and the merge deletes the old tree's pages. Holding all of them back as well is the pause that lost above, so it was withdrawn.
+
 The wait for a start is a known issue. `Shrinking.NodesComeBackWithNoStart` counts the checkpoint's nodes, and is expected to fail.
