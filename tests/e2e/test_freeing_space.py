@@ -5,8 +5,8 @@ import time
 
 from harness import wait_for
 from test_filling_in import puts
-from test_history import edit
-from test_sync import data_of, floor_of, status_of
+from test_history import edit, pause_filling_on_a_small_disk
+from test_sync import data_of, floor_of, pay_bob, status_of
 from test_volumes import add_below, mount  # noqa: F401
 
 
@@ -111,3 +111,38 @@ def test_a_shards_reserve_has_room_for_its_large_values(mount, make_cluster, tmp
     wait_for(lambda: not first_base.exists(), "the first base to go")
     wait_for(lambda: shutil.disk_usage(volume).free > 1 << 20, "the old values to go")
     wait_until_serving(cluster, "f0", rewrite_records(cluster, 8, 64, 16 << 10))
+
+
+def test_a_reserve_that_no_base_fits_in_is_given_to_commits(mount, make_cluster, tmp_path):  # noqa: F811
+    volume = tmp_path / "volume"
+    cluster, _ = with_a_shard_on(volume, mount, make_cluster, "5m")
+    reserve = volume / "state_03/reserve"
+    for lot in range(48):
+        cluster.submit([[puts((f"k{lot}.{i}" for i in range(64)), 16 << 10)]], "--node", "v0")
+        if lot == 20:
+            wait_for(lambda: reserve.stat().st_size > 1 << 20, "the reserve to grow")
+    wait_for(lambda: 0 < reserve.stat().st_size < 512 << 10, "the reserve to shrink")
+    cluster.converge()
+
+
+def write_noise(cluster, megabytes):
+    """Each megabyte replaces one of four, so that the history outgrows the state."""
+    for lot in range(4 * megabytes):
+        cluster.submit([[puts((f"k{lot % 16}.{i}" for i in range(16)), 16 << 10)]], "--node", "v0")
+
+
+def test_what_filling_in_leaves_of_a_small_disk_holds_many_commits(cluster):
+    """With sectors of 4 KiB they take 2 MB. The history would take all the room."""
+    write_noise(cluster, 12)
+    pause_filling_on_a_small_disk(cluster, 10 << 20)
+    assert floor_of(cluster, "f0") > 0
+    last = pay_bob(cluster, 23) + 22
+
+    def is_full():
+        return "disk_full" in cluster.log("f0")
+
+    wait_for(lambda: is_full() or cluster.nodes()["f0"]["version"] >= last, "the commits")
+    assert not is_full()
+    assert int(status_of(cluster, "f0")["storage"]["free_bytes"]) > 1 << 20
+    cluster.fault("f0", "quota")
+    wait_for(lambda: floor_of(cluster, "f0") == 0, "the older history")

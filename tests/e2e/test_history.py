@@ -179,7 +179,7 @@ def test_of_two_keepers_asked_at_once_one_keeps_the_history(make_cluster):
     wait_for(reads_the_first_payment, "the first payment")
 
 
-def pause_filling_on_a_small_disk(cluster):
+def pause_filling_on_a_small_disk(cluster, room_bytes=700 << 10):
     open_accounts(cluster)
     pay_bob(cluster, 300)
     last = cluster.converge()["version"]
@@ -194,7 +194,7 @@ def pause_filling_on_a_small_disk(cluster):
         return max((64 << 20) - int(status_of(cluster, "f0")["storage"]["free_bytes"]), 0)
 
     cluster.fault("f0", "quota bytes=64MiB")
-    cluster.fault("f0", f"quota bytes={wait_for(used_bytes, 'the quota') + (700 << 10)}")
+    cluster.fault("f0", f"quota bytes={wait_for(used_bytes, 'the quota') + room_bytes}")
     cluster.fault("f0", "heal")
 
     def obstacle():
@@ -220,7 +220,10 @@ def test_filling_in_history_does_not_take_the_reserve_of_a_full_disk(cluster):
     pay_bob(cluster, 200)
     wait_for(lambda: "disk_full" in cluster.log("f0"), "the disk to fill")
     time.sleep(15)  # Filling looks for room every ten seconds.
-    assert cluster.nodes()["f0"]["state"] != "disk_full" or floor_of(cluster, "f0") == floor
+    cluster.wait_for_state("f0", "disk_full")
+    # The reserve is free, and is more than filling was refused before.
+    assert int(status_of(cluster, "f0")["storage"]["free_bytes"]) > 2 << 20
+    assert floor_of(cluster, "f0") == floor
     cluster.fault("f0", "quota")
     cluster.converge()
     wait_for(lambda: floor_of(cluster, "f0") == 0, "the older history")

@@ -20,10 +20,14 @@ struct Volume {
   std::string path;  // Of the reserve, in the folder of its first shard.
   std::uint64_t needed_bytes = 0;
   std::uint64_t essential_bytes = 0;  // The part of that for a base and its checkpoint.
+  std::uint64_t base_bytes = 0;
   bool is_measured = true;
   std::uint64_t used_bytes = 0;
   std::uint64_t free_bytes = 0;
   std::optional<std::uint64_t> reserved_bytes;  // Empty if there is no file.
+
+  std::uint64_t spare_bytes() const { return reserved_bytes.value_or(0) + free_bytes; }
+  bool can_hold_a_base() const { return base_bytes <= spare_bytes(); }
 };
 
 Result<std::map<std::uint64_t, Volume>> VolumesOf(StoreSet& stores) {
@@ -46,6 +50,7 @@ Result<std::map<std::uint64_t, Volume>> VolumesOf(StoreSet& stores) {
         std::max(volume.essential_bytes, essential_bytes + RecoveryBytes(site.options));
     volume.needed_bytes = std::max(volume.needed_bytes,
                                    essential_bytes + bytes.cleaning + ReserveBytes(site.options));
+    volume.base_bytes = std::max(volume.base_bytes, bytes.base);
     volume.is_measured = volume.is_measured && bytes.is_measured;
   }
   for (auto& [device, volume] : volumes) {
@@ -59,10 +64,12 @@ Result<std::map<std::uint64_t, Volume>> VolumesOf(StoreSet& stores) {
 }
 
 std::uint64_t BytesToReserve(const Volume& volume) {
-  const std::uint64_t spare_bytes = volume.reserved_bytes.value_or(0) + volume.free_bytes;
+  const std::uint64_t spare_bytes = volume.spare_bytes();
+  const std::uint64_t useful_bytes =
+      volume.needed_bytes - (volume.can_hold_a_base() ? 0 : volume.essential_bytes);
   const std::uint64_t usable_bytes = volume.used_bytes + spare_bytes;
   const std::uint64_t bytes =
-      std::min({volume.needed_bytes, volume.reserved_bytes == 0 ? spare_bytes : spare_bytes / 2,
+      std::min({useful_bytes, volume.reserved_bytes == 0 ? spare_bytes : spare_bytes / 2,
                 usable_bytes / kUsableBytesPerReserved});
   // The essential part comes before commits (C6), but less than all of it is of no use.
   const bool fits =
@@ -107,7 +114,8 @@ Status ShardReserves::Keep(StoreSet& stores, bool is_pruning) {
     }
     const std::uint64_t reserved_bytes = volume.reserved_bytes.value_or(0);
     const std::uint64_t bytes = BytesToReserve(volume);
-    if (bytes <= reserved_bytes + reserved_bytes / 16) continue;
+    const bool shrinks = !volume.can_hold_a_base() && bytes > 0 && bytes < reserved_bytes / 2;
+    if (!shrinks && bytes <= reserved_bytes + reserved_bytes / 16) continue;
     const Status resized = Resize(stores.site().disk, volume.path, bytes);
     if (!resized.ok() && resized.code() != Code::kDiskFull) failure = resized;
   }
