@@ -15,6 +15,8 @@ An independent model tester of the fix suggested a proved read of the client's l
 That cannot help whole blocks, nor numbers that another history used again. But putting a machine back ends its process. So the run goes on only if a third of the validators, who share a member with every quorum, say that they have run since the earlier line was read.
 Otherwise it ends as `unavailable`. A machine that is put back with its memory reports less time than has passed only if it started shortly before, so there the numbers are the only check. After a new era the run still needs the proof.
 
+At first a run with `--node` asked only that node, so one follower's restart stopped it. CI found that regression, in `test_a_file_of_blocks_goes_on_after_a_pause_that_outlasts_retention`. It now asks the validators, and its own nodes only if no validator answers.
+
 The Python and Go clients already compare the ledger's last number with their own, and needed no change.
 
 **Cost.** One more read for each request, unless its version directly follows the last. A sound run ends in doubt if it is held up while most validators restart and its versions are pruned.

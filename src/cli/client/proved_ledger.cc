@@ -90,7 +90,6 @@ Status CheckUnsigned(std::string_view cover, const v1::SubmitReply& reply, int i
 ProvedLedger::ProvedLedger(Genesis genesis, const ClientOptions& all, ClientOptions trusted)
     : book_(all.book),
       verifier_(std::move(genesis), all.book),
-      trusted_(trusted.nodes),
       sequences_(std::move(trusted)),
       receipts_(all),
       leaves_(all),
@@ -352,21 +351,29 @@ Status ProvedLedger::JudgeLink(const Shown& earlier, Status proof) {
                Number(earlier.header.version));
 }
 
-// Putting a machine back ends its process, and every quorum includes one of this many.
+// Putting a machine back ends its process, and every quorum includes one of any third.
 bool ProvedLedger::ValidatorsRanSince(const Shown& earlier) const {
   using Seconds = std::chrono::duration<double>;
-  std::size_t lacking = denied_by_trusted_ ? 1 : (trusted_.size() + 2) / 3;
-  for (const Endpoint& node : denied_by_trusted_ ? asking_once_.nodes : trusted_) {
+  bool any_answered = false;
+  const auto ran_on = [&](const Endpoint& node) {
     const Result<v1::NodeStatus> status =
         Client(asking_once_.Only(node)).Call(&Ledger::GetStatus, v1::GetStatusRequest());
+    if (!status.ok()) return false;
+    any_answered = true;
     const Seconds passed = std::max<Seconds>(
         std::chrono::steady_clock::now() - earlier.asked_at,
         std::chrono::milliseconds(WallClockMs()) - std::chrono::milliseconds(earlier.asked_at_ms));
-    const bool ran_on = status.ok() && Seconds(status->process().uptime_seconds()) >= passed &&
-                        status->state() == StateName(ReplicaState::kServing);
-    if (ran_on && --lacking == 0) return true;
+    return Seconds(status->process().uptime_seconds()) >= passed &&
+           status->state() == StateName(ReplicaState::kServing);
+  };
+  std::vector<Member> validators = book_->CurrentRoll().present;
+  std::erase_if(validators, [](const Member& member) { return member.role != Role::kValidator; });
+  std::size_t lacking = (validators.size() + 2) / 3;
+  for (const Member& validator : validators) {
+    if (ran_on(validator.endpoint) && --lacking == 0) return true;
   }
-  return false;
+  // A client that no validator answers has only the word of its own nodes.
+  return !any_answered && std::ranges::any_of(asking_once_.nodes, ran_on);
 }
 
 Status ProvedLedger::CheckBlockReply(const ByteList& transactions, Version after,

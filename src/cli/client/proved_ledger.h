@@ -120,7 +120,6 @@ class ProvedLedger {
 
   const std::shared_ptr<CardBook> book_;
   Verifier verifier_;
-  const std::vector<Endpoint> trusted_;
   // One is used within another's check, so each kind of question has its own.
   Client sequences_;
   Client receipts_;
