@@ -9,5 +9,6 @@
 **Fix.** The discard makes every table that the range's records have and its catalog lacks, and then the starts.
 
 **The same with records.** The simulation's seed 812 lost a range's first records with the catalog. Starts were tried only at its first version, so the later, whole versions lost their state. They are now written at the first version that can be proved.
+An independent model tester then lost every file of records, so that the logs became a range of their own, apart from the tables that led to it. A start is now made from the tables of any part.
 
-**Test.** `DamagedDiscard.ATableThatIsLostWithTheCatalogIsMadeAgainToo` and `RecordsThatAreLostWithTheCatalogCostNoLaterVersion`.
+**Test.** `DamagedDiscard.ATableThatIsLostWithTheCatalogIsMadeAgainToo` and the two after it.

@@ -7,7 +7,7 @@
 **Cause.** Only plain reads fell back on the archive. Offers, excerpts, marks and pages of writes knew one engine, and their proofs need nodes from both.
 
 **Fix.** Each now reads the archive and is proved under the asker's anchor. `backup create --data` opens it too, and warns of any backup with no certificate.
-A member says that it has an archive, so peers with gaps ask it. It still counts as no copy, since no read-back covers it.
+It still counts as no copy, since no read-back covers it. So no holding tells of it, and a keeper with gaps asks its peers again every 60 takeover times.
 
 **A wrong answer, found by reading.** Until the archive was open, a search by time or for a receipt called its versions `pruned`. It now says `unavailable`, as a read does. The guess that a half-done import does the same was wrong.
 

@@ -79,13 +79,11 @@ class LocalEngine final : public Engine {
   Result<std::string> ExportLandmarks(Version anchor) const override {
     TF_ASSIGN(const Gate::Pass pass, gate().Enter());
     Result<Landmarks> kept = ReadLandmarks(lifecycle_.site());
-    if (kept.ok() && !kept->marks.empty() && kept->anchor.version < anchor) {
-      if (!pass->Holds(anchor))
-        return Error(Code::kNotReady, "it lacks version {}", Number(anchor));
-      kept = MoveAnchor(*pass, *kept, anchor);
-    }
+    if (kept.ok() && pass->Holds(anchor)) kept = MoveAnchor(*pass, *kept, anchor);
     if (!IsLostForGood(kept.status())) TF_TRY(kept.status());
     if (!kept.ok() || kept->marks.empty()) return Error(Code::kPruned, "it has no landmarks");
+    if (kept->anchor.version < anchor)
+      return Error(Code::kNotReady, "it lacks version {}", Number(anchor));
     return kept->Encode();
   }
 
@@ -178,7 +176,10 @@ class LocalEngine final : public Engine {
       return NewestLandmarkIn(*pass, range, landmarks);
     };
     Status obstacle;
-    for (const auto marker = gate().marker(); const OlderRange& range : marker->set_aside) {
+    // A lower range may have a bridge of its own into a higher one, which proves all of it.
+    std::vector<OlderRange> ranges = gate().marker()->set_aside;
+    std::ranges::stable_sort(ranges, std::greater(), &OlderRange::last);
+    for (const OlderRange& range : ranges) {
       const Result<std::optional<Header>> last = find(range);
       Status bridged = last.status();
       if (last.ok() && *last) {

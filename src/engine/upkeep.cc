@@ -337,7 +337,8 @@ Status Upkeep::FindLandmarks(Version floor) {
   // A file that stays unreadable is replaced.
   if (read.status().code() == Code::kIo && landmark_failures_ > 0) read = Landmarks();
   TF_ASSIGN(const Landmarks kept, std::move(read));
-  if (kept.anchor.version >= floor && pass->Holds(kept.anchor.version)) {
+  if (!kept.marks.empty() && Next(kept.marks.back().version) >= floor &&
+      pass->Holds(kept.anchor.version)) {
     TF_ASSIGN(const VersionSummary own, SummaryAt(*pass, kept.anchor.version));
     if (own.header == kept.anchor) return {};
   }
@@ -350,7 +351,8 @@ Status Upkeep::FindLandmarks(Version floor) {
 }
 
 Status Upkeep::WriteFoundLandmarks() {
-  if (unwritten_landmarks_) TF_TRY(WriteLandmarks(site_, *unwritten_landmarks_));
+  if (unwritten_landmarks_)
+    TF_TRY(WriteLandmarks(site_.disk, site_.options.directory, *unwritten_landmarks_));
   unwritten_landmarks_.reset();
   return {};
 }

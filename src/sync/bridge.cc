@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/check.h"
-#include "engine/history/landmarks.h"
 #include "sync/snapshot_sync.h"
 
 namespace tallyfold {
@@ -46,6 +45,21 @@ Status FetchLandmarks(SyncSession& session, Engine& engine) {
 }
 
 }  // namespace
+
+Landmarks FetchLandmarksUnder(SyncSession& session, const Header& anchor) {
+  Landmarks best;
+  const auto reach = [&](const Landmarks& some) {
+    return some.marks.empty() ? anchor.version : some.marks.front().version;
+  };
+  session.pool().AskInPassing([&](Source& source, Duration timeout) -> Result<std::size_t> {
+    TF_ASSIGN(const std::string bytes, source.ReadLandmarks(anchor.version, timeout));
+    TF_ASSIGN(Landmarks theirs, Landmarks::Decode(bytes));
+    if (theirs.anchor == anchor && reach(theirs) < reach(best)) best = std::move(theirs);
+    if (reach(best) > Version{0}) return Error(Code::kPruned, "another source may have older ones");
+    return bytes.size();
+  });
+  return best;
+}
 
 Status FetchBridges(SyncSession& session, Engine& engine) {
   constexpr std::uint64_t kMostUncommitted = 64;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "engine/history/landmarks.h"
 #include "sync/session.h"
 #include "tallyfold/engine.h"
 
@@ -9,5 +10,9 @@ namespace tallyfold {
 // is an ancestor, so that it is served again. If the sources have pruned its last version, their
 // landmarks prove as much of it as they can. It succeeds too if some of it stays set aside.
 Status FetchBridges(SyncSession& session, Engine& engine);
+
+// Of the sources that answer at once, the landmarks under this anchor that go furthest back. A node
+// that takes a snapshot cannot carry its own across the gap.
+Landmarks FetchLandmarksUnder(SyncSession& session, const Header& anchor);
 
 }  // namespace tallyfold

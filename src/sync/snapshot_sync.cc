@@ -11,8 +11,10 @@ namespace tallyfold {
 namespace {
 
 // The stores of a node have version 0's proof before their first chunk.
-Status SyncTo(SyncSession& session, Engine& engine, const Engine::RestoreTarget& target) {
+Status SyncTo(SyncSession& session, Engine& engine, const SnapshotSyncOptions& options,
+              const Engine::RestoreTarget& target) {
   const auto keep_opening = [&] {
+    if (options.once_begun) options.once_begun(target.committed.header);
     const std::optional<OpeningProof> opening = FetchOpening(session, target.committed.header);
     return opening ? engine.KeepOpening(*opening) : Status();
   };
@@ -30,7 +32,7 @@ Status SyncToNewest(SyncSession& session, Engine& engine, SnapshotSyncOptions op
   if (options.before_restore) TF_TRY(options.before_restore(newest));
   session.runtime().Log(Severity::kInfo, fmt::format("sync: fetching a snapshot of version {}",
                                                      Number(newest.header.version)));
-  return SyncTo(session, engine,
+  return SyncTo(session, engine, options,
                 {.committed = std::move(newest), .frontier = std::move(head.frontier)});
 }
 
@@ -38,7 +40,7 @@ Status ResumeOrBegin(SyncSession& session, Engine& engine, const SnapshotSyncOpt
   const std::optional<Engine::RestoreTarget> begun = engine.restore_target();
   if (begun && begun->committed.header.version >= options.minimum_version &&
       options.check_certificate(begun->committed).ok()) {
-    Status resumed = SyncTo(session, engine, *begun);
+    Status resumed = SyncTo(session, engine, options, *begun);
     if (resumed.code() != Code::kPruned) return resumed;
     session.runtime().Log(Severity::kWarning,
                           fmt::format("sync: starting over: {}", resumed.message()));

@@ -31,6 +31,8 @@ struct SnapshotSyncOptions {
   // If set, called with each new target before the engine discards anything for it. An error
   // ends the sync.
   std::function<Status(const Committed&)> before_restore;
+  // If set, called with the target once the engine has discarded what it held.
+  std::function<void(const Header&)> once_begun;
 };
 
 // Resumes the engine's restore, or else discards what it holds for the newest version that the

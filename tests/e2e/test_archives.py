@@ -19,6 +19,7 @@ import pytest
 from harness import DENIED, LOCKED, NOT_FOUND, UNAVAILABLE, json_lines, tallyfold, wait_for
 from machine import mount_until
 from saved_data import inspect, install, network_of, unpack
+from test_permits import set_option
 from test_sync import data_of, floor_of, status_of
 from test_volumes import (
     add_below,
@@ -77,8 +78,14 @@ def test_one_that_cannot_be_imported_is_served(network, archive, mount, tmp_path
     mount("-t", "tmpfs", "-o", "size=16m", "tmpfs", folder)
     shutil.copytree(tmp_path / "transactions", folder, dirs_exist_ok=True)
     (folder / "other").write_bytes(bytes(shutil.disk_usage(folder).free))
-    network.up()
+    set_option(network, "v0", "takeover", "300ms")  # It asks again after 60 of these.
+    for member in ("stub0", "v0"):
+        network.start(member)
+    network.start("f0")
     wait_for(lambda: "cannot import it now" in network.log("f0"), "the import to fail")
+    network.wait_for_state("f0", "serving")
+    wait_for(lambda: floor_of(network, "v0") == 0, "v0 to fill in")
+    assert network.balance("bob", "--node", "v0", "--version", 2) == 1
     assert network.balance("bob", "--node", "f0", "--version", 2, "--prove") == 1
     network.run("transaction", 2, 0, "--prove", "--node", "f0")
     statement = ("statement", "--json", "--node", "f0", "--limit", 500, "account", "bob")

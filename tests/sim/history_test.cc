@@ -118,6 +118,28 @@ TEST(History, ANodeWhosePeersHavePrunedTakesASnapshotBesideWhatItHas) {
   });
 }
 
+TEST(History, PeersThatTakeSnapshotsInTurnCanStillProveWhatTheyPruned) {
+  RunWithKeepers({kFollower}, [](Scenario& s) {
+    s.AwaitServing({kFollower}, s.Pay(kA, 3));
+    s.Stop(kFollower, Ending::kClean);
+    Version last = s.Pay(kA, 200);
+    for (const NodeId node : {kA, kB, kC, kD}) {
+      s.Stop(node, Ending::kClean);
+      last = s.Pay(node == kA ? kB : kA, 200);
+      s.Sleep(seconds(10));
+      s.Start(node);
+      s.AwaitServing({node}, last);
+      ASSERT_GT(s.StatusOf(node).counters.snapshot_syncs, 0);
+      last = s.Pay(node, 40);
+    }
+    s.Start(kFollower);
+    s.Sleep(seconds(40));
+    s.AwaitServing({kFollower}, last);
+    s.Await([&] { return SetAsideBy(s, kFollower).empty(); });
+    ExpectOldVersionReadable(s, kFollower, Version{2});
+  });
+}
+
 TEST(History, WhatWasSetAsideIsServedOnceAMemberWithTheGapIsBack) {
   RunWithKeepers({kD, kFollower}, [](Scenario& s) {
     const Version last = LeaveBehind(s);

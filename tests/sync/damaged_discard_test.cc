@@ -124,6 +124,24 @@ TEST(DamagedDiscard, RecordsThatAreLostWithTheCatalogCostNoLaterVersion) {
       kShape);
 }
 
+TEST(DamagedDiscard, NorDoTheyIfOnlyTheLogsHaveTheLaterOnes) {
+  WithRig(
+      [](RangeRig& rig) {
+        rig.node.options().tuning.logged_versions = 0;
+        ASSERT_OK(rig.node.Open());
+        ASSERT_OK(rig.Hold(0, 4));
+        ASSERT_OK(rig.engine().Compact());
+        ASSERT_OK(rig.ledger->Feed(rig.engine(), Version{8}));
+        rig.node.Close();
+        const sealed::Catalog catalog = rig.Catalog();
+        for (const sealed::ListedFile& file : catalog.Series(sealed::Kind::kRecords))
+          rig.Remove(NameOf(file.identity));
+        rig.Remove("catalog");
+        DiscardAndExpectState(rig, Version{7});
+      },
+      kShape);
+}
+
 TEST(DamagedDiscard, AWindowTakesNoStartFromWhatARestoreLeftSetAside) {
   WithRig(
       [](RangeRig& rig) {

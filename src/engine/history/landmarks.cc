@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <deque>
 #include <mutex>
 
 #include "base/check.h"
@@ -22,7 +23,7 @@ constexpr std::uint64_t kMostNodes = 1 << 14;
 // Reading a landmark may hash its whole version, so large blocks get fewer.
 constexpr std::uint64_t kMostLeavesPerDoubling = 1 << 18;
 
-std::string PathIn(const Site& site) { return JoinPath(site.options.directory, kLandmarksName); }
+constexpr Duration kReplyTime = std::chrono::milliseconds(200);
 
 std::uint64_t DensityBelow(const Header& floor) {
   const std::uint64_t versions = Number(floor.version);
@@ -78,11 +79,92 @@ Status Finish(Landmarks& landmarks, const NodeSource& source) {
                Number(landmarks.anchor.version));
 }
 
-NodeSource KeptOrStored(const Landmarks& kept, AccumulatorNodes& stored) {
-  return [&](AccumulatorNode node) {
-    if ((node.index + 1) << node.level > kept.anchor.accumulator_size) return stored.Node(node);
-    return kept.Node(node);
+// A search of the log for each version would let pruning fall behind on a slow disk, so consecutive
+// ones are scanned.
+class LandmarkReader {
+ public:
+  LandmarkReader(const View& view, const Landmarks& kept, const Header& anchor)
+      : view_(view), kept_(kept), stored_(view, anchor) {}
+
+  Result<Landmark> GoTo(Version version) {
+    stored_.ForgetAbove(Version{0});
+    if (view_.IsLogged(version) && Scan(Next(version)).ok())
+      return Landmark{version, frames_.back().lead().start.size()};
+    frames_.clear();
+    TF_ASSIGN(const VersionSummary summary, SummaryAt(view_, version));
+    TF_TRY(stored_.StartAt(summary.header.accumulator_size));
+    return Landmark{version, summary.header.accumulator_size};
+  }
+
+  Result<Hash> Node(AccumulatorNode node) {
+    for (const AccumulatorFrame& frame : frames_) {
+      if (frame.Holds(node)) return frame.Node(node);
+    }
+    if ((node.index + 1) << node.level <= kept_.anchor.accumulator_size) {
+      if (Result<Hash> hash = kept_.Node(node); hash.ok()) return hash;
+    }
+    return stored_.Node(node);
+  }
+
+ private:
+  Status Scan(Version version) {
+    constexpr std::size_t kReadBytes = 64 << 10;
+    if (frames_.empty() || Next(frames_.back().lead().header.version) != version) {
+      const Log& log = *view_.stores->ledger().store(LedgerPart::kAccumulator).commit_log();
+      TF_ASSIGN(const FrameInfo found, log.Find(version));
+      scanner_.emplace(log, found.position, kReadBytes);
+    }
+    TF_ASSIGN(std::optional<Frame> logged, scanner_->Next());
+    if (!logged || logged->info.version() != version)
+      return Error(Code::kCorrupt, "the accumulator lacks version {}", Number(version));
+    const auto payload = std::make_shared<const std::string>(std::move(logged->payload));
+    const auto read = [payload](std::uint64_t offset, std::size_t length) {
+      return ReaderOf(*payload)(offset, length);
+    };
+    TF_ASSIGN(AccumulatorFrame frame, AccumulatorFrame::Open(read));
+    frames_.push_back(std::move(frame));
+    if (frames_.size() > 2) frames_.pop_front();
+    return {};
+  }
+
+  const View& view_;
+  const Landmarks& kept_;
+  AccumulatorNodes stored_;
+  std::optional<LogScanner> scanner_;
+  std::deque<AccumulatorFrame> frames_;  // The last two that it scanned.
+};
+
+enum class Thinning : std::uint8_t { kNone, kByAge };
+
+// `admit` comes before each version's reading, and its error counts as that reading's.
+Result<Landmarks> Extend(const View& view, const Landmarks& kept, Version floor, Version anchor,
+                         Thinning thinning, const std::function<Status()>& admit) {
+  TF_ASSIGN(const VersionSummary summary, SummaryAt(view, anchor));
+  Landmarks next{summary.header};
+  LandmarkReader reader(view, kept, next.anchor);
+  const NodeSource source = std::bind_front(&LandmarkReader::Node, &reader);
+  TF_ASSIGN(const VersionSummary lowest, SummaryAt(view, floor));
+  const std::vector<Version> chosen = ChooseLandmarks(lowest.header);
+  for (const Landmark& mark : kept.marks) {
+    if (thinning == Thinning::kByAge && !std::ranges::binary_search(chosen, mark.version)) continue;
+    if (const Status added = Add(next, mark, source); !IsLostForGood(added)) TF_TRY(added);
+  }
+  const auto add = [&](Version version) -> Status {
+    TF_TRY(admit());
+    const std::lock_guard turn(view.stores->sealed().read_turns());
+    TF_ASSIGN(const Landmark mark, reader.GoTo(version));
+    return Add(next, mark, source);
   };
+  for (const Version version : chosen) {
+    if ((!kept.marks.empty() && version <= kept.marks.back().version) || !view.Holds(version))
+      continue;
+    if (const Status added = add(version); !IsLostForGood(added)) TF_TRY(added);
+  }
+  const Status finished = Finish(next, source);
+  if (IsLostForGood(finished) && !kept.nodes.empty())
+    return Extend(view, {}, floor, anchor, thinning, admit);
+  TF_TRY(finished);
+  return next;
 }
 
 }  // namespace
@@ -144,55 +226,32 @@ std::vector<Version> ChooseLandmarks(const Header& floor) {
 }
 
 Result<Landmarks> ReadLandmarks(const Site& site) {
-  const Result<std::string> bytes = ReadCheckedFile(site.disk, PathIn(site));
+  const Result<std::string> bytes =
+      ReadCheckedFile(site.disk, JoinPath(site.options.directory, kLandmarksName));
   Result<Landmarks> kept = bytes.ok() ? Landmarks::Decode(*bytes) : bytes.status();
   return IsLostForGood(kept.status()) ? Landmarks() : std::move(kept);
 }
 
-Status WriteLandmarks(const Site& site, const Landmarks& landmarks) {
-  Status written = WriteCheckedFile(site.disk, PathIn(site), landmarks.Encode());
-  if (written.code() == Code::kDiskFull) TF_TRY(RemoveFile(site.disk, DraftOf(PathIn(site))));
+Status WriteLandmarks(Disk& disk, const std::string& directory, const Landmarks& landmarks) {
+  const std::string path = JoinPath(directory, kLandmarksName);
+  Status written = WriteCheckedFile(disk, path, landmarks.Encode());
+  if (written.code() == Code::kDiskFull) TF_TRY(RemoveFile(disk, DraftOf(path)));
   return written;
 }
 
 Result<Landmarks> MoveAnchor(const View& view, const Landmarks& kept, Version anchor) {
-  const std::lock_guard turn(view.stores->sealed().read_turns());
-  TF_ASSIGN(const VersionSummary summary, SummaryAt(view, anchor));
-  Landmarks moved{summary.header};
-  AccumulatorNodes stored(view, moved.anchor);
-  const NodeSource source = KeptOrStored(kept, stored);
-  for (const Landmark& mark : kept.marks) TF_TRY(Add(moved, mark, source));
-  TF_TRY(Finish(moved, source));
-  return moved;
+  Runtime& runtime = view.stores->site().runtime;
+  const Time deadline = runtime.Now() + kReplyTime;
+  return Extend(view, kept, anchor, anchor, Thinning::kNone, [&] {
+    return runtime.Now() < deadline ? Status() : Error(Code::kPruned, "there is no time for more");
+  });
 }
 
 Result<Landmarks> LandmarksBelow(const View& view, const Landmarks& kept, Version floor,
                                  const std::function<bool()>& is_stopped) {
-  TF_ASSIGN(const VersionSummary summary, SummaryAt(view, floor));
-  Landmarks next{summary.header};
-  AccumulatorNodes stored(view, next.anchor);
-  const NodeSource source = KeptOrStored(kept, stored);
-  const auto add = [&](Version version) -> Status {
-    if (version < kept.anchor.version) {
-      const auto same = std::ranges::equal_range(kept.marks, version, {}, &Landmark::version);
-      return same.empty() ? Status() : Add(next, same.front(), source);
-    }
-    if (!view.Holds(version)) return {};
-    if (is_stopped()) return Error(Code::kCancelled, "reading landmarks was stopped");
-    const std::lock_guard turn(view.stores->sealed().read_turns());
-    stored.ForgetAbove(Version{0});
-    TF_ASSIGN(const VersionSummary going, SummaryAt(view, version));
-    TF_TRY(stored.StartAt(going.header.accumulator_size));
-    return Add(next, {version, going.header.accumulator_size}, source);
-  };
-  for (const Version version : ChooseLandmarks(next.anchor)) {
-    if (const Status added = add(version); !IsLostForGood(added)) TF_TRY(added);
-  }
-  const Status finished = Finish(next, source);
-  if (IsLostForGood(finished) && !kept.nodes.empty())
-    return LandmarksBelow(view, {}, floor, is_stopped);
-  TF_TRY(finished);
-  return next;
+  return Extend(view, kept, floor, view.marker->version(), Thinning::kByAge, [&] {
+    return is_stopped() ? Error(Code::kCancelled, "reading landmarks was stopped") : Status();
+  });
 }
 
 // A header stands for all the versions before it, so those that the two share come first.

@@ -48,12 +48,14 @@ std::vector<Version> ChooseLandmarks(const Header& floor);
 
 // Empty if the file is missing or damaged.
 Result<Landmarks> ReadLandmarks(const Site& site);
-Status WriteLandmarks(const Site& site, const Landmarks& landmarks);
+Status WriteLandmarks(Disk& disk, const std::string& directory, const Landmarks& landmarks);
 
-// The same landmarks under a later version that the view holds.
+// The same landmarks under another version that the view holds, with those in between that it can
+// read in a moment.
 Result<Landmarks> MoveAnchor(const View& view, const Landmarks& kept, Version anchor);
 // Those for a new floor, from the ones that are kept and from the versions that are about to go. It
 // leaves out any that damage hides, and all that are kept if they do not lead to this history.
+// Their anchor is the newest version, so that they outlast old files that are lost or away.
 Result<Landmarks> LandmarksBelow(const View& view, const Landmarks& kept, Version floor,
                                  const std::function<bool()>& is_stopped);
 

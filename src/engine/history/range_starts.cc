@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
 
 #include "base/check.h"
 #include "engine/history/older.h"
@@ -108,7 +109,18 @@ Result<std::vector<ListedFile>> SalvageStarts(const Site& site, const sealed::Ca
   if (readable.ok()) first = readable->header.version;
   const auto write = [&](std::uint8_t shard, const BaseScan& base) -> Result<ListedFile> {
     TF_ASSIGN(const sealed::Boundary start, readable);
-    return WriteStart(workshop, part, shard, base, start);
+    Result<ListedFile> own = WriteStart(workshop, part, shard, base, start);
+    if (!IsOldDamage(own.status())) return own;
+    // If lost records have divided the history, the tables that lead here are of another part.
+    for (const ListedFile& table : catalog.listed() | std::views::reverse) {
+      const sealed::Description& held = table.description;
+      if (table.range == range.id || held.kind != sealed::Kind::kTable || held.shard != shard ||
+          !held.Holds(first))
+        continue;
+      Result<ListedFile> made = WriteStart(workshop, catalog.Part(table.range), shard, base, start);
+      if (!IsSealedDamage(made.status()) && made.status().code() != Code::kUnavailable) return made;
+    }
+    return own;
   };
   for (const auto& [shard, base] : bases) {
     if (part.Find(sealed::Kind::kSnapshot, shard, first) != nullptr) continue;

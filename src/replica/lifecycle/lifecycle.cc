@@ -13,6 +13,7 @@ using Outcome = event::OpenEnded::Outcome;
 
 // In takeover times.
 constexpr int kSettleRest = 10;
+constexpr int kLongestSettleRest = 60;
 constexpr int kProgressLasts = 60;
 constexpr int kStrandedFor = 30;
 
@@ -482,7 +483,8 @@ void Lifecycle::Do(const action::HaltAsDamaged& action) {
 }
 
 // After it has caught up, and again whenever some member holds history that it lacks, or
-// it has an earlier release's archive.
+// it has an earlier release's archive. No holding tells of a peer's archive or landmarks, so a
+// keeper also asks from time to time.
 void Lifecycle::Settle(Time now) {
   if (now < settle_at_ || drop_.under_way() || !census_.IsInformed(now)) return;
   const bool first = settle_at_ == Time::min();
@@ -491,9 +493,12 @@ void Lifecycle::Settle(Time now) {
     return std::ranges::any_of(gaps, std::bind_front(&Holding::HasAnyOf, &member));
   };
   const std::vector<Holding> holdings = census_.Holdings();
-  if (!first && !storage_.HasArchive() && !storage_.HasLostRecords() && !storage_.WantsMarks() &&
+  const bool is_due = first || (!context_.options.engine.prunes() &&
+                                now >= settled_at_ + kLongestSettleRest * context_.timing.takeover);
+  if (!is_due && !storage_.HasArchive() && !storage_.HasLostRecords() && !storage_.WantsMarks() &&
       std::ranges::none_of(holdings, fills_a_gap))
     return;
+  settled_at_ = now;
   jobs_.Post([this, peers = context_.LikelySources()] { storage_.Settle(peers); });
 }
 

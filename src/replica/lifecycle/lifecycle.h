@@ -152,6 +152,7 @@ class Lifecycle {
   std::string last_repaired_beside_commits_;
   Time make_room_at_ = Time::min();
   bool has_run_ = false;
+  Time settled_at_ = Time::min();
   Time settle_at_ = Time::min();
   EventLoop jobs_;
   HistoryDrop drop_{context_, census_, storage_, jobs_};

@@ -228,6 +228,11 @@ Status Storage::SyncSnapshot(const std::vector<NodeId>& peers, Version minimum_v
     return keeping == Keeping::kEveryVersion ? SetAside() : Status();
   };
   const Session session = NewSyncSession(peers, kPatience);
+  options.once_begun = [&](const Header& target) {
+    if (!options_.prunes()) return;
+    if (const Landmarks theirs = FetchLandmarksUnder(*session, target); !theirs.marks.empty())
+      std::ignore = WriteLandmarks(context_.disk, options_.directory, theirs);
+  };
   // A sync leaves a live engine alone if it is already at the peers' version.
   if (keeping != Keeping::kEveryVersion && engine()->phase() == Phase::kLive &&
       IsDamaged(*engine())) {

@@ -1,0 +1,14 @@
+# A snapshot erased a node's landmarks
+
+**Found by** an independent model tester of [landmarks](../decisions/landmarks.md). No release has it.
+
+**How it showed.** Each validator in turn was down past the window. A keeper that had been away throughout was then never proved.
+
+**Cause.** A node cannot carry its landmarks across its own gap, so it began them afresh.
+
+**Fix.** A node that prunes takes a peer's landmarks with each snapshot. That covers newcomers too.
+
+The same tester saw a second absence cut a proved range back to a coarser landmark. Higher ranges are now proved first, so a lower one crosses its own bridge.
+An absent cold volume erased them too, since they were proved against the floor, whose files were away. They are now proved against the newest version.
+
+**Test.** `History.PeersThatTakeSnapshotsInTurnCanStillProveWhatTheyPruned`.
