@@ -17,6 +17,7 @@ One shortage is waited for once, not once for each thread. A node has threads of
 
 **A program that embeds the engine aborts if it is refused memory.** The cache's regions, zstd and the checksums asserted that they had got their memory, so no host could have helped. They now call the new-handler, as all other allocations do.
 Nodes and commands set one that waits 10 s, and then exits as `overloaded`. The library may not, since the handler is the whole process's.
+An independent model tester saw `backup create` still die of a signal under some limits on its address space, of about 100 MiB. We saw 4 of 46 runs do so, and none under a debugger. We suspect gRPC and OpenSSL, which allocate without the handler.
 
 An attempt caught `std::bad_alloc` in the pools, on the engine's four kinds of thread and in `Prepare` and `Commit`, and latched `kOverloaded`. A throwaway test then failed every tenth allocation of a commit in turn.
 With one refusal, 61 runs gave the error and recovered rightly, and 3 still aborted. With 50 refusals in a row, as in a real shortage, 2 gave the error, 51 threw at the host and 20 aborted, since making and latching an error allocates too.

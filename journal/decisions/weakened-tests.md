@@ -23,7 +23,7 @@ Model developers who had not made those changes tried each in its old form. All 
 - [`members submit` with no retry](../bugs/a-slow-validator-made-a-change-invalid.md).
 - [The drop and 20 payments on a small disk](../bugs/status-advised-a-drop-with-nothing-to-drop.md). The payments also showed that [filling took the reserve](../bugs/filling-took-the-reserve-of-a-full-disk.md).
   They are out of that test again: it fetches nothing that a drop could free, and with sectors of 4 KiB they need 1.8 MB of its 0.7. `History.FillingInLeavesTheSpaceOfDroppedHistoryToCommits` commits 100 versions after a real drop.
-  They are back in `test_what_filling_in_leaves_of_a_small_disk_holds_many_commits`, whose disk and history are both larger.
+  They are back in `test_what_filling_in_leaves_of_a_small_disk_holds_many_commits`, whose disk and history are both larger. Its first form passed with no margin at all, since a node that has just dropped its history fetches none. It now restarts the node, and fails without the margin.
 - The test that filling takes no reserve passed whenever the node was not `disk_full`. It now needs that state, the free reserve and the old floor.
 
 ## Left as they are

@@ -135,7 +135,13 @@ def test_what_filling_in_leaves_of_a_small_disk_holds_many_commits(cluster):
     """With sectors of 4 KiB they take 2 MB. The history would take all the room."""
     write_noise(cluster, 12)
     pause_filling_on_a_small_disk(cluster, 10 << 20)
+    # Only a node that has forgotten the size of what it dropped fetches as much as it may.
+    cluster.stop("f0")
+    cluster.start("f0")
+    cluster.wait_for_state("f0", "serving")
+    wait_for(lambda: "space" in status_of(cluster, "f0")["history"]["obstacle"], "f0 to pause")
     assert floor_of(cluster, "f0") > 0
+    assert 2 << 20 < int(status_of(cluster, "f0")["storage"]["free_bytes"]) < 8 << 20
     last = pay_bob(cluster, 23) + 22
 
     def is_full():
@@ -143,6 +149,5 @@ def test_what_filling_in_leaves_of_a_small_disk_holds_many_commits(cluster):
 
     wait_for(lambda: is_full() or cluster.nodes()["f0"]["version"] >= last, "the commits")
     assert not is_full()
-    assert int(status_of(cluster, "f0")["storage"]["free_bytes"]) > 1 << 20
     cluster.fault("f0", "quota")
     wait_for(lambda: floor_of(cluster, "f0") == 0, "the older history")
