@@ -1,5 +1,6 @@
 """The limits of a process that is given too little memory, or no threads."""
 
+import contextlib
 import random
 import resource
 import subprocess
@@ -15,6 +16,14 @@ from test_filling_in import puts
 from test_readers import MIB, Connection, insist
 
 OVERLOADED = 15
+
+
+def has_thread(pid, name):
+    with contextlib.suppress(OSError):  # Another thread may end meanwhile.
+        return any(
+            comm.read_text().strip() == name for comm in Path(f"/proc/{pid}/task").glob("*/comm")
+        )
+    return False
 
 
 def peak_bytes(cluster, name):
@@ -77,7 +86,7 @@ def test_a_command_that_gets_no_memory_ends_with_an_error(tmp_path):
         try:
             replay.stdin.write(block_lines(blocks[:1]))
             replay.stdin.flush()
-            wait_for((tmp_path / "data/spare-copy").exists, "the ledger to open")
+            wait_for(lambda: has_thread(replay.pid, "upkeep"), "the engine's last thread")
             resource.prlimit(replay.pid, resource.RLIMIT_CORE, (0, 0))
             resource.prlimit(replay.pid, resource.RLIMIT_AS, (0, 0))
             _, errors = replay.communicate(block_lines(blocks[1:]), PATIENCE_SECONDS)
