@@ -121,7 +121,7 @@ void ExpectTheHostToGoOn() {
 
 // Known issue: A program that embeds the engine aborts if it is refused memory
 TEST(RefusedMemory, DoesNotEndTheHost) {
-  EXPECT_NONFATAL_FAILURE(ExpectTheHostToGoOn(), "bad_alloc");
+  EXPECT_NONFATAL_FAILURE(ExpectTheHostToGoOn(), "terminate called");
 }
 
 }  // namespace
