@@ -11,4 +11,4 @@ It then counts as slow for ten minutes, so two stubs under a quota do not trade 
 
 **Cost.** One thread, which wakes 30 times a second.
 
-**Test.** `WideArea.AStarvedStubGivesWay`. Its pauses now stop the stub's threads as well as its packets. It also loses no packets, since one loss decided its p99 on two seeds of six.
+**Test.** `WideArea.AStarvedStubGivesWay`. Its pauses now stop the stub's threads as well as its packets. It also loses no packets, since with losses its p99 missed on two seeds of six though the medians were equal. I put that down to single lost packets, and did not confirm it. The test before it keeps the losses and those seeds, and compares medians.

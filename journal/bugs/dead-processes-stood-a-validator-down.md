@@ -8,10 +8,12 @@
 
 **Fix.** The number is also no lower than the clock, so a later process outranks earlier ones that it never heard of. The rules always allowed any higher number, and the model has no numbers, so safety still depends on no clock.
 
+**A failed attempt.** The first number was the clock alone. An independent model tester showed that one start with a clock that was ahead then outranked a later permit, and stopped the ledger. The era now comes before the clock.
+
 **Options that were reasoned and rejected.** A seat that lists its ancestors changes the vote log's format, and a crash loop outruns any bound on the list. Healing again in silence would let an old process depose the one that operators mean to keep.
 
 **What is left.** If the clock has gone back to before the dead processes ran, it still stands down, until it is restarted. That is a known issue.
 
-**Cost.** About seven more bytes in each ballot, and fourteen for each seat in a list.
+**Cost.** Up to seven more bytes in each ballot, and fourteen for each seat in a list.
 
-**Tests.** `Seats.NorDoTheSeatsOfTwoDeadProcessesMakeItStandDown`, which now runs real processes where it had planted a seat. `NotEvenIfItsClockWentBack` is expected to fail.
+**Tests.** `Seats.NorDoTheSeatsOfTwoDeadProcessesMakeItStandDown`, which now runs real processes where it had planted a seat. `NotEvenIfItsClockWentBack` is expected to fail. `APermitOutranksThoseOfAClockThatWasAhead` has the tester's case.

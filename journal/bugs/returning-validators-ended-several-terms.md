@@ -14,4 +14,7 @@
 
 **What is left.** On [busy real hosts](../decisions/high-rates-and-bare-quorums.md#third-answers) a return still took three to five terms, against five before.
 
-**Tests.** `SharedTerm.*`.
+Validators that start over 3 s apart still end a term each, which is a known issue. Two fixes were reasoned, and neither was built.
+A longer wait would keep a validator out for as long whenever others are down for good. A healer could instead close no term, and wait for a certificate of a block that was ordered after its seat was known. That changes A8, and needs the model first.
+
+**Tests.** `SharedTerm.*`, of which `ThoughTheyStartFiveSecondsApart` is expected to fail.

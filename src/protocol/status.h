@@ -96,6 +96,8 @@ struct HistoryStatus {
   std::string obstacle;
   std::vector<VersionSpan> set_aside;  // As in EngineStatistics.
   std::uint64_t paused_bytes = 0;      // Of an archive that it is not importing.
+  // It may hold what `own` leaves out, in an archive or on a volume that is away.
+  bool withholds = false;
   // From version 0 on, among the members that it has heard of lately, itself included.
   std::vector<HeldRange> ranges;
   std::size_t members = 0;

@@ -187,16 +187,18 @@ void Protocol::Describe(ReplicaStatus& status) const {
 
 HistoryStatus Protocol::DescribeHistory() const {
   // First, so that a range which is bridged meanwhile is not missed.
-  std::vector<VersionSpan> set_aside;
-  if (storage_.engine() != nullptr) set_aside = storage_.engine()->statistics().set_aside;
+  EngineStatistics statistics;
+  if (storage_.engine() != nullptr) statistics = storage_.engine()->statistics();
   const std::vector<Holding> holdings = census_.Holdings();
   const Version newest = std::max(committer_.certified(), committer_.chain().base().version);
   HistoryStatus history{.own = holdings.front(),
-                        .set_aside = std::move(set_aside),
+                        .set_aside = std::move(statistics.set_aside),
                         .ranges = CountHolders(holdings, newest),
                         .members = holdings.size(),
                         .leases = storage_.lease_holders()};
   history.paused_bytes = storage_.paused_bytes();
+  history.withholds = history.paused_bytes > 0 || statistics.archive_unopened ||
+                      !statistics.sealed.out_of_reach.empty();
   history.gaps = history.own.Gaps(/*keeps_all=*/!context_.options.engine.prunes());
   if (!history.gaps.empty() || history.paused_bytes > 0)
     history.obstacle = storage_.backfill_obstacle();

@@ -3,6 +3,7 @@
 import pytest
 from harness import DENIED, PRUNED, UNAVAILABLE, open_account, wait_for
 from revival import open_one, restore, start
+from test_cold_tier import ColdNode
 from test_history import edit, lose_landmarks
 from test_members import members
 from test_mending import segments
@@ -30,6 +31,25 @@ def test_no_change_is_submitted_while_nobody_who_stays_answers(make_cluster, tmp
     cluster.stop("v1")
     members(cluster, "v0", "propose", "--remove", "v0", change)
     assert "last copy" in members(cluster, "v0", "submit", change, code=UNAVAILABLE).stderr
+
+
+def test_a_follower_with_the_last_copy_stays(make_cluster):
+    cluster = make_cluster("--retain", 5, followers=1)
+    open_one(cluster, "early")
+    stop_and_drop_window(cluster, "f0")
+    cluster.start("f0")
+    cluster.converge()
+    pass_the_windows(cluster)
+    assert "last copy" in cluster.manage("remove", "f0", code=DENIED).stderr
+    cluster.manage("remove", "f0", "--last-copy")
+
+
+def test_a_node_says_that_an_absent_volume_may_hold_more(make_cluster, tmp_path):
+    node = ColdNode(make_cluster("--accounts", 100, validators=1), tmp_path / "cold")
+    assert node.connection.call("GetStatus").gauges["history_withheld"] == 0
+    node.cold.rename(tmp_path / "away")
+    node.restart()
+    assert node.connection.call("GetStatus").gauges["history_withheld"] == 1
 
 
 def test_what_a_leaver_has_set_aside_counts(make_cluster, tmp_path):

@@ -1,6 +1,7 @@
 // Clients are shown only what a quorum's pins hold (A7, A13).
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "disk/files.h"
 #include "sim/revival.h"
@@ -106,6 +107,22 @@ TEST(PinnedReads, AreNotStaleThoughDisksAreEmptiedInTurnBesideFailingPins) {
                              : fresh.status().code() == Code::kUnavailable);
     });
   }
+}
+
+// Known issue: A narrow window prunes versions that no reader was shown
+TEST(PinnedReads, TheWindowKeepsTheNewestVersionThatIsShown) {
+  ClusterOptions options;
+  options.adjust_replica = [](ReplicaOptions& replica) { replica.engine.retained_versions = 5; };
+  Scenario::Run(options, [](Scenario& s) {
+    s.BringAll();
+    const Version paid = s.Pay(kA);
+    s.Sleep(1s);
+    for (const NodeId one : {kC, kD}) s.disk(one).Inject(kUnwritable);
+    for (int block = 0; block < 25; ++block, s.Sleep(35ms)) s.PayLater(kA);
+    s.Sleep(20s);
+    const bool is_kept = s.replica(kA)->engine()->ReadAt(paid).ok();
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_kept) << "pruned", "pruned");
+  });
 }
 
 TEST(PinnedReads, EveryNodeSoonHearsOfAnIdleLedgersLastAcknowledgement) {

@@ -4,6 +4,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "sim/changes.h"
+#include "sim/revival.h"
 #include "sim/scenario.h"
 #include "sim/twin.h"
 
@@ -350,6 +351,29 @@ TEST(Seats, ALaterSeatOfADeadProcessOnlyMakesItHealAgain) {
     s.network().Inject(kB, kStub, wire::Encode(wire::Seated{dead}));
     s.Stop(kD, Ending::kKill);
     s.AwaitServing({kA}, s.Pay(kB));
+  });
+}
+
+TEST(Seats, APermitOutranksThoseOfAClockThatWasAhead) {
+  std::uint64_t ahead_ms = 86'400'000;
+  ClusterOptions options;
+  options.adjust_replica = [&](ReplicaOptions& replica) {
+    replica.wall_clock_ms = [&, clock = replica.wall_clock_ms] { return clock() + ahead_ms; };
+  };
+  Scenario::Run(options, [&](Scenario& s) {
+    s.BringAll();
+    ahead_ms = 0;
+    s.Stop(kA, Ending::kClean);
+    s.Bring({kA});
+    const Version version = s.Pay(kB);
+    s.AwaitServing(s.replicas(), version);
+    s.StopAll(Ending::kClean);
+    RemoveVoteLogs(s, {kA, kB, kC});
+    GivePermits(s, {kA, kB, kC}, {version, kSecondEra});
+    s.Bring({kA, kB, kC, kStub});
+    s.Start(kD);
+    s.Sleep(seconds(10));
+    s.AwaitServing(s.replicas(), s.Pay(kB));
   });
 }
 

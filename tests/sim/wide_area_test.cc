@@ -130,15 +130,26 @@ TEST(WideArea, AReturningValidatorWithLittleMemoryServesWithinSeconds) {
   EXPECT_LT(figures.until_all_serve, 8s);
 }
 
+WideAreaCase WithStarvedStub(WideAreaCase given) {
+  given.standby = given.stub;
+  given.stub = {.pause = 40ms, .between_pauses = 20ms};
+  given.pauses_threads = true;
+  return given;
+}
+
+TEST(WideArea, AStarvedStubGivesWayThoughPacketsAreLost) {
+  for (const std::uint64_t seed : {1, 4, 5}) {
+    const WideAreaCase sound{
+        .seed = seed, .validators = 4, .transfers_per_second = 1'000, .warm_up = 10s};
+    EXPECT_LT(Measure(WithStarvedStub(sound)).median, Measure(sound).median * 21 / 20);
+  }
+}
+
 TEST(WideArea, AStarvedStubGivesWay) {
   // One lost packet would decide the p99 of either run.
   const WideAreaCase sound{
       .validators = 4, .loss = 0, .transfers_per_second = 1'000, .warm_up = 10s};
-  WideAreaCase starved = sound;
-  starved.stub = {.pause = 40ms, .between_pauses = 20ms};
-  starved.standby = sound.stub;
-  starved.pauses_threads = true;
-  const Duration usual = Measure(sound).p99, slowed = Measure(starved).p99;
+  const Duration usual = Measure(sound).p99, slowed = Measure(WithStarvedStub(sound)).p99;
   EXPECT_LT(slowed, usual * 6 / 5);
 }
 

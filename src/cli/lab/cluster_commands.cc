@@ -402,6 +402,9 @@ Status Remove(const ClusterArguments& arguments) {
               ClusterChange::OfMembers(cluster.directory, {}, {arguments.name}));
     if (!arguments.last_copy) TF_TRY(AwaitOtherHolders(change));
     TF_TRY(SubmitOnceHeard(cluster.directory, change, arguments.timeout));
+  } else if (!arguments.last_copy && RunningProcess(cluster.DirectoryOf(*member))) {
+    TF_ASSIGN(const Target target, ResolveNewest({.cluster = cluster.directory}));
+    TF_TRY(CheckHistoryStaysWithout(target, arguments.name));
   }
   TF_TRY(cluster.Stop({member}));
   if (member->role == Role::kFollower) TF_TRY(Unlist(cluster.directory, arguments.name));
@@ -543,7 +546,7 @@ void AddClusterCommands(Command program) {
   add.Add("--role", arguments->role, "What it is").OneOf({"validator", "follower"}).Required();
   Command remove = declare("remove", "Take a node out of the running cluster, and stop it", Remove);
   remove.AddFlag("--last-copy", arguments->last_copy,
-                 "Give up history that only this validator holds");
+                 "Give up history that only this member holds");
   Command rotate =
       declare("rotate", "Give a validator new keys, or a follower a new TLS key", Rotate);
   for (Command* command : {&remove, &rotate}) {

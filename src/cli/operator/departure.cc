@@ -1,6 +1,7 @@
 #include "cli/operator/departure.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "base/check.h"
 #include "cli/operator/outlook.h"
@@ -55,6 +56,11 @@ Ranges Stranded(const v1::NodeStatus& status, std::span<const Holding> staying) 
   Ranges ranges = AtStake(leaver, staying);
   for (const v1::VersionRange& range : status.history().set_aside())
     ranges.push_back({Version{range.first()}, Version{range.last()}});
+  if (const auto withheld = status.gauges().find("history_withheld");
+      withheld != status.gauges().end() && withheld->second != 0 &&
+      leaver.custody != Custody::kPrunes) {
+    for (const VersionRange& gap : leaver.Gaps(/*keeps_all=*/true)) ranges.push_back(gap);
+  }
   // The genesis file gives version 0 again.
   Subtract(ranges, {Version{0}, Version{0}});
   for (const Holding& member : staying) {
@@ -68,17 +74,8 @@ Ranges Stranded(const v1::NodeStatus& status, std::span<const Holding> staying) 
   return ranges;
 }
 
-}  // namespace
-
-Status CheckHistoryStays(const Target& target, const Proposal& proposal, Assurance assurance) {
-  const auto leaves = [&](const Member& member) {
-    return member.key &&
-           std::ranges::count(proposal.removed, *member.key, &Proposal::Party::key) > 0 &&
-           std::ranges::count(proposal.added, member.endpoint.name, &Proposal::Party::name) == 0;
-  };
-  if (target.network.cards->epoch() >= proposal.epoch ||
-      std::ranges::none_of(target.network.members, leaves))
-    return {};
+Status CheckLeavers(const Target& target, const std::function<bool(const Member&)>& leaves,
+                    Assurance assurance) {
   const std::vector<Sighting> members = SurveyNetwork(target);
   std::vector<Holding> staying;
   std::vector<const Member*> stayers;
@@ -117,6 +114,25 @@ Status CheckHistoryStays(const Target& target, const Proposal& proposal, Assuran
     staying[i].custody = said;
   }
   return {};
+}
+
+}  // namespace
+
+Status CheckHistoryStays(const Target& target, const Proposal& proposal, Assurance assurance) {
+  const auto leaves = [&](const Member& member) {
+    return member.key &&
+           std::ranges::count(proposal.removed, *member.key, &Proposal::Party::key) > 0 &&
+           std::ranges::count(proposal.added, member.endpoint.name, &Proposal::Party::name) == 0;
+  };
+  if (target.network.cards->epoch() >= proposal.epoch ||
+      std::ranges::none_of(target.network.members, leaves))
+    return {};
+  return CheckLeavers(target, leaves, assurance);
+}
+
+Status CheckHistoryStaysWithout(const Target& target, const std::string& follower) {
+  const auto leaves = [&](const Member& member) { return member.endpoint.name == follower; };
+  return CheckLeavers(target, leaves, Assurance::kReadBack);
 }
 
 }  // namespace tallyfold

@@ -17,5 +17,6 @@ enum class Assurance : std::uint8_t { kWord, kReadBack };
 // key is only replaced stays. kUnavailable if no member that stays answers.
 Status CheckHistoryStays(const Target& target, const Proposal& proposal,
                          Assurance assurance = Assurance::kReadBack);
+Status CheckHistoryStaysWithout(const Target& target, const std::string& follower);
 
 }  // namespace tallyfold

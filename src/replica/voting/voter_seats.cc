@@ -9,12 +9,12 @@
 namespace tallyfold::replica {
 namespace {
 
-// On the scale of eras, so that it passes any permit's term. No clock makes it overflow.
-std::uint64_t SeatNumberAt(std::uint64_t clock_ms) {
+// The era comes first, so that a permit outranks whatever a clock said before it.
+std::uint64_t SeatNumberAt(Term term, std::uint64_t clock_ms) {
   constexpr std::uint64_t kFirstMs = kEraZero.time_since_epoch() / std::chrono::milliseconds(1);
-  constexpr std::uint64_t kLastMs = kFirstMs + (std::uint64_t{1000} << 32);
-  const std::uint64_t age_ms = std::clamp(clock_ms, kFirstMs, kLastMs) - kFirstMs;
-  return (age_ms / 1000 << kEraShift) + age_ms % 1000;
+  const std::uint64_t half_seconds = (std::max(clock_ms, kFirstMs) - kFirstMs) / 500;
+  return (std::min<std::uint64_t>(EraOf(term), INT32_MAX) << 33) +
+         std::min<std::uint64_t>(half_seconds, UINT32_MAX);
 }
 
 }  // namespace
@@ -32,7 +32,7 @@ wire::Seating Voter::TakeSeat(Term term) {
   const NodeId self = context_.self();
   const wire::Seating last = seats_.Of(self).value_or(wire::Seating{});
   if (seat_ == last.seat) return last;
-  const std::uint64_t by_clock = SeatNumberAt(context_.options.wall_clock_ms());
+  const std::uint64_t by_clock = SeatNumberAt(term, context_.options.wall_clock_ms());
   seat_ = {std::max({last.seat.number + 1, Number(term), by_clock}), boot_};
   const wire::Seating taken{self, *seat_, last.seat};
   KeepSeats({&taken, 1});
