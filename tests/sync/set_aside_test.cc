@@ -206,6 +206,27 @@ TEST(SetAside, TheNewestStateOfAShardOutlastsItsBase) {
       {.accounts = 100, .versions = 5});
 }
 
+// Known issue: Some history that is set aside can only be backed up
+TEST(SetAside, WhatFollowsItsLostFirstRecordsIsServed) {
+  WithRig([](RangeRig& rig) {
+    rig.node.options().tuning.logged_versions = 0;
+    rig.node.options().tuning.stack_bytes = 1 << 30;
+    ASSERT_OK(rig.node.Open());
+    ASSERT_OK(rig.Hold(0, 3));
+    ASSERT_OK(rig.engine().Compact());
+    ASSERT_OK(rig.ledger->Feed(rig.engine(), Version{8}));
+    ASSERT_OK(rig.engine().Compact());
+    rig.node.Close();
+    rig.Remove(NameOf(rig.Catalog().Series(sealed::Kind::kRecords).front().identity));
+    ASSERT_OK(rig.node.Open());
+    ASSERT_OK(rig.engine().Discard(Keeping::kWhatIsWhole));
+    ASSERT_OK(rig.Hold(14, 14));
+    ASSERT_OK(rig.Bridge());
+    const bool is_served = rig.engine().ReadAt(Version{6}).ok();
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_served), "is_served");
+  });
+}
+
 TEST(SetAside, DamagedRecordsGiveWayToThoseOfAPeer) {
   WithRig([](RangeRig& rig) {
     ASSERT_OK(rig.Hold(0, 3));
