@@ -21,5 +21,5 @@ A discard of a last copy now first copies every whole frame that it has not seal
 Sealing them with blank roots would have made files that every reader calls damaged. Moving the logs aside would have left a live marker without them after a crash.
 `DamagedDiscard.RecordsThatCannotBeProvedStayUntilAWindowPassesThem` and `test_records_that_a_resync_cannot_prove_go_only_when_dropped` show it.
 
-**Still open.** If a shard's base is lost, and neither the genesis nor a peer has the range's first state, its records stay but cannot be backed up. The shard's pages could have given its newest state, but only an open engine reads them.
+**Still open.** If a shard's base is lost, and neither the genesis nor a peer has the range's first state, its records stay but cannot be backed up. The shard's pages hold only the hashes of long keys and large values, so they could give its newest state only if it has none of those from before the base.
 That has not been tried. `SetAside.TheNewestStateOfAShardOutlastsItsBase` is expected to fail.

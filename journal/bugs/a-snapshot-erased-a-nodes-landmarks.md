@@ -8,7 +8,7 @@
 
 **Fix.** A node that prunes takes a peer's landmarks with each snapshot. That covers newcomers too.
 
-The same tester saw a second absence cut a proved range back to a coarser landmark. Higher ranges are now proved first, so a lower one crosses its own bridge.
+The same tester saw a second absence cut a proved range back to a coarser landmark. Proving the higher range first did not end that, since the bridge led to one of its last, unproved versions. A bridge is now also shortened to the first version that is held above it.
 An absent cold volume erased them too, since they were proved against the floor, whose files were away. They are now proved against the newest version.
 
-**Test.** `History.PeersThatTakeSnapshotsInTurnCanStillProveWhatTheyPruned`.
+**Test.** `History.PeersThatTakeSnapshotsInTurnCanStillProveWhatTheyPruned` and `SetAside.ABridgeOutlastsTheVersionThatItLedTo`.

@@ -16,3 +16,5 @@
 
 **Still open.** What follows the range's last landmark can only be backed up, and so can all of it if no peer has any, as after pruning by 0.4.0. Nothing that any member holds then tells those versions from replaced ones.
 `Landmarks.NorIsHistoryUnservedIfNoPeerHasAny` is expected to fail.
+
+Nor is a range served if damage has cost it its first version's state, though it has a later start. It would have to be divided there, which has not been tried. `SetAside.WhatFollowsItsLostFirstRecordsIsServed` is expected to fail.

@@ -227,6 +227,17 @@ TEST(SetAside, WhatFollowsItsLostFirstRecordsIsServed) {
   });
 }
 
+TEST(SetAside, ABridgeOutlastsTheVersionThatItLedTo) {
+  WithRig([](RangeRig& rig) {
+    ASSERT_OK(rig.Hold(0, 3));
+    ASSERT_OK(rig.Rejoin(12, 12));
+    ASSERT_OK(rig.Bridge());
+    ASSERT_OK(rig.Rejoin(7, 8));
+    ASSERT_OK(rig.engine().JoinSetAside());
+    rig.ExpectHolds({Span(0, 3), Span(7, 8)});
+  });
+}
+
 TEST(SetAside, DamagedRecordsGiveWayToThoseOfAPeer) {
   WithRig([](RangeRig& rig) {
     ASSERT_OK(rig.Hold(0, 3));

@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "disk/files.h"
+#include "engine/accumulator_nodes.h"
 #include "engine/cold/cold_folder.h"
 #include "engine/history/certificates.h"
 #include "engine/history/range_starts.h"
@@ -58,6 +59,32 @@ Result<std::optional<Header>> HeaderOfSize(const View& view, std::uint64_t size)
     return std::optional(found.header);
   }
   return std::nullopt;
+}
+
+struct Crossing {
+  Header anchor;
+  std::vector<Hash> path;
+};
+
+// If the bridge's own anchor is not held, its nodes may still lead to the next version that is.
+Result<std::optional<Crossing>> FindCrossing(const View& view, const OlderRange& aside) {
+  if (view.Holds(aside.last) || aside.last > view.marker->version()) return std::nullopt;
+  const std::vector<Hash>& hashes = aside.bridge.hashes;
+  TF_ASSIGN(const std::optional<Header> own, HeaderOfSize(view, aside.bridge.tree_size));
+  if (own) return std::optional(Crossing{*own, {std::next(hashes.begin()), hashes.end()}});
+
+  TF_ASSIGN(const VersionSummary next, SummaryAt(view, view.FloorAt(aside.last)));
+  const TreeHead tree{next.header.accumulator_size, next.header.accumulator_root};
+  if (tree.size > aside.bridge.tree_size || tree.size <= aside.end_leaf) return std::nullopt;
+  AccumulatorNodes held(view, next.header);
+  const auto path = ProveInclusion(aside.end_leaf, tree.size, [&](AccumulatorNode node) {
+    const std::optional<Hash> bridged = aside.BridgeNode(node);
+    return bridged ? *bridged : held.Node(node);
+  });
+  if (!IsLostForGood(path.status())) TF_TRY(path.status());
+  if (!path.ok() || !VerifyInclusion(tree, aside.end_leaf, hashes.front(), *path).ok())
+    return std::nullopt;
+  return std::optional(Crossing{next.header, *path});
 }
 
 }  // namespace
@@ -351,14 +378,13 @@ Result<bool> RangeKeeper::AdoptThrough(const OlderRange& aside, Version last, co
 // No peer may hold the range's last version any more.
 Result<bool> RangeKeeper::CrossOwnBridge(const OlderRange& aside) {
   if (aside.bridge.hashes.empty() || differing_.contains({aside.id, aside.last})) return false;
-  const auto find_anchor = [&]() -> Result<std::optional<Header>> {
+  const auto find = [&]() -> Result<std::optional<Crossing>> {
     TF_ASSIGN(const Gate::Pass pass, gate_.Enter());
-    if (pass->Holds(aside.last)) return std::nullopt;
-    return HeaderOfSize(*pass, aside.bridge.tree_size);
+    return FindCrossing(*pass, aside);
   };
-  TF_ASSIGN(const std::optional<Header> anchor, find_anchor());
-  if (!anchor) return false;
-  return AdoptThrough(aside, aside.last, *anchor, std::span(aside.bridge.hashes).subspan(1));
+  TF_ASSIGN(const std::optional<Crossing> crossing, find());
+  if (!crossing) return false;
+  return AdoptThrough(aside, aside.last, crossing->anchor, crossing->path);
 }
 
 Status RangeKeeper::Bridge(const Header& last, const Header& anchor, std::span<const Hash> path) {
