@@ -10,5 +10,6 @@
 
 The same tester saw a second absence cut a proved range back to a coarser landmark. Proving the higher range first did not end that, since the bridge led to one of its last, unproved versions. A bridge is now also shortened to the first version that is held above it.
 An absent cold volume erased them too, since they were proved against the floor, whose files were away. They are now proved against the newest version.
+Another tester showed that a going back then erased them, by giving that version up. They are now tried again without the nodes above the floor (`Landmarks.TheyOutlastAGoingBackWithinTheWindow`).
 
 **Test.** `History.PeersThatTakeSnapshotsInTurnCanStillProveWhatTheyPruned` and `SetAside.ABridgeOutlastsTheVersionThatItLedTo`.

@@ -4,6 +4,7 @@
 
 #include <gtest/gtest-spi.h>
 
+#include "settlement/transaction.h"
 #include "sync/engine_source.h"
 #include "sync/range_rig.h"
 
@@ -155,6 +156,28 @@ TEST(Landmarks, TheyNeitherHoldPruningUpNorGoIfTheyCannotBeWritten) {
       rig.ExpectHolds({Span(0, 3), Span(14, 14)});
     });
   }
+}
+
+TEST(Landmarks, TheyOutlastAGoingBackWithinTheWindow) {
+  WithRig(
+      [](RangeRig& rig) {
+        ServingLedger given_up(rig.node.runtime(),
+                               {.seed = 1 + ExtraSeed(), .accounts = 10, .versions = 7});
+        ByteList other;
+        other.Add(EncodeTransaction({WriteRecords{}}));
+        given_up.Commit(std::move(other));
+        rig.ledger->Grow(7);
+        ASSERT_OK(rig.Hold(0, 3));
+        ASSERT_OK(rig.Rejoin(14, 14));
+        PruningPeer peer(rig.node.runtime(), given_up);
+        ASSERT_NO_FATAL_FAILURE(peer.PruneUpTo(8));
+        peer.ledger = rig.ledger;
+        ASSERT_OK(peer.Hold(7, 7));
+        ASSERT_NO_FATAL_FAILURE(peer.PruneUpTo(14));
+        ASSERT_OK(peer.ProveFor(rig));
+        rig.ExpectHolds({Span(0, 3), Span(14, 14)});
+      },
+      {.accounts = 10, .versions = 7});
 }
 
 TEST(Landmarks, AFileThatCannotBeReadIsReplaced) {

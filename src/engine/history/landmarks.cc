@@ -134,6 +134,16 @@ class LandmarkReader {
   std::deque<AccumulatorFrame> frames_;  // The last two that it scanned.
 };
 
+// What is left if the versions from the floor on have been given up.
+Landmarks Below(const Landmarks& kept, Version floor) {
+  Landmarks older{kept.anchor};
+  const NodeSource source = std::bind_front(&Landmarks::Node, &kept);
+  for (const Landmark& mark : kept.marks) {
+    if (mark.version >= floor || !Add(older, mark, source).ok()) break;
+  }
+  return older;
+}
+
 enum class Thinning : std::uint8_t { kNone, kByAge };
 
 // `admit` comes before each version's reading, and its error counts as that reading's.
@@ -161,8 +171,11 @@ Result<Landmarks> Extend(const View& view, const Landmarks& kept, Version floor,
     if (const Status added = add(version); !IsLostForGood(added)) TF_TRY(added);
   }
   const Status finished = Finish(next, source);
-  if (IsLostForGood(finished) && !kept.nodes.empty())
-    return Extend(view, {}, floor, anchor, thinning, admit);
+  if (IsLostForGood(finished) && !kept.nodes.empty()) {
+    const Landmarks older = Below(kept, view.floor());
+    return Extend(view, older.nodes.size() < kept.nodes.size() ? older : Landmarks(), floor, anchor,
+                  thinning, admit);
+  }
   TF_TRY(finished);
   return next;
 }
