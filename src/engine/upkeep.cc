@@ -285,12 +285,20 @@ Status Upkeep::CheckRoomForLeases() const {
   // A quota, or a lack of inodes, does not show in the free space.
   if (in_a_hurry_) return Error(Code::kDiskFull, "the disk has been full");
   const std::span<Store* const> stores = stores_.stores();
+  // Sealing moves a store's bytes out of its log, and pruning needs no less room for that.
+  std::array<std::uint64_t, kStoreCount> sealed_bytes{};
+  const std::shared_ptr<const sealed::Catalog> catalog = stores_.sealed().catalog().Pin();
+  for (const sealed::ListedFile& file : catalog->files()) {
+    const bool is_records = file.description.kind == sealed::Kind::kRecords;
+    const std::size_t store = is_records ? 0 : kStoreCount - kShardCount + file.description.shard;
+    if (!file.is_cold()) sealed_bytes[store] += file.file_bytes;
+  }
   for (std::size_t i = 0; i < stores.size(); ++i) {
     const std::string folder = site_.DirectoryOf(StoreNames()[i]);
     TF_ASSIGN(const std::uint64_t free_bytes, site_.disk.FreeBytes(folder));
     const bool is_shard = i >= stores.size() - kShardCount;
     const std::uint64_t needed_bytes =
-        RoomToPrune(stores[i]->disk_bytes(), is_shard, site_.options.tuning);
+        RoomToPrune(stores[i]->disk_bytes() + sealed_bytes[i], is_shard, site_.options.tuning);
     if (free_bytes >= needed_bytes) continue;
     return Error(Code::kDiskFull, "{} has {} free, and pruning may need {}", folder,
                  FormatSize(free_bytes), FormatSize(needed_bytes));
