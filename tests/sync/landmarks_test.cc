@@ -163,19 +163,28 @@ TEST(Landmarks, TheyOutlastAGoingBackWithinTheWindow) {
       [](RangeRig& rig) {
         ServingLedger given_up(rig.node.runtime(),
                                {.seed = 1 + ExtraSeed(), .accounts = 10, .versions = 7});
-        ByteList other;
-        other.Add(EncodeTransaction({WriteRecords{}}));
-        given_up.Commit(std::move(other));
-        rig.ledger->Grow(7);
+        // Each has more leaves than all the versions before it, so a whole subtree differs.
+        const auto many = [](std::string_view client) {
+          ByteList transactions;
+          for (std::uint64_t number = 1; number <= 1000; ++number)
+            transactions.Add(EncodeTransaction({WriteRecords{}, Sender{client, number}}));
+          return transactions;
+        };
+        given_up.Commit(many("one"));
+        rig.ledger->Commit(many("other"));
+        rig.ledger->Grow(1);
         ASSERT_OK(rig.Hold(0, 3));
-        ASSERT_OK(rig.Rejoin(14, 14));
+        ASSERT_OK(rig.Rejoin(9, 9));
         PruningPeer peer(rig.node.runtime(), given_up);
-        ASSERT_NO_FATAL_FAILURE(peer.PruneUpTo(8));
+        peer.node.options().retained_versions = 4;
+        ASSERT_OK(peer.node.Open());
+        ASSERT_OK(given_up.Feed(peer.engine(), Version{8}));
+        ASSERT_TRUE(peer.Await([&] { return peer.engine().floor() == Version{5}; }));
         peer.ledger = rig.ledger;
-        ASSERT_OK(peer.Hold(7, 7));
-        ASSERT_NO_FATAL_FAILURE(peer.PruneUpTo(14));
+        ASSERT_OK(peer.Hold(5, 9));
+        ASSERT_TRUE(peer.Await([&] { return peer.engine().floor() == Version{6}; }));
         ASSERT_OK(peer.ProveFor(rig));
-        rig.ExpectHolds({Span(0, 3), Span(14, 14)});
+        EXPECT_EQ(rig.engine().held(), (Spans{Span(0, 3), Span(9, 9)}));
       },
       {.accounts = 10, .versions = 7});
 }
