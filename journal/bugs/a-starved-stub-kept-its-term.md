@@ -9,6 +9,8 @@
 **Fix.** A thread that does nothing else notes how late it wakes. A stub gives way if that is over 10 ms on average and five times its standby's, unless the standby's link costs more.
 It then counts as slow for ten minutes, so two stubs under a quota do not trade the term.
 
+**A hole.** At first the standby never sent its own figure, as an independent model tester saw by reading. `AStarvedStubStaysIfItsStandbyIsStarvedToo` has that case.
+
 **Cost.** One thread, which wakes 30 times a second.
 
-**Test.** `WideArea.AStarvedStubGivesWay`. Its pauses now stop the stub's threads as well as its packets. It also loses no packets, since with losses its p99 missed on two seeds of six though the medians were equal. I put that down to single lost packets, and did not confirm it. The test before it keeps the losses and those seeds, and compares medians.
+**Test.** `WideArea.AStarvedStubGivesWay`. Its pauses now stop the stub's threads as well as its packets. Its p99 missed on two seeds of six though the medians were equal. I put that down to single lost packets, and did not confirm it. The test before it has those seeds, and compares medians.

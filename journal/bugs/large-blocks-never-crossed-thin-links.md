@@ -19,7 +19,7 @@
 **Results,** one run each with four validators on a busy machine. With 50 KB/s from the stubs, 4.3 MiB was acknowledged after 118 s, where one copy takes 90, and after 312 s behind queues of 3 s. With 50 KB/s both ways on all links, 1 MiB took 85 s.
 
 **What is left.** With both ways that thin and 4.3 MiB, the block commits after some minutes, but the client's tries each end sooner. Every retry must cross again, and is ordered as a duplicate, so the client gets `unavailable`. That is a known issue.
-A node could answer such a retry from its own receipts. That was not tried.
+A node could answer such a retry from its own receipts. That was not tried. At 10 KB/s both ways no link ended, but 1 MiB was not acknowledged in 700 s, and had not committed at the last change of term.
 
 **Cost.** A route that drops only one connection's packets is noticed after 10 s, not 2. A lane is first widened 50 ms later. Rates on long links were not measured again.
 

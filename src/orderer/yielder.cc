@@ -117,7 +117,8 @@ void Yielder::DriveStandingBy(Time now) {
   const Duration thin_round_trip = std::max(kThinRoundTrip * heartbeat, held_up_for_);
   const Duration expected =
       std::max(RoundTrip(now), now < thin_until_ ? thin_round_trip : Duration{});
-  const wire::Pace pace{static_cast<std::uint32_t>(expected / milliseconds(1))};
+  const wire::Pace pace{static_cast<std::uint32_t>(expected / milliseconds(1)),
+                        static_cast<std::uint32_t>(lateness_.mean() / microseconds(1))};
   for (const NodeId stub : context_.genesis.ListedStubs()) {
     if (stub != context_.self()) context_.messenger.Send(stub, pace);
   }

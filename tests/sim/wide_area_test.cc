@@ -145,10 +145,18 @@ TEST(WideArea, AStarvedStubGivesWayThoughPacketsAreLost) {
   }
 }
 
+TEST(WideArea, AStarvedStubStaysIfItsStandbyIsStarvedToo) {
+  WideAreaCase given =
+      WithStarvedStub({.validators = 4, .transfers_per_second = 1'000, .warm_up = 10s});
+  given.standby = given.stub;
+  given.log = [](Severity, std::string_view line) {
+    EXPECT_EQ(line.find("starved"), std::string_view::npos) << line;
+  };
+  Measure(given);
+}
+
 TEST(WideArea, AStarvedStubGivesWay) {
-  // One lost packet would decide the p99 of either run.
-  const WideAreaCase sound{
-      .validators = 4, .loss = 0, .transfers_per_second = 1'000, .warm_up = 10s};
+  const WideAreaCase sound{.validators = 4, .transfers_per_second = 1'000, .warm_up = 10s};
   const Duration usual = Measure(sound).p99, slowed = Measure(WithStarvedStub(sound)).p99;
   EXPECT_LT(slowed, usual * 6 / 5);
 }
