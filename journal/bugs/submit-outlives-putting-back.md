@@ -16,6 +16,7 @@ That cannot help whole blocks, nor numbers that another history used again. But 
 Otherwise it ends as `unavailable`. A machine that is put back with its memory reports less time than has passed only if it started shortly before, so there the numbers are the only check. After a new era the run still needs the proof.
 
 At first a run with `--node` asked only that node, so one follower's restart stopped it. CI found that regression, in `test_a_file_of_blocks_goes_on_after_a_pause_that_outlasts_retention`. It now asks the validators, and its own nodes only if no validator answers.
+Another independent model tester found that it asked them in turn, so one that hung cost each check the whole `--timeout`. It now asks side by side, at first for only a second.
 
 The Python and Go clients already compare the ledger's last number with their own, and needed no change.
 

@@ -116,6 +116,15 @@ def test_so_does_one_during_which_a_validator_restarts(begin):
     assert (run.returncode, len(json_lines(lines))) == (0, 5001), errors
 
 
+def test_a_hung_validator_does_not_hold_up_a_run_that_pruning_has_overtaken(begin, cleanup):
+    cluster, run = begin("--retain", 4, validators=4, manner=("--as-blocks", "--node", "v3"))
+    prune(cluster, "v0", "v1", "v2", "v3")
+    cluster.pause("v0")
+    cleanup.callback(cluster.resume, "v0")
+    lines, errors = run.communicate(timeout=PATIENCE_SECONDS / 2)
+    assert (run.returncode, len(json_lines(lines))) == (0, 5001), errors
+
+
 @pytest.mark.parametrize(
     ("manner", "sign"),
     [(["--as-blocks"], "too few validators have run"), (["--client", "c"], "is no longer used")],

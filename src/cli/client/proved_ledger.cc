@@ -1,6 +1,7 @@
 #include "cli/client/proved_ledger.h"
 
 #include <algorithm>
+#include <atomic>
 #include <mutex>
 #include <ranges>
 #include <set>
@@ -10,6 +11,7 @@
 #include "base/check.h"
 #include "base/text.h"
 #include "base/wall_clock.h"
+#include "base/worker_pool.h"
 #include "merkle/ledger_leaves.h"
 #include "protocol/era.h"
 #include "rpc/messages.h"
@@ -354,10 +356,11 @@ Status ProvedLedger::JudgeLink(const Shown& earlier, Status proof) {
 // Putting a machine back ends its process, and every quorum includes one of any third.
 bool ProvedLedger::ValidatorsRanSince(const Shown& earlier) const {
   using Seconds = std::chrono::duration<double>;
-  bool any_answered = false;
+  std::atomic<bool> any_answered = false;
+  ClientOptions asking = asking_once_;
   const auto ran_on = [&](const Endpoint& node) {
     const Result<v1::NodeStatus> status =
-        Client(asking_once_.Only(node)).Call(&Ledger::GetStatus, v1::GetStatusRequest());
+        Client(asking.Only(node)).Call(&Ledger::GetStatus, v1::GetStatusRequest());
     if (!status.ok()) return false;
     any_answered = true;
     const Seconds passed = std::max<Seconds>(
@@ -368,9 +371,17 @@ bool ProvedLedger::ValidatorsRanSince(const Shown& earlier) const {
   };
   std::vector<Member> validators = book_->CurrentRoll().present;
   std::erase_if(validators, [](const Member& member) { return member.role != Role::kValidator; });
-  std::size_t lacking = (validators.size() + 2) / 3;
-  for (const Member& validator : validators) {
-    if (ran_on(validator.endpoint) && --lacking == 0) return true;
+  const std::size_t needed = std::max<std::size_t>((validators.size() + 2) / 3, 1);
+  const std::unique_ptr<Runtime> runtime = NewRealRuntime();
+  WorkerPool workers(*runtime, "uptimes", needed);
+  // Slow validators are waited for only if the prompt ones are too few.
+  for (const Duration timeout : {Duration(std::chrono::seconds(1)), asking_once_.attempt_timeout}) {
+    asking.attempt_timeout = timeout;
+    std::atomic<std::size_t> found = 0;
+    workers.ForEach(validators.size(), [&](std::size_t index) {
+      if (found < needed && ran_on(validators[index].endpoint)) ++found;
+    });
+    if (found >= needed) return true;
   }
   // A client that no validator answers has only the word of its own nodes.
   return !any_answered && std::ranges::any_of(asking_once_.nodes, ran_on);
