@@ -6,6 +6,6 @@
 
 **Cause.** The check counted only what others may rely on the leaver for.
 
-**Fix.** A node says by `history_withheld` that it may hold more, and all its gaps are then at stake. A running follower gets the same check. A stopped one is only unlisted, and its data stays where it is.
+**Fix.** A node says by `history_withheld` that it may hold more, and all its gaps are then at stake. A follower gets the same check. So one that is stopped or hung needs `--last-copy` if all the others have pruned, as a validator does.
 
 **Tests.** `test_a_follower_with_the_last_copy_stays` and the next, which checks only the node's word. Both were written after the fix.

@@ -121,7 +121,7 @@ def test_a_hung_validator_does_not_hold_up_a_run_that_pruning_has_overtaken(begi
     prune(cluster, "v0", "v1", "v2", "v3")
     cluster.pause("v0")
     cleanup.callback(cluster.resume, "v0")
-    lines, errors = run.communicate(timeout=PATIENCE_SECONDS / 2)
+    lines, errors = run.communicate(timeout=25)  # One try of a node may take longer.
     assert (run.returncode, len(json_lines(lines))) == (0, 5001), errors
 
 

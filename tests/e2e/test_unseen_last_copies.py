@@ -33,13 +33,16 @@ def test_no_change_is_submitted_while_nobody_who_stays_answers(make_cluster, tmp
     assert "last copy" in members(cluster, "v0", "submit", change, code=UNAVAILABLE).stderr
 
 
-def test_a_follower_with_the_last_copy_stays(make_cluster):
+@pytest.mark.parametrize("is_stopped", [False, True])
+def test_a_follower_with_the_last_copy_stays(make_cluster, is_stopped):
     cluster = make_cluster("--retain", 5, followers=1)
     open_one(cluster, "early")
     stop_and_drop_window(cluster, "f0")
     cluster.start("f0")
     cluster.converge()
     pass_the_windows(cluster)
+    if is_stopped:
+        cluster.stop("f0")
     assert "last copy" in cluster.manage("remove", "f0", code=DENIED).stderr
     cluster.manage("remove", "f0", "--last-copy")
 

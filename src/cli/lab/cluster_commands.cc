@@ -402,7 +402,7 @@ Status Remove(const ClusterArguments& arguments) {
               ClusterChange::OfMembers(cluster.directory, {}, {arguments.name}));
     if (!arguments.last_copy) TF_TRY(AwaitOtherHolders(change));
     TF_TRY(SubmitOnceHeard(cluster.directory, change, arguments.timeout));
-  } else if (!arguments.last_copy && RunningProcess(cluster.DirectoryOf(*member))) {
+  } else if (!arguments.last_copy) {
     TF_ASSIGN(const Target target, ResolveNewest({.cluster = cluster.directory}));
     TF_TRY(CheckHistoryStaysWithout(target, arguments.name));
   }
