@@ -1,11 +1,16 @@
 # What the correctness fixes cost one node
 
-The main job ran at ecd5e9e6, before the fixes, and at 49954542, 170 commits later. **At 70,000 transfers a second these runs show no cost:** the median p99 was 99 ms before and 98 after.
+The main job ran at ecd5e9e6, before the fixes, against two later builds.
+
+**At 78021add, 249 commits later, the runs show no cost.** At 70,000 transfers a second the median p99 was 75 ms before and 72 after, and no run's was over 77.
+Flat out the median fell by 2.6%, from 124,500 to 121,300 a second, which is within the earlier build's range. Each build led in two rounds of four. The published 76 ms and 124,000 a second lie within both builds' ranges.
+
+The first comparison was with 49954542, 170 commits after ecd5e9e6. **At 70,000 transfers a second these runs show no cost:** the median p99 was 99 ms before and 98 after.
 **Flat out the median fell by 10%,** from 127,000 to 114,000 a second, just below the earlier build's range. The later build also had the fastest run and led in two rounds of four, so a loss is neither shown nor ruled out.
 
 ## Method
 
-An otherwise idle virtual machine with an AMD EPYC of 32 cores, held to 16, on ext4 over a virtual disk. Its processors waited under 0.4 s for their host in each row below.
+Each comparison had a fresh, otherwise idle virtual machine with an AMD EPYC of 32 cores, held to 16, on ext4 over a virtual disk. Its processors waited under 0.4 s for their host in each row below.
 Each build loaded its own state of the full size once, and ran 15 s flat out on it. Then the builds took turns for four rounds of these two commands, and the states aged from run to run.
 
     job="taskset -c 0-15 build/tallyfold bench --data $PWD/large --accounts 100000000 --memory 1GiB
@@ -13,9 +18,11 @@ Each build loaded its own state of the full size once, and ran 15 s flat out on 
     $job --rate 70000 --seconds 20
     $job --seconds 8
 
-[The documented command](../../docs/evidence/performance.md#running-it) warms up for 20 s and measures for 30. No control group limited the memory here. The process peaked at 791 MiB in both builds.
+[The documented command](../../docs/evidence/performance.md#running-it) warms up for 20 s and measures for 30. No control group limited the memory here. The process peaked at 791 MiB in both builds of the first comparison. In the second it peaked at 776 before and 781 after.
 
 ## Every run, in order
+
+### First, against 49954542
 
 | Round | Build | Achieved of 70,000 | p50, ms | p99, ms | Cores | Flat out, a second | Its p99, ms |
 |---|---|---|---|---|---|---|---|
@@ -30,9 +37,24 @@ Each build loaded its own state of the full size once, and ran 15 s flat out on 
 | **Median** | Before | 69,852 | 46.8 | 99.2 | 5.2 | 127,426 | 265 |
 | **Median** | After | 69,866 | 49.8 | 98.4 | 5.7 | 114,232 | 304 |
 
+### Second, against 78021add
+
+| Round | Build | Achieved of 70,000 | p50, ms | p99, ms | Cores | Flat out, a second | Its p99, ms |
+|---|---|---|---|---|---|---|---|
+| 1 | Before | 69,829 | 38.9 | 73.9 | 4.5 | 118,443 | 285 |
+| 1 | After | 69,852 | 36.7 | 69.1 | 4.2 | 121,290 | 286 |
+| 2 | Before | 69,870 | 44.1 | 76.4 | 5.5 | 135,471 | 271 |
+| 2 | After | 69,858 | 43.2 | 68.7 | 5.3 | 134,360 | 250 |
+| 3 | Before | 69,836 | 43.1 | 76.4 | 5.1 | 128,565 | 257 |
+| 3 | After | 69,841 | 43.8 | 74.2 | 5.4 | 119,866 | 280 |
+| 4 | Before | 69,897 | 45.6 | 74.2 | 5.3 | 120,503 | 274 |
+| 4 | After | 69,861 | 43.8 | 76.6 | 5.5 | 121,362 | 255 |
+| **Median** | Before | 69,853 | 43.6 | 75.3 | 5.2 | 124,534 | 272 |
+| **Median** | After | 69,855 | 43.5 | 71.6 | 5.3 | 121,326 | 268 |
+
 ## What it does not show
 
 - **The wait for the pins.** The benchmark's replica writes its pin, but the stand-in for the network counts each certified version as acknowledged. [Four validators](../bugs/a-pin-lacked-an-acknowledged-payment.md) measured that wait.
-- **A small cost.** Each build's p99 spread over 44 ms or more, and a run's p99 rests on about seven of its 700 blocks. The later build's 3 ms more at p50 and half a core more are within the earlier one's range.
-- **The published p99 of 76 ms.** Neither build's median matched it, and each went over 100 ms in two runs of four.
-- Long runs, other workloads, gRPC, networks, recovery, or any commit after 49954542.
+- **A small cost.** In the first comparison each build's p99 spread over 44 ms or more, and a run's p99 rests on about seven of its 700 blocks. The later build's 3 ms more at p50 and half a core more are within the earlier one's range. In the second, each build's rate flat out spread over 14,000 a second or more.
+- **The published p99 of 76 ms on every machine.** In the first comparison neither build's median matched it, and each went over 100 ms in two runs of four.
+- Long runs, other workloads, gRPC, networks, recovery, or any commit after 78021add.
