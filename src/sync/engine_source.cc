@@ -186,8 +186,13 @@ Result<std::string> EngineSource::ReadMarks(const sealed::MarksRequest& request,
 Result<AnchoredRecords> EngineSource::ReadRecords(const VersionRequest& request, Duration) {
   // Version 0 has no records but its header, which outlasts it.
   if (request.version == Version{0} && request.anchor > Version{0}) {
-    TF_ASSIGN(OpeningProof opening, engine_.ProveOpening(request.anchor));
-    return AnchoredRecords{.version = {.header = opening.header}, .path = std::move(opening.path)};
+    Result<OpeningProof> opening = engine_.ProveOpening(request.anchor);
+    if (opening.ok())
+      return AnchoredRecords{.version = {.header = opening->header},
+                             .path = std::move(opening->path)};
+    // Release 0.2.0 kept no such proof beside an archive, which may hold the version itself.
+    if (opening.status().code() != Code::kPruned || !engine_.ReadAt(Version{0}).ok())
+      return opening.status();
   }
   TF_ASSIGN(const auto snapshot, engine_.ReadAt(request.version));
   TF_ASSIGN(const auto anchor, engine_.ReadAt(request.anchor));

@@ -194,6 +194,13 @@ def test_an_older_copy_keeps_what_a_newer_one_put_in_it(saved, network, archive,
     assert "versions 0 to 420" in tallyfold("verify", "--data", tmp_path / "volume").stdout
 
 
+def test_a_backup_needs_no_proof_of_the_opening_beside_it(network, archive, tmp_path):
+    (archive.parent / "opening-proof").unlink()  # Release 0.2.0 kept none.
+    tallyfold("backup", "create", "--to", tmp_path / "backups", "--data", archive.parent)
+    genesis = network.directory / "genesis.toml"
+    tallyfold("backup", "verify", tmp_path / "backups", "--genesis", genesis)
+
+
 def test_a_backup_does_not_call_its_versions_pruned(saved, network, archive, tmp_path):
     create = ("backup", "create", "--to", tmp_path / "backups", "--data")
     tallyfold(*create, saved / "unfinished/archive")
