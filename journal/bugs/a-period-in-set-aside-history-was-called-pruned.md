@@ -8,6 +8,6 @@
 
 **Fix.** Once every node has said `pruned`, the command and Python take that answer on its own certificate, if it is of the present era. That is what a read by version relies on.
 
-**Cost.** Like such a read, it cannot tell a history that was replaced by putting machines back, when no node holds those versions of the new one. `GetEntries` with `prove` still needs a `version` there.
+**Cost.** It takes the node's word that no putting back replaced that history, which a sound node has proved by [landmarks](../decisions/landmarks.md). `GetEntries` with `prove` still needs a `version` there.
 
 **Test.** `test_a_period_is_found_in_history_that_a_keeper_has_set_aside`, which failed without the fix.
