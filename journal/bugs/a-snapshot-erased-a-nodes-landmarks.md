@@ -12,6 +12,6 @@ The same tester saw a second absence cut a proved range back to a coarser landma
 An absent cold volume erased them too, since they were proved against the floor, whose files were away. They are now proved against the newest version.
 Another tester showed that a going back then erased them, by giving that version up. They are now tried again without the nodes above the floor (`Landmarks.TheyOutlastAGoingBackWithinTheWindow`).
 
-**Still open.** A third tester showed that going back to where they have thinned out still erases them. By reading, the nodes between the last landmark and the floor are then missing. No fix has been tried, and `test_versions_below_a_distant_going_back_are_served` is expected to fail.
+**Still open.** A third tester showed that going back to where they have thinned out still erases them. By reading, the nodes between the last landmark and the floor are then missing. No fix has been tried, and `Landmarks.TheyOutlastAGoingBackToWhereTheyAreThin` is expected to fail.
 
 **Test.** `History.PeersThatTakeSnapshotsInTurnCanStillProveWhatTheyPruned` and `SetAside.ABridgeOutlastsTheVersionThatItLedTo`.

@@ -1,12 +1,9 @@
 """The only copy of some history stays of use after its keeper has started again from a snapshot."""
 
 import shutil
-import time
 
 import pytest
 from harness import PRUNED, json_lines, tallyfold, transfer, wait_for
-from known_issues import known_issue, promised
-from revival import permit, restore
 from test_history import lose_landmarks
 from test_keeping_history import set_aside
 from test_permits import set_option
@@ -110,27 +107,6 @@ def test_versions_that_an_old_image_replaced_are_not_served(cluster, tmp_path):
     assert cluster.balance("bob", "--node", "f0", "--version", last - 2, "--prove") == 20
     for replaced in (last - 1, last):
         assert read_bob(cluster, replaced).returncode == PRUNED
-
-
-@known_issue("Going far back erases the landmarks")
-def test_versions_below_a_distant_going_back_are_served(cluster, tmp_path):
-    last = leave_behind(cluster)
-    pay(cluster, 440, 1)
-    cluster.run("backup", "create", "--to", tmp_path / "backups")
-    for _ in range(6):
-        cluster.submit([[transfer("alice", "bob", 1)] * 20] * 1000, "--as-blocks", "--node", "v0")
-    wait_for(lambda: floor_of(cluster, "v0") > 6200, "the landmarks to thin out")
-    cluster.down()
-    restore(cluster, tmp_path / "backups", "v0", "--go-back", "--last-copy")
-    permit(cluster, "v0", last + 480, "--go-back", "--without", "f0")
-    for member in ("stub0", "v0"):
-        cluster.start(member)
-    prune_past(cluster, last + 480)
-    bring_back(cluster)
-    deadline = time.monotonic() + 25
-    wait_for(lambda: read_bob(cluster, 5).returncode == 0 or time.monotonic() > deadline, "a read")
-    with promised():
-        assert read_bob(cluster, 5).returncode == 0
 
 
 @pytest.mark.parametrize("lost", ["markers", "a shard"])
