@@ -12,6 +12,7 @@ The reserve also stopped growing at a quarter of the volume, or at half of the s
 The room for the base and its checkpoint comes before commits, up to half of the volume. A base that is larger than that could not free what it takes.
 
 An independent model tester then saw a reserve stay large after the base had outgrown the volume, which kept a third of it from commits. Such a reserve now shrinks, as `test_a_reserve_that_no_base_fits_in_is_given_to_commits` shows.
+That test failed in CI when commits were slow: the reserve kept pace and still held a base, so the volume rightly filled. The base now outgrows it in one block.
 
 **Options that lost.** The length of the log since the base is a bound that needs no reading, but it would reserve a quarter of the volume of every node that keeps all history. A sum in the checkpoint needs a new format, and the same pass for old data.
 

@@ -2,6 +2,7 @@
 
 import shutil
 import time
+from hashlib import sha256
 
 from harness import wait_for
 from test_filling_in import puts
@@ -117,11 +118,20 @@ def test_a_reserve_that_no_base_fits_in_is_given_to_commits(mount, make_cluster,
     volume = tmp_path / "volume"
     cluster, _ = with_a_shard_on(volume, mount, make_cluster, "5m")
     reserve = volume / "state_03/reserve"
-    for lot in range(48):
-        cluster.submit([[puts((f"k{lot}.{i}" for i in range(64)), 16 << 10)]], "--node", "v0")
-        if lot == 20:
-            wait_for(lambda: reserve.stat().st_size > 1 << 20, "the reserve to grow")
+    lots = [[f"k{lot}.{i}" for i in range(64)] for lot in range(48)]
+    for keys in lots[:21]:
+        cluster.submit([[puts(keys, 16 << 10)]], "--node", "v0")
+    wait_for(lambda: reserve.stat().st_size > 1 << 20, "the reserve to grow")
+
+    def is_in_the_shard(key):
+        return sha256(f"r/{key}".encode()).digest()[0] >> 4 == 3
+
+    # It outgrows the volume in one block, since a reserve that kept pace would still hold a base.
+    block = [puts(filter(is_in_the_shard, keys), 16 << 10) for keys in lots[21:43]]
+    cluster.submit([block], "--node", "v0", "--as-blocks")
     wait_for(lambda: 0 < reserve.stat().st_size < 512 << 10, "the reserve to shrink")
+    for keys in lots[43:]:
+        cluster.submit([[puts(keys, 16 << 10)]], "--node", "v0")
     cluster.converge()
 
 
