@@ -1,6 +1,7 @@
 #include "engine/history/lost_marker.h"
 
 #include <algorithm>
+#include <array>
 #include <map>
 #include <set>
 
@@ -9,6 +10,7 @@
 #include "engine/history/set_aside.h"
 #include "engine/sealing/catalog_files.h"
 #include "engine/sealing/lost_catalog.h"
+#include "engine/store_set.h"
 #include "merkle/sha256.h"
 
 namespace tallyfold {
@@ -18,33 +20,88 @@ using sealed::Description;
 using sealed::Kind;
 using sealed::ListedFile;
 
-// Only the marker knew the floor. It lay within the oldest records if a snapshot does, at their
-// first version if they lack its parent's roots, and otherwise just before them.
-Version FirstVersion(const Site& site, const ListedFile& oldest,
-                     std::span<const ListedFile> files) {
-  std::optional<Version> start;
+// For each shard, a version whose state is stored whole, if any is.
+using Starts = std::array<std::optional<Version>, kShardCount>;
+
+Result<Starts> ReadBases(const Site& site) {
+  TF_ASSIGN(const auto stores,
+            StoreSet::Open(site, {.identity = site.identity()}, Access::kReadOnly));
+  Starts bases;
+  for (std::size_t shard = 0; shard < kShardCount; ++shard) {
+    const std::unique_ptr<ShardHistory> history = stores->state().HistoryOf(shard);
+    if (history == nullptr) break;
+    const Result<BaseScan> base = history->ScanStoredBase();
+    if (IsSealedDamage(base.status())) continue;
+    TF_TRY(base.status());
+    bases[shard] = base->version;
+  }
+  return bases;
+}
+
+Starts WithOldestSnapshots(Starts starts, std::span<const ListedFile> files) {
   for (const ListedFile& file : files) {
     const Description& held = file.description;
-    if (held.kind == Kind::kSnapshot && held.last < oldest.description.last)
-      start = std::min(held.last, start.value_or(held.last));
+    if (held.kind == Kind::kSnapshot)
+      starts[held.shard] = std::min(held.last, starts[held.shard].value_or(held.last));
   }
-  Version first = Previous(oldest.description.first);
+  return starts;
+}
+
+// The records begin at the floor if they lack its parent's roots, and otherwise follow it or have
+// outlasted pruning.
+Version LowestFloor(const Site& site, const ListedFile& oldest) {
   SealedFiles opener(site);
   if (const auto records = opener.WorkshopOn(site.disk).Open<sealed::Records>(oldest);
       records.ok()) {
     const Result<sealed::Boundary> before = sealed::RecordsCursor(**records).Start();
-    if (before.ok() && !before->MatchesHeader()) first = oldest.description.first;
+    if (before.ok() && !before->MatchesHeader()) return oldest.description.first;
   }
-  return std::max(first, start.value_or(Version{0}));
+  return Previous(oldest.description.first);
 }
 
-void AddRange(const Site& site, std::uint64_t id, const ListedFile& oldest,
-              const Description& newest, std::span<const ListedFile> files, OverallMarker& marker) {
-  marker.set_aside.push_back(
-      {id, FirstVersion(site, oldest, files), newest.last, newest.last_header, newest.end_leaf});
+// Only the marker knew the floor. A guess that is too high gives versions up, and one that is too
+// low leaves the range with no start, so that it is never served again. The floor lay within the
+// oldest records if every shard's state begins there. And pruning had reached any base that is the
+// oldest state of its shard.
+Version FirstVersion(const Site& site, const ListedFile& oldest, std::span<const ListedFile> files,
+                     const Starts& bases, Version bases_below) {
+  Version first = LowestFloor(site, oldest);
+  const Starts starts = WithOldestSnapshots(bases, files);
+  if (const auto least = std::ranges::min(starts); least && *least < oldest.description.last)
+    first = std::max(first, *least);
+  for (std::size_t shard = 0; shard < kShardCount; ++shard) {
+    if (bases[shard] && bases[shard] == starts[shard] && *bases[shard] < bases_below)
+      first = std::max(first, *bases[shard]);
+  }
+  return first;
 }
 
-void AddParts(const Site& site, const sealed::Catalog& catalog, OverallMarker& marker) {
+Version FirstOfPart(const Site& site, const sealed::Catalog& catalog, std::uint64_t id,
+                    const Starts& bases) {
+  const std::span<const ListedFile> files = catalog.Part(id).files();
+  const std::span<const ListedFile> records = catalog.Part(id).Series(Kind::kRecords);
+  if (id != sealed::kLiveRange) {
+    const Version first = FirstVersion(site, records.front(), files, {}, {});
+    if (records.front().is_set_aside) return first;
+    // It was served, so it had a snapshot of every shard at or below its first version.
+    return std::max(first, std::ranges::max(WithOldestSnapshots({}, files)).value_or(first));
+  }
+  // The bases may be those of an unfinished restore, so a range that leads up to this one counts
+  // for more. It can give this one its start.
+  const Version lowest = LowestFloor(site, records.front());
+  for (const ListedFile& file : catalog.listed()) {
+    const Description& held = file.description;
+    if (file.range != id && held.kind == Kind::kRecords && held.last == lowest) return lowest;
+  }
+  return FirstVersion(site, records.front(), files, bases, records.back().description.last);
+}
+
+void AddRange(std::uint64_t id, Version first, const Description& newest, OverallMarker& marker) {
+  marker.set_aside.push_back({id, first, newest.last, newest.last_header, newest.end_leaf});
+}
+
+void AddParts(const Site& site, const sealed::Catalog& catalog, const Starts& bases,
+              OverallMarker& marker) {
   marker.catalog = Sha256(catalog.Encode());
   marker.cold = catalog.cold();
   marker.former_live_range = UnusedRange(catalog, marker);
@@ -53,13 +110,14 @@ void AddParts(const Site& site, const sealed::Catalog& catalog, OverallMarker& m
   for (const std::uint64_t id : ids) {
     const std::span<const ListedFile> records = catalog.Part(id).Series(Kind::kRecords);
     if (records.empty()) continue;
-    AddRange(site, id == sealed::kLiveRange ? marker.former_live_range : id, records.front(),
-             records.back().description, catalog.Part(id).files(), marker);
+    AddRange(id == sealed::kLiveRange ? marker.former_live_range : id,
+             FirstOfPart(site, catalog, id, bases), records.back().description, marker);
   }
 }
 
 // Each run of records that follow one another by their headers becomes a range.
-void AddRuns(const Site& site, std::vector<ListedFile> files, OverallMarker& marker) {
+void AddRuns(const Site& site, std::vector<ListedFile> files, const Starts& bases,
+             OverallMarker& marker) {
   std::ranges::stable_sort(files, {}, [](const ListedFile& file) { return file.description.last; });
   std::map<Hash, ListedFile> oldest;  // Of the longest run that ends with each header.
   std::set<Hash> passed;
@@ -75,7 +133,10 @@ void AddRuns(const Site& site, std::vector<ListedFile> files, OverallMarker& mar
   for (const ListedFile& file : files) {
     const Description& held = file.description;
     if (held.kind != Kind::kRecords || !passed.insert(held.last_header).second) continue;
-    AddRange(site, marker.set_aside.size() + 1, oldest.at(held.last_header), held, files, marker);
+    // A run may have begun as an older range, which the bases say nothing of.
+    const ListedFile& start = oldest.at(held.last_header);
+    const Version first = FirstVersion(site, start, files, bases, start.description.last);
+    AddRange(marker.set_aside.size() + 1, first, held, marker);
   }
   // No catalog has this hash, so one is made from the files.
   if (!marker.set_aside.empty()) marker.catalog = Sha256("lost");
@@ -104,12 +165,13 @@ Status AddColdFiles(const Site& site, std::vector<ListedFile>& files, OverallMar
 
 Status FindUnmarkedHistory(const Site& site, OverallMarker& empty) {
   TF_ASSIGN(const sealed::Catalog catalog, ReadNewestCatalog(site.disk, site.options.directory));
+  TF_ASSIGN(const Starts bases, ReadBases(site));
   if (catalog.listed().empty()) {
     TF_ASSIGN(std::vector<ListedFile> files, FindHotFiles(site, empty.identity.ledger));
     TF_TRY(AddColdFiles(site, files, empty));
-    AddRuns(site, std::move(files), empty);
+    AddRuns(site, std::move(files), bases, empty);
   } else if (catalog.listed().front().description.ledger == empty.identity.ledger) {
-    AddParts(site, catalog, empty);
+    AddParts(site, catalog, bases, empty);
   }
   return {};
 }
