@@ -1,5 +1,6 @@
 // A resync or a restore keeps every version that it can, or deletes nothing.
 
+#include "settlement/transaction.h"
 #include "sync/backup_rig.h"
 #include "sync/range_rig.h"
 
@@ -76,6 +77,48 @@ TEST(Discard, OneThatLastsNamesTheVersionsAndDeletesNothing) {
       rig.ExpectHolds({Span(2, 6)});
     });
   }
+}
+
+TEST(Discard, ALargeVersionThatHasJustBeenCommittedIsKept) {
+  for (const std::uint64_t before : {0, 3}) {
+    const auto body = [](RangeRig& rig) {
+      ByteList transactions;
+      for (int i = 0; i < 60; ++i) {
+        const std::string key = fmt::format("large-{}", i);
+        const std::string value(100'000, 'x');
+        transactions.Add(EncodeTransaction({WriteRecords{.puts = {{.key = key, .value = value}}}}));
+      }
+      rig.ledger->Commit(std::move(transactions));
+      rig.ledger->Grow(13);
+      const auto loans = std::make_shared<int>();
+      rig.node.options().tuning.seal_interval_ms = 3'600'000;
+      rig.node.options().lend = [loans](const MemoryNeed&) {
+        ++*loans;
+        return std::make_unique<Pin>();
+      };
+      ASSERT_OK(rig.node.Open());
+      ASSERT_OK(rig.Hold(0, 6));
+      ASSERT_EQ(*loans, 0);
+      ASSERT_OK(rig.engine().Discard(Keeping::kWhatIsWhole));
+      EXPECT_GT(*loans, 0);
+      ExpectServedAgain(rig, Span(0, 6));
+    };
+    WithRig(body, {.accounts = 10, .versions = before});
+  }
+}
+
+TEST(Discard, ADiskWithNoRoomToSealAnythingIsNotTakenForDamage) {
+  WithRig([](RangeRig& rig) {
+    rig.node.options().tuning.seal_interval_ms = 3'600'000;
+    ASSERT_OK(rig.node.Open());
+    ASSERT_OK(rig.Hold(0, 6));
+    LeaveFree(rig, 200 << 10);
+    EXPECT_THAT(rig.engine().Discard(Keeping::kWhatIsWhole).message(),
+                HasSubstr("nothing is discarded: the disk has no room to seal"));
+    ASSERT_OK(rig.node.disk().SetQuota({}));
+    ASSERT_OK(rig.node.Recover());
+    rig.ExpectHolds({Span(0, 6)});
+  });
 }
 
 TEST(Discard, ItDoesNotCountOnTheGenesisForTheOpeningState) {

@@ -43,7 +43,9 @@ class BackgroundPace {
   // the result is destroyed. Large blocks come in bursts and need the same memory, so a version
   // is kNotReady until it has been seen committed for one interval of sealing.
   Result<std::shared_ptr<Pin>> Borrow(Version version, std::uint64_t bytes);
-  // Whether that is waiting. Any thread may call it.
+  // While no commits are expected, that does not wait for the interval.
+  void ExpectCommits(bool expects) { expects_commits_ = expects; }
+  // Whether Borrow is waiting. Any thread may call it.
   bool awaits_loan() const { return awaits_loan_; }
 
   void Stop();
@@ -63,6 +65,7 @@ class BackgroundPace {
   const std::unique_ptr<Condition> stopped_or_lent_;
   std::atomic<bool> stopping_ = false;
   std::atomic<bool> awaits_loan_ = false;
+  std::atomic<bool> expects_commits_ = true;
   Time turn_at_;    // All threads rest until then.
   Version seen_{};  // The commit point before the last rest.
   std::weak_ptr<Pin> loan_;

@@ -170,10 +170,19 @@ Status Sealer::InTurn(const std::function<Status()>& step, const std::function<b
   return step();
 }
 
+Status Sealer::ForDiscard(const std::function<Status()>& step) {
+  return InTurn([&] {
+    pace_.EndRest();
+    pace_.ExpectCommits(false);
+    Status status = step();
+    pace_.ExpectCommits(true);
+    return status;
+  });
+}
+
 Status Sealer::SealToStandAlone() {
   is_awaited_ = true;
-  return InTurn([&]() -> Status {
-    pace_.EndRest();
+  return ForDiscard([&]() -> Status {
     const std::shared_ptr<const OverallMarker> marker = gate_.marker();
     goal_ = marker->version();
     // The logs and bases that could replace a lost file are about to go.
@@ -185,8 +194,13 @@ Status Sealer::SealToStandAlone() {
     const auto steps = {mended, sealed, floor_sealed, ranges_.StandAlone()};
     // A discard goes on after damage, which must therefore hide no other error.
     for (const Status& step : steps) TF_TRY(IsSealedDamage(step) ? Status() : step);
+    // What sealing has only put off looks like a lost file to the later steps.
+    const Version unsealed = sealed::FirstGap(Current(), gate_.marker()->log_floor()).first;
+    if (sealed.ok() && unsealed <= marker->version() && unsealed != unsealable_) {
+      return goal_ ? Error(Code::kDiskFull, "the disk has no room to seal")
+                   : Error(Code::kNotReady, "sealing was interrupted");
+    }
     for (const Status& step : steps) TF_TRY(step);
-    if (goal_) return Error(Code::kDiskFull, "the disk has no room to seal");
     if (unsealable_ > marker->floor) {
       return Error(Code::kMismatch, "the stores disagree on version {}", Number(*unsealable_));
     }
@@ -200,10 +214,7 @@ Status Sealer::SealToStandAlone() {
 }
 
 Status Sealer::SetAsideBeyondDamage() {
-  return InTurn([&] {
-    pace_.EndRest();
-    return ranges_.SetAsideBeyondDamage();
-  });
+  return ForDiscard([&] { return ranges_.SetAsideBeyondDamage(); });
 }
 
 Status Sealer::AddOlder(OlderBatch batch) {

@@ -80,6 +80,8 @@ class Sealer {
   bool AreListed(std::span<const sealed::ListedFile> files) const;
   // For another thread's call.
   Status InTurn(const std::function<Status()>& step, const std::function<bool()>& given_up = {});
+  // No commits come while that step runs.
+  Status ForDiscard(const std::function<Status()>& step);
   // Takes each step until it has no more to do.
   Status Exhaust(std::initializer_list<Status (Sealer::*)()> steps);
 
