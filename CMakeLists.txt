@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(Tallyfold VERSION 0.4.0 LANGUAGES C CXX)
+project(Tallyfold VERSION 0.4.1 LANGUAGES C CXX)
 
 option(TALLYFOLD_NODE "Build the node and its gRPC services, not only the engine"
        ${PROJECT_IS_TOP_LEVEL})
