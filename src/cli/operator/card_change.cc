@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "node/config/card_files.h"
+#include "node/config/member_notes.h"
 #include "rpc/cards/courier.h"
 #include "rpc/net/address.h"
 #include "tallyfold/v1/admin.grpc.pb.h"
@@ -67,7 +68,7 @@ Status SetListenAddress(const Path& path, const std::string& address, Undo& undo
 // Files that were put back may lack the newest, so the members are asked too.
 Result<Card> NewestCard(const NodeConfig& config) {
   TF_ASSIGN(Network network, LoadMemberNetwork(config));
-  TF_ASSIGN(const News saved, LoadNews(SavedCardsOf(config)));
+  TF_ASSIGN(const News saved, LoadNews(FindNote(config, kCardsNote)));
   network.Learn(saved);
   const Member& own = network.members[Number(*network.Find(config.name))];
   SeekCard(own.endpoint);
@@ -90,7 +91,7 @@ Result<std::string> PresentAddress(const NodeConfig& config, const std::string& 
   if (names_own && !names_newest && (is_at_own || !is_at_newest)) return own;
   if (is_at_own && is_at_newest) {
     // Either reaches it, so it stays at the last that this folder has heard of.
-    TF_ASSIGN(const News saved, LoadNews(SavedCardsOf(config)));
+    TF_ASSIGN(const News saved, LoadNews(FindNote(config, kCardsNote)));
     is_at_newest = std::ranges::count(saved.cards, newest.address, &Card::address) > 0;
   }
   if (is_at_newest) return newest.address;

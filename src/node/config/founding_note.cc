@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "base/text.h"
 #include "merkle/sha256.h"
+#include "node/config/member_notes.h"
 #include "replica/voting/pin.h"
 #include "tallyfold/directory.h"
 
@@ -30,7 +31,8 @@ std::optional<FoundingNote> FoundingNote::Of(const MemberSetup& setup) {
   const std::optional<PublicKey>& key = setup.member().key;
   if (!key || !founders.PlaceOf(*key)) return std::nullopt;
   FoundingNote note;
-  note.path_ = SavedCardsOf(setup.config).replace_extension(".founded");
+  note.path_ = NotePath(setup.config, kFoundingNote);
+  note.found_at_ = FindNote(setup.config, kFoundingNote);
   note.pin_ = setup.config.pin;
   note.data_dir_ = setup.config.data_dir;
   note.genesis_ = {.ledger_id = setup.network.ledger_id, .validators = founders.validators};
@@ -48,7 +50,7 @@ Status FoundingNote::Write(Disk& disk) const {
 }
 
 Status FoundingNote::Check(Disk& disk) const {
-  const Result<std::string> found = ReadLocalFile(path_);
+  const Result<std::string> found = ReadLocalFile(found_at_);
   if (!found.ok() || !found->starts_with(ToHex(genesis_.Identity())) ||
       found->ends_with(opening_ + '\n') || HasCommitted(disk))
     return {};
@@ -57,7 +59,7 @@ Status FoundingNote::Check(Disk& disk) const {
                "this key founded a ledger with this id and these validators from another opening "
                "state, and its handovers would halt a new one: give `ledger` an id that no other "
                "has had. If this is that very ledger, delete {}",
-               path_.string());
+               found_at_.string());
 }
 
 bool FoundingNote::HasCommitted(Disk& disk) const {

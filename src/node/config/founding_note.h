@@ -22,6 +22,7 @@ class FoundingNote {
   bool HasCommitted(Disk& disk) const;
 
   Path path_;
+  Path found_at_;
   Path pin_;
   Path data_dir_;
   Genesis genesis_;  // Only its id and validators.

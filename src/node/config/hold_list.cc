@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/text.h"
+#include "node/config/member_notes.h"
 
 namespace tallyfold {
 namespace {
@@ -41,8 +42,9 @@ Status WriteList(const Path& path, const OpeningFile& file, const HoldList& hold
 Result<OpeningOrphans> LoadOrphans(const MemberSetup& setup, Runtime& runtime) {
   const std::optional<OpeningFile>& file = setup.network.opening_file;
   if (!file || setup.network.opening.rules.number == 0) return OpeningOrphans(HoldList());
-  const Path path = SavedCardsOf(setup.config).replace_extension(".holds");
-  if (auto listed = ReadList(path, *file); listed.ok()) return OpeningOrphans(*std::move(listed));
+  const Path path = NotePath(setup.config, kHoldsNote);
+  if (auto listed = ReadList(FindNote(setup.config, kHoldsNote), *file); listed.ok())
+    return OpeningOrphans(*std::move(listed));
 
   const auto warn = [&](const Status& cause, std::string_view effect) {
     if (!cause.ok()) runtime.Log(Severity::kWarning, cause.During(effect).message());

@@ -11,6 +11,7 @@
 #include "base/check.h"
 #include "base/text.h"
 #include "node/config/card_files.h"
+#include "node/config/member_notes.h"
 #include "node/config/toml_file.h"
 #include "node/host/process.h"
 
@@ -263,13 +264,11 @@ Path SecondHaltDirectoryOf(const NodeConfig& config) {
 
 Path OwnCardPath(const Path& tls_certificate) { return tls_certificate.string() + ".card"; }
 
-Path SavedCardsOf(const NodeConfig& config) {
-  return SecondHaltDirectoryOf(config).replace_extension(".cards");
-}
+Path SavedCardsOf(const NodeConfig& config) { return NotePath(config, kCardsNote); }
 
 Result<Network> LoadMemberNetwork(const NodeConfig& config, ListReading lists) {
   TF_ASSIGN(Network network, LoadNetwork(config.genesis, config.followers, lists));
-  TF_ASSIGN(News saved, LoadNews(SavedCardsOf(config)));
+  TF_ASSIGN(News saved, LoadNews(FindNote(config, kCardsNote)));
   TF_ASSIGN(News own, LoadNews(OwnCardPath(config.tls_certificate)));
   const auto entry = std::ranges::find_if(
       network.entries, [&](const Member& member) { return member.endpoint.name == config.name; });

@@ -11,6 +11,7 @@
 #include "disk/mount_id.h"
 #include "engine/directory/folders.h"
 #include "engine/directory/placed_folders.h"
+#include "node/config/member_notes.h"
 #include "node/config/mounts.h"
 #include "replica/voting/pin.h"
 
@@ -67,6 +68,7 @@ Result<std::vector<std::string>> ListReplicaPaths(const Path& data_dir, Disk& di
 Status CheckStorageOf(const NodeConfig& config, const Network* network) {
   if (config.data_dir.empty()) return Error(Code::kInvalid, "storage.data_dir is missing");
   TF_TRY(CheckVolume(config));
+  TF_TRY(CheckNoHaltIsLeftBehind(config));
   if (std::error_code ignored; !std::filesystem::is_directory(config.data_dir, ignored)) {
     return Error(Code::kNotFound,
                  "there is no directory {}: mount its volume, or create it for a new node",

@@ -10,6 +10,7 @@
 #include "merkle/sha256.h"
 #include "node/config/card_files.h"
 #include "node/config/founding_note.h"
+#include "node/config/member_notes.h"
 
 namespace tallyfold {
 namespace {
@@ -91,7 +92,7 @@ LiveMembers::LiveMembers(const MemberSetup& setup, Path config_path, Server& ser
       certificate_files_(setup.certificate_files) {
   table_.Replace(files_.membership.members);
   // Among them may be one of its own that its files do not have.
-  if (const auto saved = LoadNews(SavedCardsOf(setup.config)); saved.ok()) {
+  if (const auto saved = LoadNews(FindNote(setup.config, kCardsNote)); saved.ok()) {
     saved_handovers_ = saved->handovers.size();
     for (const Card& card : saved->cards) {
       book_.Learn(card);

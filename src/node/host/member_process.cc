@@ -15,6 +15,7 @@
 #include "engine/cold/cold_volume.h"
 #include "engine/marker.h"
 #include "node/config/hold_list.h"
+#include "node/config/member_notes.h"
 #include "node/config/member_setup.h"
 #include "node/config/storage_checks.h"
 #include "node/host/card_gossip.h"
@@ -107,6 +108,9 @@ class MemberProcess {
     }
     genesis.block_limit = limit;
     genesis.peers = members_.peers();
+    if (const Status carried = CarryNotesOver(setup_.config); !carried.ok()) {
+      runtime_.Log(Severity::kWarning, carried.During("it still needs the key's folder").message());
+    }
     TF_ASSIGN(const OpeningOrphans orphans, LoadOrphans(setup_, runtime_));
     TF_TRY(setup_.member().role == Role::kStub ? StartOrderer(std::move(genesis), orphans)
                                                : StartReplica(std::move(genesis), orphans));
