@@ -159,6 +159,9 @@ class Stream {
   Status SendVersion(const Snapshot& snapshot) {
     TF_TRY(CheckParent(snapshot.header().parent));
     if (unsent_.empty()) TF_TRY(ReadRun(snapshot));
+    // A run is read ahead of the pins, and a slow reader may outlast a going back.
+    if (unsent_.back().header != snapshot.header())
+      return Error(Code::kUnavailable, "its version {} has been replaced", Number(next_));
     const v1::VersionPart ending = EndingOf(unsent_.back());
     PartEncoder parts(unsent_.back(), ending,
                       {.transaction_count = snapshot.transaction_count(),

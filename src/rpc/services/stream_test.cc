@@ -13,13 +13,19 @@ class LaggingReplica final : public Replica {
  public:
   explicit LaggingReplica(const Engine& engine) : engine_(engine) {}
 
+  // As if another history took this one's place just before that version was read.
+  void ReplaceFrom(Version fork, const Engine& successor) {
+    fork_ = fork;
+    successor_ = &successor;
+  }
+
   void FreshVersion(Duration /*timeout*/, VersionCallback done) override {
     caught_up_ = true;
     done(engine_.committed()->header.version);
   }
   Result<std::shared_ptr<const Snapshot>> ReadAt(Version version) const override {
     if (!caught_up_) return Error(Code::kNotYetCommitted, "the node is behind");
-    return engine_.ReadAt(version);
+    return (successor_ != nullptr && version >= fork_ ? *successor_ : engine_).ReadAt(version);
   }
   Version pinned() const override { return engine_.committed()->header.version; }
   const Engine* engine() const override { return &engine_; }
@@ -59,11 +65,12 @@ class LaggingReplica final : public Replica {
   static Status Unused() { return Error(Code::kInternal, "the stream should not call this"); }
 
   const Engine& engine_;
+  const Engine* successor_ = nullptr;
+  Version fork_{};
   bool caught_up_ = false;
 };
 
-// Streams the one version after `seen`.
-Status ResumeAfter(const Engine& engine, const Header& seen) {
+Status StreamFrom(Replica& replica, const v1::SubscribeRequest& request) {
   const std::unique_ptr<Runtime> runtime = NewRealRuntime();
   IoLoop loop("test", *runtime);
   const auto call = std::make_shared<ServerCall>(loop, std::weak_ptr<CallConnection>(), 1, Caller(),
@@ -71,12 +78,17 @@ Status ResumeAfter(const Engine& engine, const Header& seen) {
   Headroom headroom(256 << 20, *runtime);
   ReadRoom room({.work = "streams", .looks = 1, .bytes = 8 << 20}, headroom);
   ReadRoom::Claim claim(room, *call);
+  return StreamVersions(replica, request, claim);
+}
+
+// Streams the one version after `seen`.
+Status ResumeAfter(const Engine& engine, const Header& seen) {
   v1::SubscribeRequest request;
   ToMessage(seen, *request.mutable_after());
   request.set_to_version(Number(Next(seen.version)));
   request.set_headers_only(true);
   LaggingReplica replica(engine);
-  return StreamVersions(replica, request, claim);
+  return StreamFrom(replica, request);
 }
 
 TEST(Stream, ResumesAtAFloorThatTheNodeReachedWhileCatchingUp) {
@@ -96,6 +108,28 @@ TEST(Stream, ResumesAtAFloorThatTheNodeReachedWhileCatchingUp) {
     Header foreign = headers[floor - 1];
     foreign.parent = HeaderHash(foreign);
     EXPECT_TRUE(HasCode(ResumeAfter(rig.engine(), foreign), Code::kMismatch));
+  });
+}
+
+TEST(Stream, SendsNothingThatItReadAheadOfAHistoryThatWasGivenUp) {
+  CrashRig::Run({}, [](CrashRig& rig) {
+    CrashRig other(rig.runtime(), rig.options());
+    for (CrashRig* each : {&rig, &other}) {
+      ASSERT_OK(each->Boot());
+      ASSERT_OK(each->Commit(TestBlock()));
+    }
+    ASSERT_OK(rig.Commit(TestBlock()));
+    ASSERT_OK(other.CommitBlocks(1));
+    ASSERT_EQ(*rig.engine().HeaderAt(Version{1}), *other.engine().HeaderAt(Version{1}));
+    ASSERT_NE(*rig.engine().HeaderAt(Version{2}), *other.engine().HeaderAt(Version{2}));
+
+    v1::SubscribeRequest request;
+    request.set_from_version(1);
+    request.set_to_version(2);
+    LaggingReplica replica(rig.engine());
+    EXPECT_OK(StreamFrom(replica, request));
+    replica.ReplaceFrom(Version{2}, other.engine());
+    EXPECT_TRUE(HasCode(StreamFrom(replica, request), Code::kUnavailable));
   });
 }
 
