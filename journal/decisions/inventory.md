@@ -43,4 +43,4 @@ About 150 episodes and 600 simulated seeds found these, after the testers' bugs 
 - [A catalog that is lost in mid-pruning](../bugs/a-catalog-lost-in-mid-pruning-strands-whole-tables.md) made whole shards count as damaged.
 - A node that prunes, is restored to an earlier version and at once takes a snapshot, can list versions whose state it lacks. That was seed 1939.
 
-The simulation still has a false alarm in about one seed of 600, such as 2910. It owes the versions of a destroyed file of records, though a resync had nothing to prove their starting state by.
+Two [false alarms](../bugs/the-inventory-owed-what-a-resync-could-not-keep.md) came later.

@@ -11,6 +11,8 @@
 namespace tallyfold::sim {
 namespace {
 
+constexpr std::string_view kUnlisted = "it is not listed";
+
 template <typename Report>
 std::set<Version> ListedIn(const Report& report) {
   std::set<Version> listed;
@@ -75,7 +77,7 @@ void Inventory::Take() {
     if (!found.ok()) {
       return cluster_.oracle().Report("H1: {} cannot be read: {}", name, found.status().ToString());
     }
-    GiveUpWhatHadNoRoom(id);
+    ReadWarnings(id);
     // Such a resync begins by emptying the logs, and nothing opens until it goes on.
     if (AccountOf(id).lacks_room && found->recovery.phase == Phase::kDamaged) continue;
     Expire(id, ListedIn(*found));
@@ -143,26 +145,42 @@ void Inventory::Expire(NodeId id, const Versions& listed) {
   if (const auto window = options.retained_versions; window && *window <= newest) {
     GiveUp(id, {Version{0}, Version{newest - *window}});
   }
-  GiveUpWhatHadNoRoom(id);
+  ReadWarnings(id);
   // A size takes only the oldest versions. The model test checks that it takes none that fit.
   if (options.retained_bytes && !listed.empty()) GiveUp(id, {{}, Previous(*listed.begin())});
 }
 
-void Inventory::GiveUpWhatHadNoRoom(NodeId id) {
-  static const std::regex kCost(
-      R"(^disk_full: discarding, which may cost versions (\d+) to (\d+))");
+void Inventory::ReadWarnings(NodeId id) {
+  static const std::regex kCost(R"(^(\w+): discarding, which may cost versions (\d+) to (\d+))");
+  static const std::regex kLost(
+      R"(^damage in the sealed records, versions (\d+) to (\d+): (\S+) is missing)");
   Account& account = AccountOf(id);
   for (const std::string& warning : cluster_.TakeWarnings(id)) {
     std::smatch named;
-    if (!account.vouched_from || !std::regex_search(warning, named, kCost)) continue;
+    const auto version = [&](int group) { return Version{std::stoull(named[group])}; };
+    if (std::regex_search(warning, named, kLost) && account.spared.contains(named[3]))
+      account.spared.at(named[3]).records = {version(1), version(2)};
+    if (account.vouched_from && warning.starts_with("disk_full: emptying the logs"))
+      account.lacks_room = true;
+    if (!std::regex_search(warning, named, kCost)) continue;
+    for (const LostFile& file : std::views::values(account.spared)) {
+      if (!file.records) continue;
+      const Version last = std::min(file.records->last, version(3));
+      for (Version at = std::max(file.records->first, version(2)); at <= last; at = Next(at))
+        account.startless.insert(at);
+    }
+    if (!account.vouched_from || (named[1] != "disk_full" && !account.lacks_room)) continue;
     account.lacks_room = true;
-    GiveUp(id, {std::max(*account.vouched_from, Version{std::stoull(named[1])}),
-                Version{std::stoull(named[2])}});
+    GiveUp(id, {std::max(*account.vouched_from, version(2)), version(3)});
   }
 }
 
 // Until it is mended, its store may list a lost file by another name, which no copy can supply.
 bool Inventory::NeedsLostFile(NodeId id, Version version, const Status& error) {
+  if (error.message() == kUnlisted && AccountOf(id).startless.contains(version)) {
+    ++tallies_["versions left with no start"];
+    return true;
+  }
   return NamesAMissingFile(error) &&
          std::ranges::any_of(AccountOf(id).spared, [&](const auto& lost) {
            const auto& [path, file] = lost;
@@ -194,7 +212,7 @@ Result<Inspection> Inventory::Inspect(Disk& copy) {
 Inventory::Failures Inventory::Read(NodeId id, Disk& copy, const Inspection& found,
                                     const Versions& wanted) {
   Failures left;
-  for (const Version version : wanted) left[version] = {Code::kNotFound, "it is not listed"};
+  for (const Version version : wanted) left[version] = {Code::kNotFound, std::string(kUnlisted)};
   const auto try_way = [&](VersionSpan span, const std::function<Status()>& way) {
     if (left.lower_bound(span.first) == left.upper_bound(span.last)) return;
     const Status status = way();

@@ -10,6 +10,7 @@
 #include <cstdint>
 #include <map>
 #include <memory>
+#include <optional>
 #include <set>
 #include <string>
 
@@ -49,7 +50,8 @@ class Inventory {
   using Failures = std::map<Version, Status>;
   struct LostFile {
     std::string bytes;
-    Version newest;  // Of the ledger, when it was lost.
+    Version newest;                      // Of the ledger, when it was lost.
+    std::optional<VersionSpan> records;  // Those that it had, once the replica has missed it.
   };
   struct Account {
     std::uint64_t disk = 0;  // Counts its replacements.
@@ -62,11 +64,13 @@ class Inventory {
     CommitPoint vouched_from;  // Until that resync has ended.
     bool lacks_room = false;   // For that resync to seal in.
     std::map<std::string, LostFile> spared;
+    // A discard met the loss of their own records, so it had nothing to prove their state by.
+    Versions startless;
   };
 
   Account& AccountOf(NodeId replica);
   void Expire(NodeId replica, const Versions& listed);
-  void GiveUpWhatHadNoRoom(NodeId replica);
+  void ReadWarnings(NodeId replica);
   bool NeedsLostFile(NodeId replica, Version version, const Status& error);
   std::unique_ptr<Disk> CopyOf(NodeId replica);
   Result<Inspection> Inspect(Disk& copy);

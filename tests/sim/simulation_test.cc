@@ -14,7 +14,7 @@ INSTANTIATE_TEST_SUITE_P(Further, Seeded, testing::Range(250, 280));
 INSTANTIATE_TEST_SUITE_P(Settling, Seeded, testing::Range(300, 330));
 INSTANTIATE_TEST_SUITE_P(History, Seeded, testing::Range(800, 830));
 // Seeds that once failed. What a seed plays changes whenever the protocol or the faults do.
-INSTANTIATE_TEST_SUITE_P(Rare, Seeded, testing::Values(603135, 1000722));
+INSTANTIATE_TEST_SUITE_P(Rare, Seeded, testing::Values(2951, 603135, 1000722));
 
 TEST_P(Seeded, KeepsEveryPromiseAndConverges) {
   EXPECT_OK(Simulate({.seed = static_cast<std::uint64_t>(GetParam())}).verdict)
@@ -53,8 +53,9 @@ TEST(Simulation, ReachesEveryRiskToHistory) {
                  "lost catalogs", "lost sealed files", "restores over history", "resyncs"});
 }
 
-std::vector<std::string> SealedFilesIn(Cluster& cluster, const std::string& folder) {
-  std::vector<std::string> files = *ListFiles(cluster.files(kA), folder);
+std::vector<std::string> SealedFilesIn(Cluster& cluster, const std::string& folder,
+                                       NodeId replica = kA) {
+  std::vector<std::string> files = *ListFiles(cluster.files(replica), folder);
   std::erase_if(files, [](const std::string& file) { return !file.ends_with(".sealed"); });
   EXPECT_FALSE(files.empty());
   return files;
@@ -104,6 +105,34 @@ TEST(Simulation, AFileThatHasComeBackExcusesNoSecondLoss) {
   ExpectLossIsCaught([](Cluster& cluster, Inventory& inventory) {
     for (const std::string& file : SealedFilesIn(cluster, "/data/transactions"))
       inventory.Spare(kA, file);
+  });
+}
+
+TEST(Simulation, AResyncOwesNoStartToVersionsWhoseRecordsWereDestroyed) {
+  const std::unique_ptr<SimRuntime> runtime = SimRuntime::Create({.seed = 1});
+  runtime->Run([&] {
+    Cluster cluster(*runtime, {.validators = 1, .followers = 1});
+    const NodeId follower = cluster.replicas().back();
+    cluster.StartAll();
+    Clients clients(cluster, 1, std::chrono::milliseconds(500));
+    runtime->Sleep(std::chrono::seconds(5));
+    const std::vector<std::string> oldest = SealedFilesIn(cluster, "/data/transactions", follower);
+    clients.Stop();
+    runtime->Sleep(std::chrono::seconds(30));
+    Tallies tallies;
+    Inventory inventory(cluster, tallies);
+    inventory.Take();
+
+    cluster.StopAll(Cluster::Ending::kClean);
+    for (const std::string& file : oldest) inventory.Spare(follower, file);
+    cluster.Destroy(follower, oldest);
+    cluster.Start(follower);
+    runtime->Sleep(std::chrono::seconds(1));
+    EXPECT_OK(cluster.replica(follower)->Resync({.last_copy = true}));
+    runtime->Sleep(std::chrono::seconds(5));
+    inventory.Take();
+    EXPECT_OK(cluster.oracle().verdict());
+    EXPECT_GT(tallies["versions left with no start"], 0U);
   });
 }
 

@@ -287,8 +287,12 @@ Status Storage::Discard() {
 Status Storage::EmptyStores() {
   StopBackfill();
   TF_ASSIGN(const bool keeps_all, MustKeepAll());
-  if (!keeps_all || engine() == nullptr || !engine()->committed())
+  if (!keeps_all || engine() == nullptr || !engine()->committed()) {
+    context_.Log(Severity::kWarning,
+                 "disk_full: emptying the logs to go on with the resync, which then finds their "
+                 "versions damaged");
     return EmptyStoreFiles(options_, context_.disk);
+  }
   TF_TRY(RemoveFile(context_.disk, JoinPath(options_.directory, kReserveName)));
   const VersionSpan held = engine()->held().back();
   return AwaitRoomToKeep(Error(Code::kDiskFull,
