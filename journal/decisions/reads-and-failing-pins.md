@@ -25,6 +25,12 @@ A validator whose pin is behind the marker that it started with names no version
 At first it named none to anyone, and an independent model tester showed that this ended reads of old versions too.
 One that cannot write again the pin that it read at its start vouches for it all the same, or a full disk would end its reads.
 
+## Certificates that are not pinned
+
+A model suspected the proofs, which rest on a node's newest certificate whether or not its version is pinned. On real processes they do, and that version was then taken back and made again.
+But a proof claims only its own version, which is pinned and is in both histories. The saved proof still verified and was true, and a client that had seen it went on with the new history.
+`test_a_proof_stays_true_if_its_certificates_version_is_taken_back` keeps that case. Waiting for the certificate to be pinned would end all proofs while pins fail.
+
 ## Costs
 
 - A read or a stream of a version that has only just committed waits for its acknowledgement: a pin's write and a round trip to the stub. This was not measured.
