@@ -20,6 +20,10 @@ Another independent model tester found that it asked them in turn, so one that h
 
 The Python and Go clients already compare the ledger's last number with their own, and needed no change.
 
+**What is left** is a known issue, which a copy of a validator that had run since before the payments showed on real processes. Its uptime is long enough, so a run of whole blocks exits 0, with only its note that nothing can show whether the ledger went back.
+Two fixes were reasoned, and neither was built. Ending every such run in doubt would stop sound ones on each network that prunes. The run could instead note each validator's uptime with every request, and look for the time that a putting back loses.
+That asks a third of the validators each time, takes a machine that was merely suspended for one that was put back, and misses any whose clock is moved on when it is restored.
+
 **Cost.** One more read for each request, unless its version directly follows the last. A sound run ends in doubt if it is held up while most validators restart and its versions are pruned.
 
-**Test.** `tests/e2e/test_submit_across_putting_back.py`.
+**Test.** `tests/e2e/test_submit_across_putting_back.py`, of which `test_so_does_one_whose_validator_is_put_back_running` is expected to fail.

@@ -47,6 +47,16 @@ class Relay(grpc.GenericRpcHandler):
 
     def __init__(self, endpoint, identity, address="127.0.0.1:0", keys=None):
         self.tamper = self.rewrite = self.delay = honest
+        self.turn_to(endpoint, identity)
+        self._server = grpc.server(ThreadPoolExecutor(8), [self], options=[ANY_SIZE])
+        keys = keys or identity
+        credentials = grpc.ssl_server_credentials([(keys.private_key, keys.certificate)])
+        port = self._server.add_secure_port(address, credentials)
+        self._server.start()
+        self.endpoint = Endpoint(f"127.0.0.1:{port}", keys.certificate, f"relay-{port}")
+
+    def turn_to(self, endpoint, identity):
+        """Later calls go to this node."""
         self._channel = grpc.secure_channel(
             endpoint.address,
             grpc.ssl_channel_credentials(
@@ -58,12 +68,6 @@ class Relay(grpc.GenericRpcHandler):
                 ANY_SIZE,
             ],
         )
-        self._server = grpc.server(ThreadPoolExecutor(8), [self], options=[ANY_SIZE])
-        keys = keys or identity
-        credentials = grpc.ssl_server_credentials([(keys.private_key, keys.certificate)])
-        port = self._server.add_secure_port(address, credentials)
-        self._server.start()
-        self.endpoint = Endpoint(f"127.0.0.1:{port}", keys.certificate, f"relay-{port}")
 
     def close(self):
         self._server.stop(None)

@@ -1,5 +1,6 @@
 """Machines that are put back begin no era, and `submit` notices all the same."""
 
+import re
 import select
 import shutil
 import threading
@@ -17,6 +18,7 @@ from harness import (
     transfer,
     wait_for,
 )
+from known_issues import known_issue, promised
 from relay import Relay
 from tallyfold import Identity, Network
 from test_access import edit
@@ -137,6 +139,42 @@ def test_a_run_stops_though_the_versions_of_its_lost_lines_are_pruned(
     wait_for(lambda: floor_of(cluster, "v0") > 4, "those versions to be pruned")
     errors = run.communicate(timeout=PATIENCE_SECONDS)[1]
     assert run.returncode == UNAVAILABLE and "given up some of the" in errors and sign in errors
+
+
+@known_issue("`submit` can miss a putting back of machines with their memory")
+def test_so_does_one_whose_validator_is_put_back_running(
+    make_cluster, adopt, base_port, tmp_path, cleanup
+):
+    """A copy that has run since before the payments stands in for the machine that is put back."""
+    cluster, image = make_cluster("--retain", 4, validators=1), tmp_path / "image"
+    take_image(cluster, image)
+    for file in image.rglob("*.toml"):
+        moved = re.sub(
+            r"(?<=127\.0\.0\.1:)\d+",
+            lambda port: str(base_port + int(port[0]) % 100),
+            file.read_text(),
+        )
+        file.write_text(moved)
+    copy = adopt(image)
+    copy.up()
+    prune(copy, "v0")
+    network, seen = Network.load(cluster.directory), outsider(cluster, tmp_path)
+    keys = Identity.load(cluster.directory / "v0/tls.crt", cluster.directory / "v0/tls.key")
+    relay = Relay(network.endpoints[0], network.identity, keys=keys)
+    cleanup.callback(relay.close)
+    edit(seen.directory / "genesis.toml", network.endpoints[0].address, relay.endpoint.address)
+    file = tmp_path / "file"
+    file.write_text(block_lines([[transfer("alice", "bob", 1)] * 5000, [open_account("last", 0)]]))
+    target = ("--cluster", seen.directory, "--timeout", f"{PATIENCE_SECONDS}s")
+    run = spawn("submit", "--as-blocks", *target, file)
+    cleanup.callback(run.kill)
+    assert select.select([run.stdout], [], [], PATIENCE_SECONDS)[0]
+
+    relay.turn_to(Network.load(image).endpoints[0], network.identity)
+    run.communicate(timeout=PATIENCE_SECONDS)
+    assert copy.balance("bob") == 0 and run.returncode in (0, UNAVAILABLE)
+    with promised():
+        assert run.returncode == UNAVAILABLE
 
 
 @pytest.mark.parametrize(("kind", "name"), [(Python, None), (Python, "chosen"), (Go, "chosen")])
