@@ -27,11 +27,20 @@ The stub asks the validators about each hold that may be an orphan, while the of
 An independent model tester of the second fix found two holes. A hold between two assets counted as funded, though it could pay nothing. And the stub let a hold pass after waiting a second, so pausing the one validator that knew let it mint.
 A hold of which no answer knows anything is now refused until every validator has answered. `OrphanHold.OneBetweenTwoAssetsIsAnOrphanToo` and `HoldInquiry.ASilentValidatorMayBeTheOneThatKnows` failed before that.
 
-**What remains** is a known issue. If neither the stub nor any validator has the file or an old enough version, all that they hold could be a sound ledger's. Refusing every such hold would lock the money of sound ledgers whose operators deleted the file, as the manual allowed.
+**The third fix.** A node without the file could tell an orphan only while it held an old enough version, so its own pruning made it forget. And setting `keys.pin` [left the list behind](setting-the-pin-left-a-members-notes-behind.md).
+Before such a node first opens its stores, it now reads its oldest version, and keeps in `NAME.holds` each hold that lacks its accounts there. Only version 0 shows that there is no other, so a later one's list is marked as a part, and clears nothing.
+
+**What remains** is a known issue: the file is gone, and an earlier release has pruned, on every validator, all the versions from before the accounts were opened.
+
+No rule can fix that. Take two ledgers. One opens with a hold and its two empty accounts. The other opens with the hold alone, and a transaction opens the same accounts. From then on their states are equal: a hold names no asset, an account no version, and no record holds a supply.
+Once that transaction is pruned they differ only in hashes of what is gone: the file's, and the headers'. Ending the hold is right in the first and mints in the second, and any rule does the same in both.
+Refusing would lock for good every pruned hold of each sound ledger whose operators deleted the file, as the manual allowed. Only the file, or a backup from before the accounts, tells them apart.
+
 An export knows only what its node knows. And a funded hold with an ended orphan's name, amount and expiry is barred once its placing is pruned, since nothing then tells the two apart.
 
 **Tests.** `tests/e2e/test_opening_holds.py`, with a ledger that 0.4.0 founded. Nine of its cases failed before the second fix. A model reviewer had called the earlier ones weak, since they took any exit code and read one balance.
 Each way of ending the hold must now be refused, and leave the whole state as it was. `OrphanHold` shows that execution is unchanged.
+`test_a_member_notes_what_its_oldest_version_shows_before_it_prunes` failed before the third fix.
 
-**Cost.** Checking a file that has holds reads its sorted copy twice more. Each member of a ledger with rules and an opening file sorts that file once, and a stub does not start if it lacks the room.
+**Cost.** Checking a file that has holds reads its sorted copy twice more. Each member of a ledger with rules and an opening file sorts that file once, and a stub does not start if it lacks the room. A node without the file reads a whole version once instead, before it starts.
 A stub without the file waits a round trip for each request that ends a hold, and later requests wait behind it. That is a second if a validator is down and the rest cannot clear the hold. If nobody has the file, a sound hold from before every floor cannot be ended while a validator is down. The links have two more messages.

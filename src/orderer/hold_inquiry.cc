@@ -36,15 +36,15 @@ Status OrphanRefusal(std::string_view key) {
 
 std::optional<HoldInquiry> HoldInquiry::For(StubContext& context, const ByteList& transactions) {
   const OpeningOrphans& orphans = context.options.orphans;
-  if (orphans && orphans->empty()) return std::nullopt;
+  if (orphans.is_whole && orphans.holds.empty()) return std::nullopt;
   std::set<std::string> keys;
   for (std::size_t i = 0; i < transactions.size(); ++i) {
     if (NeedsRules(transactions[i])) AddEndedHolds(*DecodeTransaction(transactions[i]), keys);
   }
   wire::JudgeHolds question{.nonce = context.runtime.Random()};
   for (const std::string& key : keys) {
-    if (orphans && !orphans->contains(key)) continue;
-    question.holds.push_back({key, orphans ? Value(orphans->at(key)) : std::nullopt});
+    if (orphans.is_whole && !orphans.holds.contains(key)) continue;
+    question.holds.push_back({key, orphans.is_whole ? Value(orphans.holds.at(key)) : std::nullopt});
   }
   if (question.holds.empty()) return std::nullopt;
   return HoldInquiry(context, std::move(question));
@@ -55,7 +55,7 @@ HoldInquiry::HoldInquiry(StubContext& context, wire::JudgeHolds question)
       question_(std::move(question)),
       began_(context.runtime.Now()),
       ask_at_(began_),
-      findings_(question_.holds.size(), {.accused = context.options.orphans.has_value()}) {}
+      findings_(question_.holds.size(), {.accused = context.options.orphans.is_whole}) {}
 
 void HoldInquiry::OnAnswer(NodeId from, const wire::HoldsJudged& answer) {
   if (!context_.genesis.IsValidator(from) || answer.fundings.size() != findings_.size() ||

@@ -25,7 +25,7 @@ Verdicts VerdictsAfter(const std::vector<Funding>& answers) {
   NoLinks links;
   OrdererOptions options{.genesis = {.stubs = {SigningKey::Insecure("stub").public_key()}},
                          .self = NodeId{4},
-                         .orphans = std::nullopt};
+                         .orphans = {.is_whole = false}};
   for (const char* name : {"a", "b", "c", "d"})
     options.genesis.validators.push_back(SigningKey::Insecure(name).public_key());
   StubContext context(std::move(options), *runtime, links);

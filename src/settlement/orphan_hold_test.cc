@@ -48,8 +48,12 @@ TEST(OrphanHold, OneBetweenTwoAssetsIsAnOrphanToo) {
                                          {AccountKey("a"), EncodeAccount({0, "EUR"})},
                                          {AccountKey("b"), EncodeAccount({0, "USD"})}})));
   const auto snapshot = *engine.ReadAt(Version{0});
-  EXPECT_EQ(*FundingOf(engine, *snapshot, std::nullopt, key), Funding::kOrphan);
-  EXPECT_EQ(*FundingOf(engine, *snapshot, HoldList{{key, value}}, key), Funding::kOrphan);
+  const Result<OpeningOrphans> found = FindOrphansIn(*snapshot);
+  ASSERT_OK(found);
+  EXPECT_TRUE(found->is_whole);
+  EXPECT_EQ(found->holds, (HoldList{{key, value}}));
+  EXPECT_EQ(*FundingOf(engine, *snapshot, {.is_whole = false}, key), Funding::kOrphan);
+  EXPECT_EQ(*FundingOf(engine, *snapshot, {.holds = {{key, value}}}, key), Funding::kOrphan);
 }
 
 // The stub orders no such block now, but a ledger that has one must keep its roots.

@@ -4,11 +4,34 @@
 #include <array>
 
 #include "base/check.h"
+#include "merkle/verify.h"
 #include "settlement/state_keys.h"
 #include "tallyfold/engine.h"
 
 namespace tallyfold {
 namespace {
+
+constexpr std::size_t kChunkBytes = 4 << 20;
+
+Result<bool> AreOfOneAsset(const Value& from, const Value& to) {
+  if (!from || !to) return false;
+  TF_ASSIGN(const AccountValue payer, DecodeAccount(*from));
+  TF_ASSIGN(const AccountValue payee, DecodeAccount(*to));
+  return payer.asset == payee.asset;
+}
+
+Status AddOrphans(const Snapshot& snapshot, const EntryList& entries, HoldList& orphans) {
+  for (std::size_t i = 0; i < entries.size(); ++i) {
+    if (!entries.keys[i].starts_with(kHoldPrefix)) continue;
+    TF_ASSIGN(const HoldName name, DecodeHoldKey(entries.keys[i]));
+    const std::string from = AccountKey(name.from);
+    const std::string to = AccountKey(name.to);
+    TF_ASSIGN(const auto accounts, snapshot.Peek(std::array<std::string_view, 2>{from, to}));
+    TF_ASSIGN(const bool is_sound, AreOfOneAsset(accounts[0], accounts[1]));
+    if (!is_sound) orphans.emplace(entries.keys[i], entries.values[i]);
+  }
+  return {};
+}
 
 // What some versions show of a hold that has this value at their end, or later.
 Result<Funding> JudgeBy(const Engine& engine, VersionSpan span, std::string_view key,
@@ -26,20 +49,36 @@ Result<Funding> JudgeBy(const Engine& engine, VersionSpan span, std::string_view
   TF_ASSIGN(const auto changes, last->Changes(key, 1));
   if (!changes.empty() && changes.front().version > span.first) return Funding::kFunded;
   TF_TRY(then.status());
-  if (!(*then)[1] || !(*then)[2]) return Funding::kOrphan;
-  TF_ASSIGN(const AccountValue payer, DecodeAccount(*(*then)[1]));
-  TF_ASSIGN(const AccountValue payee, DecodeAccount(*(*then)[2]));
-  if (payer.asset != payee.asset) return Funding::kOrphan;
+  TF_ASSIGN(const bool is_sound, AreOfOneAsset((*then)[1], (*then)[2]));
+  if (!is_sound) return Funding::kOrphan;
   return span.first == Version{0} ? Funding::kFunded : Funding::kUnknown;
 }
 
 }  // namespace
 
+Result<OpeningOrphans> FindOrphansIn(const Snapshot& snapshot) {
+  OpeningOrphans orphans{.is_whole = snapshot.header().version == Version{0}};
+  for (std::vector<Prefix> left = {Prefix()}; !left.empty();) {
+    const Prefix prefix = left.back();
+    left.pop_back();
+    TF_ASSIGN(const std::optional<Chunk> chunk, snapshot.Export(prefix, kChunkBytes));
+    if (!chunk) {
+      left.insert(left.end(), {prefix.Child(/*right=*/true), prefix.Child(/*right=*/false)});
+      continue;
+    }
+    TF_TRY(VerifyChunk(snapshot.header().state_root, *chunk).status());
+    TF_TRY(AddOrphans(snapshot, chunk->entries, orphans.holds));
+  }
+  return orphans;
+}
+
 Result<Funding> FundingOf(const Engine& engine, const Snapshot& snapshot,
                           const OpeningOrphans& orphans, std::string_view key) {
-  if (orphans && !orphans->contains(key)) return Funding::kFunded;
+  const auto listed = orphans.holds.find(key);
+  const bool is_listed = listed != orphans.holds.end();
+  if (orphans.is_whole && !is_listed) return Funding::kFunded;
   TF_ASSIGN(const std::vector<Value> now, snapshot.Get({&key, 1}));
-  if (!now[0] || (orphans && orphans->find(key)->second != *now[0])) return Funding::kFunded;
+  if (!now[0] || (is_listed && listed->second != *now[0])) return Funding::kFunded;
   const Version newest = snapshot.header().version;
   std::vector<VersionSpan> spans = engine.served();
   std::ranges::reverse(spans);
@@ -49,7 +88,7 @@ Result<Funding> FundingOf(const Engine& engine, const Snapshot& snapshot,
     if (shown.ok() ? *shown != Funding::kUnknown : shown.status().code() != Code::kPruned)
       return shown;
   }
-  return orphans ? Funding::kOrphan : Funding::kUnknown;
+  return is_listed ? Funding::kOrphan : Funding::kUnknown;
 }
 
 }  // namespace tallyfold

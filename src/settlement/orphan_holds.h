@@ -7,7 +7,6 @@
 #include <cstdint>
 #include <functional>
 #include <map>
-#include <optional>
 #include <string>
 #include <string_view>
 
@@ -20,11 +19,17 @@ class Snapshot;
 
 // Holds as the state has them: each key, and its value.
 using HoldList = std::map<std::string, std::string, std::less<>>;
-// The orphans of version 0. Nothing for a member that has never read the opening file.
-using OpeningOrphans = std::optional<HoldList>;
+// The orphans that a member knows of.
+struct OpeningOrphans {
+  HoldList holds;
+  bool is_whole = true;  // Only the opening file or version 0 can show that there is no other.
+};
 
 // A hold that is absent counts as funded, since only a transaction can put one in its place.
 enum class Funding : std::uint8_t { kUnknown, kFunded, kOrphan };
+
+// Reads a whole version, and lists each hold that lacks two accounts of one asset in it.
+Result<OpeningOrphans> FindOrphansIn(const Snapshot& snapshot);
 
 // Judges the hold that has this state key in `snapshot`. Any thread may call it.
 Result<Funding> FundingOf(const Engine& engine, const Snapshot& snapshot,

@@ -159,10 +159,22 @@ def test_no_ledger_opens_with_its_export(inherited, make_cluster, known_by):
     assert (new.cluster.balance("gone"), new.cluster.balance("c")) == (0, 5)
 
 
+def test_a_member_notes_what_its_oldest_version_shows_before_it_prunes(inherited):
+    inherited.file.unlink()
+    prune(inherited.cluster)
+    inherited.cluster.down()
+    inherited.cluster.up()
+    assert_only_funded_holds_pay(inherited.cluster)
+
+
 @known_issue("An old orphan hold looks funded once the opening file and its versions are gone")
 def test_nor_does_it_pay_if_nothing_tells_of_it(inherited):
     inherited.file.unlink()
     prune(inherited.cluster)
+    inherited.cluster.down()
+    for listed in inherited.cluster.directory.glob("*/*.holds"):
+        listed.unlink()  # As if the earlier release had done the pruning.
+    inherited.cluster.up()
     inherited.cluster.run("submit", "-", input=block_lines([[{"void": ORPHAN}]]), code=None)
     balance = inherited.cluster.balance("gone")
     with promised():

@@ -9,7 +9,8 @@
 
 namespace tallyfold {
 
-// A running ledger never needed its opening file, so it is only logged if that is gone or changed.
+// A running ledger never needed its opening file, so if that is gone or changed, a node lists
+// those that its oldest version shows.
 Result<OpeningOrphans> LoadOrphans(const MemberSetup& setup, Runtime& runtime);
 
 }  // namespace tallyfold

@@ -9,14 +9,15 @@ Result<std::vector<Funding>> Answer(const wire::JudgeHolds& question, const Engi
                                     const OpeningOrphans& own) {
   OpeningOrphans told;
   for (const auto& [key, opened_as] : question.holds) {
-    if (opened_as) (told ? *told : told.emplace())[key] = *opened_as;
+    if (opened_as) told.holds[key] = *opened_as;
   }
+  const OpeningOrphans& orphans = own.is_whole || told.holds.empty() ? own : told;
   const std::optional<Committed> committed = engine.committed();
   if (!committed) return Error(Code::kNotReady, "it has no version");
   TF_ASSIGN(const auto snapshot, engine.ReadAt(committed->header.version));
   std::vector<Funding> fundings;
   for (const wire::JudgeHolds::Hold& hold : question.holds) {
-    TF_ASSIGN(fundings.emplace_back(), FundingOf(engine, *snapshot, own ? own : told, hold.key));
+    TF_ASSIGN(fundings.emplace_back(), FundingOf(engine, *snapshot, orphans, hold.key));
   }
   return fundings;
 }

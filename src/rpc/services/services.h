@@ -23,7 +23,7 @@ struct ServiceContext {
   Headroom* headroom = nullptr;
   Spill spill;
   const CardBook* book = nullptr;
-  OpeningOrphans orphans = HoldList();
+  OpeningOrphans orphans;
   std::function<v1::NodeStatus()> status;
   std::function<bool()> ready;
   std::function<Result<std::uint64_t>()> reload;  // Gives the serial of the member's card.
