@@ -35,6 +35,40 @@ TEST(Ranges, RecordsThatWereDamagedBeforeAResyncAreRememberedAndNotCutToTheNewFl
   }
 }
 
+TEST(Ranges, RecordsThatAreNotEvenListedAreReportedAndFetched) {
+  for (const std::uint64_t last : {2, 4, 6}) {
+    WithRig([&](RangeRig& rig) {
+      SCOPED_TRACE(last);
+      ASSERT_OK(rig.Hold(0, 0));
+      for (const std::uint64_t end : {2, 4, 6}) {
+        ASSERT_OK(rig.ledger->Feed(rig.engine(), Version{end}));
+        ASSERT_OK(rig.engine().Compact());
+      }
+      ASSERT_OK(rig.Rejoin(9, 10));
+      ASSERT_OK(rig.Bridge());
+      rig.node.Close();
+      const std::string& directory = rig.node.options().directory;
+      MarkerFiles files = *MarkerFiles::Read(rig.node.disk(), directory);
+      OverallMarker marker = *files.found();
+      const sealed::Catalog whole = rig.Catalog();
+      const auto* const cut =
+          whole.Part(marker.older.at(0).id).Find(Kind::kRecords, 0, Version{last});
+      ASSERT_EQ(cut->description.first, Version{last - 1});
+      marker.SetCatalog(
+          *WriteCatalog(rig.node.disk(), directory, *whole.With({.given_up = {cut->identity}})));
+      ASSERT_OK(files.Write(marker));
+      rig.Remove(NameOf(cut->identity));
+
+      ASSERT_OK(rig.node.Open());
+      ASSERT_TRUE(rig.Await([&] { return !rig.statistics().is_whole(); }));
+      const Spans held = {Span(0, 6), Span(9, 10)};
+      EXPECT_EQ(rig.statistics().Dependable(), Without(held, Span(last - 1, last)));
+      ASSERT_TRUE(rig.Mend());
+      rig.ExpectHolds(held);
+    });
+  }
+}
+
 TEST(Ranges, MendedRecordsKeepTheirCertificate) {
   WithRig([](RangeRig& rig) {
     ASSERT_OK(rig.Hold(0, 3));

@@ -6,12 +6,21 @@
 #include <ranges>
 #include <set>
 
+#include "sealed/policy.h"
+
 namespace tallyfold {
 namespace {
 
 using sealed::Description;
 using sealed::Kind;
 using sealed::ListedFile;
+
+void TakeLargestSizes(const Description& held, Description& missing) {
+  for (const auto size :
+       {&Description::largest_transaction_bytes, &Description::largest_version_bytes}) {
+    missing.*size = std::max(missing.*size, held.*size);
+  }
+}
 
 class RangeRebuilder {
  public:
@@ -29,10 +38,7 @@ class RangeRebuilder {
       if (held.kind == Kind::kSnapshot) continue;
       End& before = ends_[Previous(held.first)];
       before = {held.parent_header, std::max(before.leaf, held.first_leaf)};
-      for (const auto size :
-           {&Description::largest_transaction_bytes, &Description::largest_version_bytes}) {
-        missing_.*size = std::max(missing_.*size, held.*size);
-      }
+      TakeLargestSizes(held, missing_);
     }
   }
 
@@ -124,6 +130,32 @@ std::vector<ListedFile> TakeFilesOf(const OlderRange& range, const Hash& ledger,
   for (const ListedFile& file : taken) identities.insert(file.identity);
   std::erase_if(found, [&](const ListedFile& file) { return identities.contains(file.identity); });
   return taken;
+}
+
+std::vector<ListedFile> FilesForHolesIn(const OlderRange& range, const sealed::Catalog& part,
+                                        Runtime& runtime) {
+  const std::span<const ListedFile> records = part.Series(Kind::kRecords);
+  std::vector<ListedFile> files;
+  for (Version done = range.first; !records.empty();) {
+    const sealed::Gap gap = sealed::FirstGapIn(records, done);
+    if (gap.first > range.last) break;
+    done = std::min(gap.last.value_or(range.last), range.last);
+    const ListedFile* const before = part.Find(Kind::kRecords, 0, Previous(gap.first));
+    const ListedFile* const after = part.Find(Kind::kRecords, 0, Next(done));
+    Description hole{.ledger = records.front().description.ledger,
+                     .first = gap.first,
+                     .last = done,
+                     .last_header = after ? after->description.parent_header : range.last_header,
+                     .parent_header = before ? before->description.last_header : Hash{},
+                     .first_leaf = before ? before->description.end_leaf : 0,
+                     .end_leaf = after ? after->description.first_leaf : range.end_leaf};
+    for (const ListedFile& file : part.files()) TakeLargestSizes(file.description, hole);
+    files.push_back({.identity = sealed::Identity::Random(runtime),
+                     .description = hole,
+                     .range = range.id,
+                     .is_set_aside = records.front().is_set_aside});
+  }
+  return files;
 }
 
 }  // namespace tallyfold

@@ -16,4 +16,8 @@ std::vector<sealed::ListedFile> TakeFilesOf(const OlderRange& range, const Hash&
                                             std::vector<sealed::ListedFile>& found,
                                             Runtime& runtime);
 
+// Missing files, in that sense, for the range's records that its part of a catalog does not list.
+std::vector<sealed::ListedFile> FilesForHolesIn(const OlderRange& range,
+                                                const sealed::Catalog& part, Runtime& runtime);
+
 }  // namespace tallyfold

@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "engine/repair/remake.h"
 #include "engine/sealing/deletion.h"
+#include "engine/sealing/lost_range.h"
 
 namespace tallyfold {
 namespace {
@@ -76,6 +77,24 @@ Status Mender::CheckForGaps() {
   return found;
 }
 
+// A resync by release 0.4.0 could drop records from the catalog. Only what is listed can be lost,
+// and so be reported and fetched.
+Status Mender::ListHoles() {
+  const std::shared_ptr<const OverallMarker> marker = gate_.marker();
+  const sealed::Catalog catalog = Current();
+  sealed::CatalogChange change;
+  for (const auto* const ranges : {&marker->older, &marker->set_aside}) {
+    for (const OlderRange& range : *ranges) {
+      std::ranges::copy(FilesForHolesIn(range, catalog.Part(range.id), site_.runtime),
+                        std::back_inserter(change.added));
+    }
+  }
+  if (change.added.empty()) return {};
+  TF_TRY(publisher_.Publish(change));
+  for (const ListedFile& file : change.added) site_.lost_files.Suspect(file.identity);
+  return {};
+}
+
 void Mender::Warn(const Status& trouble) {
   if (pace_.stopping() || std::exchange(last_warning_, trouble.message()) == trouble.message())
     return;
@@ -109,6 +128,11 @@ bool Mender::CheckSuspect() {
 
 Result<bool> Mender::Mend(std::uint64_t memory_bytes) {
   if (!std::exchange(has_checked_for_gaps_, true)) TF_TRY(CheckForGaps());
+  if (site_.runtime.Now() >= list_holes_at_) {
+    const Status listed = ListHoles();
+    list_holes_at_ = listed.ok() ? Time::max() : site_.runtime.Now() + kPauseAfterError;
+    if (!listed.ok()) Warn(listed);
+  }
   const bool has_checked = CheckSuspect();
   site_.lost_files.KeepListed(*stores_.sealed().catalog().Pin());
   if (site_.runtime.Now() >= save_at_) {

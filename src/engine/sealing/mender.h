@@ -42,6 +42,7 @@ class Mender {
   void Warn(const Status& trouble);
   Status AskForBase(std::size_t shard);
   Status CheckForGaps();
+  Status ListHoles();
   Result<bool> Publish(const sealed::CatalogChange& change);
 
   const Site& site_;
@@ -54,6 +55,7 @@ class Mender {
   const Runner run_;
   std::string last_warning_;
   Time save_at_{};
+  Time list_holes_at_{};
   bool has_checked_for_gaps_ = false;
   bool is_remaking_ = false;
   std::map<sealed::Identity, Time> retry_at_;  // Of the files that could not be made again.
