@@ -10,8 +10,18 @@
 
 Three other ways lost. Proving a table against the records at its first read costs all the records of its versions. Checking the value before each change misses a pair that cancels. One hash of the whole file costs its reading at every start.
 
-**Cost.** 32 bytes and one SHA-256 for each piece, and one more read to open a table. It was not timed. A lost catalog takes each table's word for its digest.
+**Cost.** 32 bytes and one SHA-256 for each piece, and one more read to open a table. It was not timed.
 
 **Test.** `ForgedFiles.TablesThatLackWrites`, which failed before, and `SealingTest.NoByteOfATableCanBeChangedWithItsChecksums`.
 
-**Still open.** Release 0.4.0's tables have no digest, and a merge or a lost catalog takes them as they are. Only the records could vouch for them. Making each again would read and hash all history once for each shard, cold files too, on every node that upgrades, while merges wait. That was judged worse than the fault, and was not built. `ForgedFiles.TablesThatLackWritesAndWhoseDigestsAreUnknown` is expected to fail.
+## Tables with no digest
+
+That fix left out the tables of release 0.4.0. A merge took them as they were, and a lost catalog took each table's word for its digest. Making each again would have read all history once for each shard.
+
+**Fix.** Such a table is proved against the write sets of its records, by the sums that `verify` uses, before any of its changes is listed. One reading of the records serves all 16 shards. The sealer does this newest first, and then lists the table with a digest, after copying it if 0.4.0 wrote it. No merge takes it before that. A read that comes first makes the proof itself if that takes up to 64 MiB of records, or if the engine is read-only. A table that the records deny is made again.
+
+Two first attempts failed existing tests. Copying every table rewrote the cold volume after a lost catalog, so one that has its hashes now stays in place. Demanding all of a table's records refused statements while the last of them were only in the logs, so a proof may now end early.
+
+**Cost.** After the upgrade, a node reads its sealed records once and copies its tables, cold ones too. After a lost catalog it only reads. Until then, a statement that reaches a larger table is `unavailable`. If records under such a table are lost, its statements from there on are `corrupt` until a peer supplies them. None of this was timed, and no test reaches the 64 MiB.
+
+**Test.** `ForgedFiles.TablesThatLackWritesAndWhoseDigestsAreUnknown`, which failed before, and `ForgedFiles.TablesGetTheirDigestsBackOnlyFromTheRecords`.

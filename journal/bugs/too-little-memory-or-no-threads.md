@@ -17,7 +17,8 @@ One shortage is waited for once, not once for each thread. A node has threads of
 
 **A program that embeds the engine aborts if it is refused memory.** The cache's regions, zstd and the checksums asserted that they had got their memory, so no host could have helped. They now call the new-handler, as all other allocations do.
 Nodes and commands set one that waits 10 s, and then exits as `overloaded`. The library may not, since the handler is the whole process's.
-An independent model tester saw `backup create` still die of a signal under some limits on its address space, of about 100 MiB. We saw 4 of 46 runs do so, and none under a debugger. We suspect gRPC and OpenSSL, which allocate without the handler.
+An independent model tester saw `backup create` still die of a signal under some limits on its address space, of about 100 MiB. We first suspected gRPC and OpenSSL. All 16 core files of a sweep were in jemalloc, which follows a null pointer if a thread's first allocation finds no room for its cache.
+That can befall any thread, gRPC's too, and a least limit would only move it. So under such a limit the program catches `SIGSEGV` and `SIGABRT`, and exits as `overloaded` if it cannot map 64 MiB. Otherwise the signal takes its course. The cost is that a real crash so near the limit leaves no core.
 
 An attempt caught `std::bad_alloc` in the pools, on the engine's four kinds of thread and in `Prepare` and `Commit`, and latched `kOverloaded`. A throwaway test then failed every tenth allocation of a commit in turn.
 With one refusal, 61 runs gave the error and recovered rightly, and 3 still aborted. With 50 refusals in a row, as in a real shortage, 2 gave the error, 51 threw at the host and 20 aborted, since making and latching an error allocates too.

@@ -2,9 +2,11 @@
 
 #include <fcntl.h>
 #include <sys/epoll.h>
+#include <sys/mman.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include <array>
 #include <atomic>
 #include <chrono>
 #include <csignal>
@@ -12,8 +14,10 @@
 #include <cstdlib>
 #include <exception>
 #include <new>
+#include <string_view>
 #include <system_error>
 #include <thread>
+#include <tuple>
 
 #include "base/allocator.h"
 
@@ -41,7 +45,7 @@ void RaiseOpenFileLimit() {
 
 // Otherwise the next file or socket to be opened would take a closed one's number, and be printed
 // into. An epoll instance stands in, since it cannot be read, written or opened as /dev/stdin.
-void HoldStandardDescriptors(int /*argc*/, char** /*argv*/, char** /*environment*/) {
+void HoldStandardDescriptors() {
   for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
     if (fcntl(descriptor, F_GETFD) >= 0) continue;
     if (epoll_create1(0) < 0) {
@@ -50,8 +54,40 @@ void HoldStandardDescriptors(int /*argc*/, char** /*argv*/, char** /*environment
   }
 }
 
-// `main` is too late, since a shared library opens a descriptor as it is initialised.
-[[gnu::used, gnu::section(".preinit_array")]] const auto kRunsFirst = &HoldStandardDescriptors;
+// With address space to spare, the signal is a bug's and takes its usual course.
+void OnCrash(int signal_number) {
+  constexpr std::size_t kSpareBytes = 64 << 20;
+  if (mmap(nullptr, kSpareBytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0) == MAP_FAILED) {
+    constexpr std::string_view kMessage =
+        "tallyfold: overloaded: the process has run out of address space: raise `ulimit -v`\n";
+    std::ignore = write(STDERR_FILENO, kMessage.data(), kMessage.size());
+    std::_Exit(static_cast<int>(Code::kOverloaded));
+  }
+  std::signal(signal_number, SIG_DFL);
+  std::raise(signal_number);
+}
+
+// Some refusals never reach the new-handler. jemalloc follows a null pointer if it gets no memory
+// for a new thread's cache, gRPC aborts, and the main thread's stack may be unable to grow.
+void ExplainCrashesAtAddressLimit() {
+  rlimit limit{};
+  if (getrlimit(RLIMIT_AS, &limit) != 0 || limit.rlim_cur == RLIM_INFINITY) return;
+  static std::array<char, 64 << 10> spare_stack;
+  const stack_t stack{.ss_sp = spare_stack.data(), .ss_size = spare_stack.size()};
+  sigaltstack(&stack, nullptr);
+  struct sigaction action{};
+  action.sa_handler = OnCrash;
+  action.sa_flags = SA_ONSTACK;
+  for (const int signal_number : {SIGSEGV, SIGABRT}) sigaction(signal_number, &action, nullptr);
+}
+
+// `main` is too late, since shared libraries allocate and open a descriptor as they are
+// initialised.
+void RunFirst(int /*argc*/, char** /*argv*/, char** /*environment*/) {
+  HoldStandardDescriptors();
+  ExplainCrashesAtAddressLimit();
+}
+[[gnu::used, gnu::section(".preinit_array")]] const auto kRunsFirst = &RunFirst;
 
 // Ending here is as safe as a kill. It allocates nothing.
 [[noreturn]] void ExitOverloaded(const char* cause) {

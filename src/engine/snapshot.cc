@@ -280,8 +280,9 @@ class GatedSnapshot final : public Snapshot {
       auto found = files.Changes(key_hash, wanted);
       Version end = part->first;
       if (found) {
-        TF_TRY(
-            CheckSealedChanges(*gate_, view, {key, {end, newest}, *found, files.last_writers()}));
+        TF_TRY(CheckSealedChanges(
+            *gate_, view,
+            {key, {end, newest}, *found, files.last_writers(), files.has_read_floor()}));
       } else {
         TF_ASSIGN(end, files.EndOfChains(key_hash));
         TF_ASSIGN(found,

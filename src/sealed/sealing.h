@@ -50,7 +50,8 @@ struct Workshop {
     if constexpr (std::is_same_v<Opened, Table>) {
       if (file.digest) TF_TRY(opened.Expect(*file.digest));
     }
-    opened.KeepListsIn(lists);
+    // Lists that were read with no digest must not serve once the table has one.
+    if (file.description.kind != Kind::kTable || file.digest) opened.KeepListsIn(lists);
     return std::make_shared<const Opened>(std::move(opened));
   }
 };

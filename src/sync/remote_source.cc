@@ -19,8 +19,15 @@ class RemoteSource final : public Source {
   std::string name() const override { return name_; }
 
   Result<Offer> Describe(Duration timeout) override {
-    TF_ASSIGN(const std::string reply, Call(wire::DescribeRequest{}, timeout));
-    return wire::DecodeOffer(reply);
+    const Result<std::string> reply = Call(wire::DescribeRequest{}, timeout);
+    // Releases up to 0.4.0 take the name of a protocol for a stray byte.
+    if (reply.status().code() == Code::kInvalid) {
+      return Error(Code::kMismatch,
+                   "it runs an earlier release, which speaks another protocol: upgrade it, or run "
+                   "this command with the node's release");
+    }
+    TF_TRY(reply.status());
+    return wire::DecodeOffer(*reply);
   }
 
   Result<SnapshotHead> Lease(const VersionRequest& request, Duration timeout) override {

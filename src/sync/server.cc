@@ -55,7 +55,13 @@ class SyncServer::Parts {
   LeaseHolders lease_holders() const { return leases_.holders(); }
 
  private:
-  Result<std::string> Answer(NodeId, const wire::DescribeRequest&) {
+  Result<std::string> Answer(NodeId, const wire::DescribeRequest& request) {
+    if (request.protocol != wire::kSyncProtocol) {
+      return Error(Code::kMismatch,
+                   "this command is of {} release than the node, and speaks another protocol: run "
+                   "it with the node's release",
+                   request.protocol < wire::kSyncProtocol ? "an earlier" : "a later");
+    }
     return Encoded(source_.Describe(kNoTimeout));
   }
 

@@ -114,8 +114,14 @@ Result<HistoryBatch> DecodeBatch(std::string_view bytes,
   return batch;
 }
 
-void PutFields(std::string&, const DescribeRequest&) {}
-void ReadFields(Reader&, DescribeRequest&) {}
+void PutFields(std::string& out, const DescribeRequest& request) {
+  if (request.protocol != 0) PutByte(out, request.protocol);
+}
+void ReadFields(Reader& reader, DescribeRequest& request) {
+  const bool is_named = !reader.done();
+  request.protocol = is_named ? reader.ReadByte() : 0;
+  if (is_named && request.protocol == 0) reader.Fail();
+}
 
 void PutFields(std::string& out, const VersionRequest& request) {
   PutVersion(out, request.version);

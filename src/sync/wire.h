@@ -12,7 +12,12 @@
 
 namespace tallyfold::wire {
 
-struct DescribeRequest {};
+// Every exchange starts with this request, so it names the protocol that its sender speaks.
+// Releases up to 0.4.0 named none, which is read as zero.
+inline constexpr std::uint8_t kSyncProtocol = 1;
+struct DescribeRequest {
+  std::uint8_t protocol = kSyncProtocol;
+};
 struct LeaseRequest : VersionRequest {};
 struct ReleaseRequest {
   Version version{};

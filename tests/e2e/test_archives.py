@@ -211,3 +211,18 @@ def test_a_backup_does_not_call_its_versions_pruned(saved, network, archive, tmp
     tallyfold(*create, archive.parent, "--since", re.match(r"\d+", since)[0])
     restored = ("--data", tmp_path / "restored", "--version", 390)
     tallyfold("restore", "--from", tmp_path / "backups", *restored)
+
+
+@pytest.mark.parametrize(
+    ("state", "folder"), [("sealed", "archive/"), ("nested", "archive/archive")]
+)
+def test_a_backup_of_the_archive_itself_is_certified(saved, network, tmp_path, state, folder):
+    backups, genesis = tmp_path / "backups", network.directory / "genesis.toml"
+    create = ("backup", "create", "--to", backups, "--since", 0)
+    tallyfold(*create, "--data", f"{saved / state}/{folder}")
+    assert (
+        "whole and certified."
+        in tallyfold("backup", "verify", backups, "--genesis", genesis).stdout
+    )
+    drill = ("--data", tmp_path / "drill", "--genesis", genesis, "--version", 7)
+    tallyfold("restore", "--from", backups, *drill)

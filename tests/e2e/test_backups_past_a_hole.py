@@ -4,6 +4,7 @@ import shutil
 
 import pytest
 from harness import open_account, tallyfold, wait_for
+from known_issues import known_issue, promised
 from test_sync import data_of, status_of
 from test_volumes import add_below
 
@@ -63,3 +64,27 @@ def test_a_backup_past_the_file_restores_with_no_override(holed, tmp_path):
     restore = ("restore", "--from", backups, "--data")
     tallyfold(*restore, tmp_path / "overridden", "--accept-unproved-opening")
     tallyfold(*restore, tmp_path / "drill", "--genesis", holed.directory / "genesis.toml")
+
+
+@known_issue("A bad frame in a log that no peer can mend blocks backups and copies above it")
+def test_a_bad_frame_in_a_log_costs_a_backup_only_its_version(make_cluster, tmp_path):
+    cluster, backups = make_cluster(validators=1), tmp_path / "backups"
+    cluster.stop("v0")
+    add_below(cluster.directory / "v0/node.toml", "data_dir =", 'seal_interval = "3600s"')
+    cluster.start("v0")
+    names = [f"a{i}" for i in range(20)] + ["spoilt"] + [f"b{i}" for i in range(100)]
+    cluster.submit([[open_account(name, 1)] for name in names], "--as-blocks")
+    cluster.down()
+    data = data_of(cluster, "v0")
+    (log,) = (log for log in data.glob("transactions/*.log") if b"spoilt" in log.read_bytes())
+    with log.open("r+b") as file:
+        file.seek(log.read_bytes().index(b"spoilt"))
+        file.write(b"broken")
+
+    for _ in range(2):
+        tallyfold("backup", "create", "--to", backups, "--data", data, "--since", 0, code=None)
+    restore = ("restore", "--from", backups, "--accept-unproved-gap", "--data")
+    tallyfold(*restore, tmp_path / "below", "--version", 0)
+    above = tallyfold(*restore, tmp_path / "above", "--version", 100, code=None)
+    with promised():
+        assert above.returncode == 0, above.stderr

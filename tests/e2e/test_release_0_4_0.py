@@ -93,3 +93,22 @@ def test_the_backup_restores_across_its_handovers_and_takes_more(saved, ledger):
     tallyfold("restore", "--from", saved / "backup", "--data", saved / "new")
     assert inspect(saved / "new")["state_root"] == ledger["state_root"]
     assert "versions 0 to 225" in tallyfold("verify", "--data", saved / "new").stdout
+
+
+def test_release_0_4_0_is_fenced_off_from_the_outside_stores(saved, make_cluster):
+    """It reads only stamps of format 1, and would admit a copy from before files were sealed."""
+    network = network_with_pin(saved, make_cluster, followers=1)
+    data = install(saved / "resynced", network, "f0")
+    folders = list((saved / "volume").iterdir())
+
+    def formats():
+        # The body follows a checksum, and a varint of its length.
+        stamps = [path.read_bytes() for path in saved.glob("volume/*/stamp.?")]
+        bodies = [stamp[9 + (stamp[8] >= 0x80) :] for stamp in stamps]
+        return [int.from_bytes(body[:4], "big") for body in bodies]
+
+    assert formats() == [1] * 4
+    for folder in folders:
+        configure(network, "f0", "[storage.paths]", f'{folder.name} = "{folder.parent}"')
+    tallyfold("adopt", *folders, "--data", data, "--yes")
+    assert formats() == [2] * 4

@@ -3,13 +3,16 @@
 import contextlib
 import random
 import resource
+import shutil
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 from harness import BINARY, PATIENCE_SECONDS, block_lines, open_account, wait_for
 from known_issues import known_issue, promised
 from machine import SANITIZED
+from saved_data import unpack
 from test_access import edit
 from test_block_limit import set_least_memory, tiny_puts
 from test_filling_in import puts
@@ -94,3 +97,21 @@ def test_a_command_that_gets_no_memory_ends_with_an_error(tmp_path):
             replay.kill()
     assert replay.returncode == OVERLOADED, errors
     subprocess.run([BINARY, *arguments], input=block_lines(blocks), text=True, check=True)
+
+
+@pytest.mark.skipif(SANITIZED, reason="sanitizers need all the address space")
+def test_no_limit_on_its_address_space_kills_a_backup(tmp_path):
+    """A crash comes at once. Most other runs wait for a thread, which is not waited out."""
+    saved = unpack("format-4-archives", tmp_path / "saved")
+
+    def back_up(limit_mib):
+        data = shutil.copytree(saved / "validator", tmp_path / str(limit_mib))
+        limits = ("prlimit", "--core=0", f"--as={limit_mib * MIB}")
+        create = (BINARY, "backup", "create", "--data", data, "--to", f"{data}-backups")
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            ended = subprocess.run([*limits, *create], capture_output=True, text=True, timeout=3)
+            assert ended.returncode >= 0, (limit_mib, ended.stderr)
+            assert ended.returncode == 0 or ended.stderr
+
+    with ThreadPoolExecutor(8) as pool:
+        list(pool.map(back_up, range(64, 136, 3)))

@@ -1,8 +1,7 @@
 // A sealed file that was written anew, with good checksums and other contents, gives no wrong
 // answer.
 
-#include <gtest/gtest-spi.h>
-
+#include "base/coding.h"
 #include "disk/files.h"
 #include "engine/marker.h"
 #include "engine/sealing/catalog_files.h"
@@ -128,12 +127,46 @@ TEST(ForgedFiles, TablesWithOtherValues) { EXPECT_EQ(FirstWrongAnswerOfTables("f
 
 TEST(ForgedFiles, TablesThatLackWrites) { EXPECT_EQ(FirstWrongAnswerOfTables(std::nullopt), ""); }
 
-// Known issue: A rewritten table is believed if the catalog had no digest of it
+void LoseCatalog(CrashRig& rig) {
+  ASSERT_OK(RemoveOwnFiles(rig.files(), CrashRig::kDirectory, IsCatalogFileName));
+}
+
 TEST(ForgedFiles, TablesThatLackWritesAndWhoseDigestsAreUnknown) {
-  const std::string wrong = FirstWrongAnswerOfTables(std::nullopt, [](CrashRig& rig) {
-    ASSERT_OK(RemoveOwnFiles(rig.files(), CrashRig::kDirectory, IsCatalogFileName));
+  EXPECT_EQ(FirstWrongAnswerOfTables(std::nullopt, LoseCatalog), "");
+}
+
+TEST(ForgedFiles, TablesGetTheirDigestsBackOnlyFromTheRecords) {
+  CrashRig::Run({.damages_files = true}, [](CrashRig& rig) {
+    const auto listed = [&] {
+      const Hash hash = MarkerFiles::Read(rig.files(), CrashRig::kDirectory)->found()->catalog;
+      return *ReadCatalog(rig.files(), CrashRig::kDirectory, hash);
+    };
+    const auto oldest = [&] { return listed().Series(Kind::kTable, 0).front(); };
+    rig.engine_options().tuning.seal_interval_ms = UINT32_MAX;
+    rig.engine_options().tuning.logged_versions = 0;
+    ASSERT_OK(rig.Boot(1));
+    ASSERT_OK(rig.engine().Compact());
+    rig.Stop();
+    const sealed::ListedFile table = oldest();
+    const std::string records = NameOf(listed().Series(Kind::kRecords).front().identity);
+    LoseCatalog(rig);
+    // The catalog is made again as the engine opens, and the sealer runs only once this waits.
+    ASSERT_OK(rig.Open());
+    rig.disk().Inject({.operations = Operations::kRead,
+                       .path = records,
+                       .times = Fault::kForever,
+                       .error = Code::kUnavailable});
+    for (int round = 0; round < 12; ++round) {
+      ASSERT_OK(rig.CommitBlocks(2));
+      std::ignore = rig.engine().Compact();
+    }
+    EXPECT_EQ(oldest().identity, table.identity) << "a merge has vouched for it";
+    EXPECT_FALSE(oldest().digest);
+    rig.disk().ClearFaults();
+    rig.runtime().Sleep(std::chrono::minutes(15));
+    EXPECT_TRUE(oldest().digest);
+    rig.CheckContents();
   });
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(wrong, ""), "changes");
 }
 
 TEST(ForgedFiles, OneLargeTransactionDoesNotMakeEachChangeCostAValue) {
@@ -183,25 +216,81 @@ TEST(ForgedFiles, ValuesAreCheckedWithoutMarksThatAreAway) {
       });
 }
 
+// `harm` is given the bytes of the forged file.
+std::string FirstWrongAnswerOfRecords(std::size_t piece_bytes,
+                                      const std::function<void(std::string&)>& harm = {}) {
+  return FirstWrongAnswer(
+      Kind::kRecords, [&](CrashRig& rig, const sealed::Records& records,
+                          const sealed::Address& address, const sealed::Description& file) {
+        sealed::Compressor compressor;
+        auto writer = *sealed::RecordsWriter::Create(
+            rig.files(), address, *sealed::RecordsCursor(records).Start(), compressor, piece_bytes);
+        ASSERT_OK(records.Prove(file.last_header, [&](sealed::Slice slice) {
+          ByteList forged;
+          // The later versions take enough sectors for damage to miss the first and the index.
+          std::string text = "forged";
+          while (harm && slice.version > kForged && text.size() < kPageBytes)
+            PutFixed64(text, rig.runtime().Random());
+          while (forged.size() < slice.size()) forged.Add(text);
+          if (slice.version == kForged || (harm && slice.version > kForged))
+            slice.records.transactions = forged;
+          return writer.Add(slice);
+        }));
+        ASSERT_OK(writer.Finish());
+        if (!harm) return;
+        std::string bytes = *ReadRawFile(rig.files(), DraftOf(address.path()));
+        harm(bytes);
+        ASSERT_OK(WriteRawFile(rig.files(), DraftOf(address.path()), bytes));
+      });
+}
+
 TEST(ForgedFiles, RecordsWithOtherTransactions) {
-  for (const std::size_t piece_bytes : {std::size_t{1}, sealed::kRecordsPieceBytes}) {
-    const std::string wrong = FirstWrongAnswer(
-        Kind::kRecords, [&](CrashRig& rig, const sealed::Records& records,
-                            const sealed::Address& address, const sealed::Description& file) {
-          sealed::Compressor compressor;
-          auto writer = *sealed::RecordsWriter::Create(rig.files(), address,
-                                                       *sealed::RecordsCursor(records).Start(),
-                                                       compressor, piece_bytes);
-          ASSERT_OK(records.Prove(file.last_header, [&](sealed::Slice slice) {
-            ByteList forged;
-            while (forged.size() < slice.size()) forged.Add("forged");
-            if (slice.version == kForged) slice.records.transactions = forged;
-            return writer.Add(slice);
-          }));
-          ASSERT_OK(writer.Finish());
-        });
-    EXPECT_EQ(wrong, "");
+  for (const std::size_t piece_bytes : {std::size_t{1}, sealed::kRecordsPieceBytes})
+    EXPECT_EQ(FirstWrongAnswerOfRecords(piece_bytes), "");
+}
+
+TEST(ForgedFiles, RecordsWithOtherTransactionsBesideDamage) {
+  // Parity mends two sectors.
+  constexpr std::size_t kSpoiltBytes = 3 * kPageBytes;
+  for (std::size_t begin = 0, size = kSpoiltBytes; begin + kSpoiltBytes <= size;
+       begin += kPageBytes) {
+    const auto spoil = [&](std::string& bytes) {
+      size = bytes.size();
+      for (std::size_t at = begin; at < begin + kSpoiltBytes; at += kPageBytes) bytes.at(at) ^= 1;
+    };
+    EXPECT_EQ(FirstWrongAnswerOfRecords(1, spoil), "") << "with damage from byte " << begin;
   }
+}
+
+TEST(ForgedFiles, NoHistoryEndsWithAValueThatNoRootCanVouchFor) {
+  CrashRig::Run({.damages_files = true}, [](CrashRig& rig) {
+    rig.engine_options().tuning.seal_interval_ms = UINT32_MAX;
+    rig.engine_options().tuning.logged_versions = 0;
+    ASSERT_OK(rig.Boot());
+    for (std::uint64_t number = 1; number <= kVersions; ++number) {
+      TestBlock block;
+      block.AddTransaction({{"old", std::to_string(number)}});
+      if (number + 1 >= kVersions) block.AddTransaction({{"new", std::to_string(number)}});
+      ASSERT_OK(rig.Commit(block));
+    }
+    ASSERT_OK(rig.engine().Compact());
+    rig.Stop();
+    rig.engine_options().retained_versions = 4;
+    ASSERT_OK(rig.Open());
+    rig.Settle();
+    ASSERT_EQ(rig.engine().floor(), Version{5});
+    rig.Stop();
+    const std::vector<std::string> paths = *ListFiles(rig.files(), PathOf("transactions"));
+    for (const std::string& path : paths) {
+      if (path.ends_with(".sealed")) ASSERT_OK(rig.files().Remove(path));
+    }
+    ASSERT_OK(rig.Open());
+    const auto newest = *rig.engine().ReadAt(Version{kVersions});
+    for (const char* key : {"old", "new"}) {
+      EXPECT_OK(newest->History(key, 2));
+      EXPECT_TRUE(HasCode(newest->History(key, 100), Code::kCorrupt));
+    }
+  });
 }
 
 }  // namespace

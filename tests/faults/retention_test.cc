@@ -1,5 +1,7 @@
 // Retention on a node whose old versions are only in sealed files.
 
+#include <gtest/gtest-spi.h>
+
 #include "disk/files.h"
 #include "faults/scenarios.h"
 
@@ -297,6 +299,31 @@ TEST_P(FreeingSweep, PowerCuts) { Run({.kind = Fault::Kind::kPowerCut}); }
 TEST_P(FreeingSweep, Failures) { Run({.kind = Fault::Kind::kFail}); }
 
 INSTANTIATE_TEST_SUITE_P(, FreeingSweep, AllSlices());
+
+// Known issue: A read that hangs stops pruning
+TEST(Retention, GoesOnBesideAReadOfASealedFileThatHangs) {
+  CrashRig::Run({.history = kSmallHistory, .retained_versions = 13}, [](CrashRig& rig) {
+    ASSERT_OK(SealInRounds(rig, 2));
+    const std::vector<std::string> paths = *ListFiles(rig.files(), PathOf("transactions"));
+    for (const std::string& path : paths) {
+      if (!path.ends_with(".sealed")) continue;
+      rig.disk().Inject(
+          {.kind = Fault::Kind::kHold, .operations = Operations::kRead, .path = path});
+    }
+    const auto commit_and_rest = [&] {
+      for (int round = 0; round < 10; ++round) {
+        ASSERT_OK(rig.CommitBlocks(4));
+        rig.runtime().Sleep(1min);
+      }
+    };
+    commit_and_rest();
+    EXPECT_GT(rig.disk().tally().held, 0);
+    EXPECT_NONFATAL_FAILURE(EXPECT_GT(rig.engine().floor(), Version{20}), "floor");
+    rig.disk().Release();
+    commit_and_rest();
+    EXPECT_GT(rig.engine().floor(), Version{20});
+  });
+}
 
 }  // namespace
 }  // namespace tallyfold

@@ -7,6 +7,7 @@
 #include "sync/chunk_fetch.h"
 #include "sync/fixture.h"
 #include "sync/history_fetch.h"
+#include "sync/remote_source.h"
 #include "sync/throttle.h"
 
 namespace tallyfold {
@@ -360,6 +361,31 @@ TEST(Throttle, RefusesWhenTooManyWait) {
     });
     EXPECT_EQ(refused, 15);
   });
+}
+
+TEST(Releases, ACommandOfAnotherIsToldSo) {
+  Simulate(1, [&](Runtime& runtime) {
+    ServingLedger ledger(runtime, {.accounts = 20});
+    const std::string of_0_4_0(1, static_cast<char>(kFirstSyncRequest));
+    const std::string later = wire::Encode(wire::DescribeRequest{wire::kSyncProtocol + 1});
+    for (const auto& [request, age] : {std::pair(of_0_4_0, "an earlier"), {later, "a later"}}) {
+      const Status refusal = ledger.server().OnCall(NodeId{1}, request).status();
+      EXPECT_TRUE(HasCode(refusal, Code::kMismatch));
+      EXPECT_NE(refusal.message().find(std::string(age) + " release"), std::string::npos);
+    }
+  });
+}
+
+TEST(Releases, ANodeOfAnEarlierOneIsNotCalledDamaged) {
+  const auto of_0_4_0 = [](std::string_view request, Duration) -> Result<std::string> {
+    if (request.size() > 1) return Error(Code::kInvalid, "sync request is short or malformed");
+    std::string offer(1, '\0');
+    wire::PutCommitted(offer, {});
+    return offer;
+  };
+  const Status refusal = NewRemoteSource("v0", of_0_4_0)->Describe(seconds(1)).status();
+  EXPECT_TRUE(HasCode(refusal, Code::kMismatch));
+  EXPECT_NE(refusal.message().find("an earlier release"), std::string::npos);
 }
 
 }  // namespace

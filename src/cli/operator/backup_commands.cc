@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <filesystem>
 #include <random>
 #include <utility>
 
@@ -199,10 +200,7 @@ class BackupCommand {
     if (!data.set_aside_through) std::ignore = engine->annexes().ServeArchives();
     if (const auto newest = engine->committed();
         newest && newest->header.version > Version{0} && newest->certificate.empty()) {
-      runtime_->Log(Severity::kWarning,
-                    "the node kept no certificate of that version, so this backup verifies and "
-                    "restores only with no genesis. The end of a later range, or the directory "
-                    "around an archive, may have one");
+      SeekCertificate(data, newest->header);
     }
     members_.LearnFrom(*disk_, arguments_.data);
     context_.sync.pool.patience = Duration::zero();
@@ -280,6 +278,43 @@ class BackupCommand {
   }
 
  private:
+  // An archive has no certificate, but that of a directory around it proves its last version too.
+  void SeekCertificate(EngineOptions options, const Header& last) {
+    std::error_code ignored;
+    std::filesystem::path folder = (std::filesystem::absolute(options.directory, ignored) / "")
+                                       .lexically_normal()
+                                       .parent_path();
+    while (!options.set_aside_through && folder.filename() == "archive") {
+      folder = folder.parent_path();
+      options.directory = folder;
+      const Result<std::string> certificate = CertificateIn(options, last);
+      if (!certificate.ok()) {
+        runtime_->Log(Severity::kWarning, certificate.status().During(options.directory).message());
+        continue;
+      }
+      members_.LearnFrom(*disk_, options.directory);
+      context_.read_current = [end = Committed{last, *certificate}] { return end; };
+      return;
+    }
+    runtime_->Log(Severity::kWarning,
+                  "the node kept no certificate of that version, so this backup verifies and "
+                  "restores only with no genesis. The end of a later range may have one");
+  }
+
+  Result<std::string> CertificateIn(const EngineOptions& options, const Header& earlier) const {
+    TF_ASSIGN(const auto engine, Engine::OpenReadOnly(options, *disk_, *runtime_));
+    std::ignore = engine->annexes().ServeArchives();
+    const std::optional<Committed> newest = engine->committed();
+    if (!newest || newest->certificate.empty())
+      return Error(Code::kNotFound, "it has no certificate");
+    TF_ASSIGN(const Header own, engine->HeaderAt(earlier.version));
+    if (own != earlier) return Error(Code::kMismatch, "it has another history than its archive");
+    if (newest->header == earlier) return newest->certificate;
+    TF_ASSIGN(const auto anchor, engine->ReadAt(newest->header.version));
+    TF_ASSIGN(const std::vector<Hash> path, anchor->ProveInclusion(earlier.accumulator_size));
+    return ConfirmEarlier(*newest, earlier, path);
+  }
+
   Status Prepare() {
     TF_ASSIGN(usable_bytes_, EngineMemory(arguments_.memory_bytes));
     if (arguments_.names_a_network()) {

@@ -10,7 +10,9 @@
 namespace tallyfold {
 namespace {
 
-constexpr std::uint32_t kStampFormat = 1;
+// Release 0.4.0 wrote format 1, which has no layout. It would admit a copy of the directory from
+// before files were sealed, so it must refuse every folder that this release has held.
+constexpr std::uint32_t kStampFormat = 2;
 constexpr std::uint32_t kEarlierOwnerFormat = 1;
 constexpr std::uint32_t kFenceFormat = 2;
 
@@ -34,12 +36,13 @@ std::optional<Progress> ReadProgress(Reader& reader) {
 struct Copy {
   std::uint64_t sequence = 0;
   Stamp stamp;
+  std::uint32_t format = kStampFormat;
 };
 
 std::string Encode(const Copy& copy) {
   const Progress progress = copy.stamp.progress.value_or(Progress{});
   std::string body;
-  PutFixed32(body, kStampFormat);
+  PutFixed32(body, copy.format);
   PutFixed64(body, copy.sequence);
   PutByte(body, copy.stamp.kind == Stamp::Kind::kReleased);
   PutBytes(body, copy.stamp.directory);
@@ -51,7 +54,6 @@ std::string Encode(const Copy& copy) {
   std::string bytes;
   PutFixed64(bytes, Checksum(body));
   PutBytes(bytes, body);
-  // Release 0.4.0 takes this for padding, and writes zeros over it.
   std::string layout;
   PutFixed64(layout, copy.stamp.layout.digest);
   PutFixed64(layout, copy.stamp.layout.since);
@@ -70,7 +72,8 @@ Result<Copy> ReadCopy(Disk& disk, const std::string& path) {
     return Error(Code::kCorrupt, "{} fails its checksum", path);
   }
   Reader reader(body);
-  if (const std::uint32_t format = reader.ReadFixed32(); format > kStampFormat) {
+  const std::uint32_t format = reader.ReadFixed32();
+  if (format > kStampFormat) {
     return Error(Code::kNewerFormat, "{} has format {}, and this release reads {}", path, format,
                  kStampFormat);
   }
@@ -78,7 +81,8 @@ Result<Copy> ReadCopy(Disk& disk, const std::string& path) {
             .stamp = {.kind = reader.ReadBool() ? Stamp::Kind::kReleased : Stamp::Kind::kCommitted,
                       .directory = std::string(reader.ReadBytes()),
                       .progress = ReadProgress(reader),
-                      .mounted = reader.ReadBool()}};
+                      .mounted = reader.ReadBool()},
+            .format = format};
   TF_TRY(reader.Finish("a folder's stamp"));
   const std::uint64_t layout_checksum = file.ReadFixed64();
   if (layout_checksum == 0) return copy;
@@ -142,6 +146,7 @@ Result<StampFiles> StampFiles::Read(Disk& disk, const std::string& folder) {
       continue;
     }
     files.durable_ = files.stamp_ == copy->stamp;
+    if (copy->format < kStampFormat) files.has_earlier_format_ = true;
     if (copy->sequence <= files.sequence_) continue;
     files.stamp_ = std::move(copy->stamp);
     files.sequence_ = copy->sequence;
@@ -166,13 +171,14 @@ Status StampFiles::Remove(Disk& disk, const std::string& folder) {
 }
 
 Status StampFiles::Write(const Stamp& stamp) {
-  if (!durable_ || stamp_ != stamp) {
+  if (!durable_ || stamp_ != stamp || has_earlier_format_) {
     durable_ = false;
     TF_TRY(WriteCopy(in_doubt_, stamp, /*sync=*/true));
     in_doubt_ = 1 - in_doubt_;
     TF_TRY(WriteCopy(in_doubt_, stamp, /*sync=*/false));
     stamp_ = stamp;
     durable_ = true;
+    has_earlier_format_ = false;
   }
   if (!fenced_) TF_TRY(Fence());
   fenced_ = true;

@@ -78,6 +78,7 @@ class StampFiles {
   std::optional<Stamp> stamp_;
   bool durable_ = false;  // Whichever copy survives has `stamp_`.
   bool fenced_ = false;
+  bool has_earlier_format_ = false;
   std::size_t in_doubt_ = 0;
   std::uint64_t sequence_ = 0;
   std::array<std::unique_ptr<File>, 2> files_;

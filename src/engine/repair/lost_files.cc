@@ -64,9 +64,22 @@ void LostFiles::Add(const sealed::ListedFile& file, const Status& cause) {
   runtime_.Log(Severity::kWarning, "damage in the " + RangeOf(file, cause.message()).ToString());
 }
 
+void LostFiles::Refute(const sealed::ListedFile& file, const Status& cause) {
+  {
+    const std::lock_guard lock(mutex_);
+    refuted_.insert(file.identity);
+  }
+  Add(file, cause);
+}
+
+bool LostFiles::IsRefuted(const sealed::Identity& identity) const {
+  const std::lock_guard lock(mutex_);
+  return refuted_.contains(identity);
+}
+
 void LostFiles::Forget(const sealed::Identity& identity) {
   const std::lock_guard lock(mutex_);
-  lost_.erase(identity);
+  if (!refuted_.contains(identity)) lost_.erase(identity);
 }
 
 void LostFiles::KeepListed(const sealed::Catalog& catalog) {

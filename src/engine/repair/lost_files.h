@@ -32,6 +32,9 @@ class LostFiles {
   bool IsSuspect(const sealed::Identity& identity) const;
 
   void Add(const sealed::ListedFile& file, const Status& cause);
+  // For a table that the records deny. No check of the file alone can clear it.
+  void Refute(const sealed::ListedFile& file, const Status& cause);
+  bool IsRefuted(const sealed::Identity& identity) const;
   void Forget(const sealed::Identity& identity);
   // Forgets those that the catalog does not list, and follows the rest into their present ranges.
   void KeepListed(const sealed::Catalog& catalog);
@@ -70,6 +73,7 @@ class LostFiles {
   std::atomic<std::uint64_t> repairs_ = 0;
   mutable std::mutex mutex_;  // Guards the rest.
   std::map<sealed::Identity, Time> suspects_;
+  std::set<sealed::Identity> refuted_;
   std::string saved_;
   std::map<sealed::Identity, const void*> drafts_;
   bool have_drafts_ended_ = false;

@@ -73,6 +73,7 @@ Result<bool> CheckGroups(const Site& site, const sealed::Workshop& workshop, con
 
 Result<bool> CheckSealedFile(const Site& site, const sealed::Workshop& workshop,
                              const ListedFile& file) {
+  if (site.lost_files.IsRefuted(file.identity)) return false;
   TF_ASSIGN(const bool is_whole, CheckGroups(site, workshop, file, 0, UINT64_MAX));
   if (is_whole) site.lost_files.Forget(file.identity);
   return is_whole;

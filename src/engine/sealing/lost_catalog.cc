@@ -37,12 +37,6 @@ Status Search(const sealed::Workshop& workshop, const Hash& ledger, const std::s
     ListedFile file{*identity, (*sectors)->description(), (*sectors)->file_bytes()};
     if (is_cold) file.cold_folder = folder;
     if (file.description.ledger != ledger || workshop.AddressOf(file).folder != folder) continue;
-    if (file.description.kind == Kind::kTable) {
-      const auto table = workshop.Open<sealed::Table>(file);
-      const auto digest = table.ok() ? (*table)->pieces().ReadDigest() : table.status();
-      if (!IsSealedDamage(digest.status())) TF_TRY(digest.status());
-      if (digest.ok()) file.digest = *digest;
-    }
     found.push_back(file);
   }
   return {};

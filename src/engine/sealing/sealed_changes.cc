@@ -24,7 +24,7 @@ Status CheckSealedChanges(const Gate& gate, const View& view, const SealedChange
                                : sealed.emplace(gate, view).GetChecked(version, key_hash);
     if (held.ok()) return held->front() == value ? Status() : denied(version);
     const bool is_unreadable =
-        sealed && !sealed->has_met_denial() &&
+        version != claim.versions.first && sealed && !sealed->has_met_denial() &&
         (IsSealedDamage(held.status()) || held.status().code() == Code::kUnavailable);
     return is_unreadable ? Status() : held.status();
   };
@@ -43,7 +43,8 @@ Status CheckSealedChanges(const Gate& gate, const View& view, const SealedChange
     TF_ASSIGN(const std::optional<Write> write, LastWriteTo(claim.key, records->write_set));
     if (!write || write->value != value) return denied(version);
   }
-  return {};
+  // With no change at the first version, the key was absent there.
+  return claim.has_read_floor ? check_value(first, Value()) : Status();
 }
 
 }  // namespace tallyfold

@@ -17,6 +17,8 @@ constexpr std::uint64_t kBytesPerRead = 512 << 10;
 // A tree takes about 4 MiB, out of the buffers that the state keeps for the same read from its
 // logs.
 constexpr std::uint64_t kMemoryPerTree = 256 << 20;
+// Of records. A rollback waits for the read that proves a table by them.
+constexpr std::uint64_t kMostBytesToProveInRead = 64 << 20;
 
 std::vector<VersionSpan> ColdSpans(const sealed::Catalog& catalog) {
   std::vector<VersionSpan> files;
@@ -82,7 +84,8 @@ Result<std::shared_ptr<const Opened>> SealedFiles::Open(const sealed::ListedFile
   {
     const std::lock_guard lock(mutex_);
     if (const auto found = open_.find(file.identity);
-        found != open_.end() && found->second.cold_folder == file.cold_folder) {
+        found != open_.end() && found->second.cold_folder == file.cold_folder &&
+        found->second.digest == file.digest) {
       found->second.last_use = ++uses_;
       return std::get<Pointer>(found->second.file);
     }
@@ -91,10 +94,10 @@ Result<std::shared_ptr<const Opened>> SealedFiles::Open(const sealed::ListedFile
   // Only a check can tell a bad inode from an outage.
   if (opened.status().code() == Code::kIo) Suspect(file.identity);
   TF_ASSIGN(Pointer shared, std::move(opened));
-  if (file.is_cold()) Close(file.identity);
+  if (file.is_cold() || file.digest) Close(file.identity);
   decltype(open_)::node_type evicted;  // Closed outside the lock.
   const std::lock_guard lock(mutex_);
-  open_.try_emplace(file.identity, Cached{shared, ++uses_, file.cold_folder});
+  open_.try_emplace(file.identity, Cached{shared, ++uses_, file.cold_folder, file.digest});
   if (open_.size() > kMostOpenFiles) {
     const auto last_use = [](const auto& entry) { return entry.second.last_use; };
     evicted = open_.extract(std::ranges::min_element(open_, {}, last_use));
@@ -146,6 +149,19 @@ Status SealedFiles::ReadTables(const std::function<Status(const sealed::TableOpe
   }
   if (!IsSealedDamage(status)) return status;
   return Status(Code::kCorrupt, status.message()).At(status.location());
+}
+
+Status SealedFiles::Vouch(const TableProofs::Claim& claim) {
+  if (!NeedsProof(claim.table, claim.floor) || claim.last <= claim.floor ||
+      table_proofs_.IsProved(claim))
+    return {};
+  if (has_sealer_ && sealed::BytesOf(table_proofs_.RecordsFor(claim)) > kMostBytesToProveInRead) {
+    return Error(Code::kUnavailable,
+                 "the changes of versions {} to {} have yet to be checked against their records",
+                 Number(claim.table.description.first), Number(claim.last));
+  }
+  const std::lock_guard turn(table_proof_turn_);
+  return table_proofs_.Prove(workshop_, claim);
 }
 
 Status SealedFiles::FindLogged(Version version, std::span<const LoggedWrite> writes,

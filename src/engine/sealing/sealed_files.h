@@ -13,6 +13,7 @@
 #include "base/blocking_mutex.h"
 #include "engine/history/older_range.h"
 #include "engine/repair/sealed_scrub.h"
+#include "engine/sealing/table_proofs.h"
 #include "engine/site.h"
 #include "sealed/current_catalog.h"
 #include "sealed/sealing.h"
@@ -79,6 +80,10 @@ class SealedFiles {
 
   // Lets `read` open tables, and tells the sealer of any damage that it meets, which is kCorrupt.
   Status ReadTables(const std::function<Status(const sealed::TableOpener&)>& read);
+  // Succeeds if a table's lists of changes can be believed. A long proof is left to the sealer, and
+  // until then this is kUnavailable.
+  Status Vouch(const TableProofs::Claim& claim);
+  TableProofs& table_proofs() { return table_proofs_; }
   // For StateOptions::find_keys.
   void FindKeys(std::span<const Hash> key_hashes, const KeyTaker& take);
   // For StateOptions::find_sealed. Execution calls it, so it takes no turn.
@@ -129,6 +134,7 @@ class SealedFiles {
         file;
     std::uint64_t last_use = 0;
     std::string cold_folder;
+    std::optional<Hash> digest;
     std::shared_ptr<const CheckedPath> path;
   };
 
@@ -142,6 +148,7 @@ class SealedFiles {
   sealed::Workshop workshop_;
   sealed::CurrentCatalog catalog_{sealed::Catalog()};
   SealedScrubber scrubber_;
+  TableProofs table_proofs_{site_.lost_files};
   std::atomic<Version> unread_below_{};
   std::atomic<bool> is_compacting_ = false;
   std::atomic<std::uint64_t> reads_ = 0;
@@ -151,6 +158,7 @@ class SealedFiles {
   BlockingMutex value_turns_;
   BlockingMutex large_piece_turn_{site_.runtime};
   BlockingMutex whole_shard_turn_{site_.runtime};
+  BlockingMutex table_proof_turn_{site_.runtime};
 
   std::mutex mutex_;  // Guards the rest.
   std::map<sealed::Identity, Cached> open_;

@@ -191,7 +191,8 @@ bool SealedLedger::NoteDenial(bool is_denied) {
 
 bool SealedLedger::Denies(const PlacedLeaf& leaf) {
   if (const std::optional<bool> leads = Take(LeadsToLastHeader(leaf))) return NoteDenial(!*leads);
-  return NoteDenial(trouble_.code() == Code::kNotFound) || trouble_.code() != Code::kCorrupt;
+  NoteDenial(trouble_.code() == Code::kNotFound);
+  return true;
 }
 
 bool SealedLedger::Denies(const Header& header) {

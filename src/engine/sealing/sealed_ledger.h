@@ -31,7 +31,7 @@ class SealedLedger {
   std::optional<sealed::RecordsCursor::Summary> Summarise(Version version);
   std::optional<StoredTransaction> RecordsOf(Version version, std::uint32_t index);
   // Whether a header that was just read fails to lead to its file's last header, as the catalog has
-  // that. Damage to another part of the file denies nothing, since the rest may be the only copy.
+  // that. So it does if damage to another part of the file hides the way there.
   bool Denies(const Header& header);
   bool has_met_denial() const { return has_met_denial_; }
   // These are as in Ledger, but the transaction must exist. They give nothing that is denied.

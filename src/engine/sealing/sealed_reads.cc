@@ -218,20 +218,24 @@ std::optional<std::vector<Snapshot::Change>> SealedReads::Changes(
   ChangeList list(limit, floor_, since, places);
   Version unread = version_;
   for (; !tables.empty() && list.Wants(unread); tables = tables.first(tables.size() - 1)) {
-    const Status read = ReadStack({.tables = tables.last(1)}, [&](const sealed::Stack& table) {
-      return table.Writes(sealed::Position::EndOf(key_hash, unread),
-                          [&](const sealed::Entry& entry) {
-                            last_writers_.try_emplace(entry.position.version, entry.position.index);
-                            return list.Take(entry);
-                          });
-    });
+    const Status read =
+        ReadStack({.tables = tables.last(1)}, [&](const sealed::Stack& table) -> Status {
+          TF_TRY(stores_.sealed().Vouch({catalog(), tables.back(), floor_, unread}));
+          return table.Writes(
+              sealed::Position::EndOf(key_hash, unread), [&](const sealed::Entry& entry) {
+                last_writers_.try_emplace(entry.position.version, entry.position.index);
+                return list.Take(entry);
+              });
+        });
     if (!read.ok()) return std::nullopt;
     unread = Previous(tables.back().description.first);
   }
+  has_read_floor_ = true;
   if (list.Wants(unread)) {
     if (unread > floor_) return std::nullopt;
     // The tables may lead on from a snapshot instead.
     auto base = FromBase({&key_hash, 1}, Next(unread), floor_);
+    has_read_floor_ = !base || unread < floor_;
     std::optional<Value> oldest =
         base ? std::optional<Value>(std::in_place, std::move(base->front()))
              : ValuesInShard({&key_hash, 1}, floor_).front();
@@ -239,7 +243,9 @@ std::optional<std::vector<Snapshot::Change>> SealedReads::Changes(
     list.Add(floor_, *std::move(oldest));
   }
   stores_.sealed().CountReads(1);
-  return std::move(list).Finish();
+  std::vector<Snapshot::Change> changes = std::move(list).Finish();
+  if (changes.size() == limit) has_read_floor_ = false;
+  return changes;
 }
 
 Result<Version> SealedReads::EndOfChains(const Hash& key_hash) {

@@ -43,6 +43,8 @@ class SealedReads {
       std::vector<Snapshot::Place>* places = nullptr);
   // The index of the last transaction to write the key, in each version that that has met.
   const std::map<Version, std::uint32_t>& last_writers() const { return last_writers_; }
+  // Whether it went all the way back, and sealed files had a say in the value at the floor.
+  bool has_read_floor() const { return has_read_floor_; }
   // If it gave nothing: the floor for State::Changes, from which the files take over again.
   Result<Version> EndOfChains(const Hash& key_hash);
 
@@ -71,6 +73,7 @@ class SealedReads {
   const Version log_floor_;
   const bool is_recent_;
   Status trouble_;
+  bool has_read_floor_ = false;
   std::map<Version, std::uint32_t> last_writers_;
   std::shared_ptr<const sealed::Catalog> catalog_;  // Pinned at the first need.
 };

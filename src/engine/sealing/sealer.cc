@@ -103,6 +103,7 @@ void Sealer::Run() {
                                     {&Sealer::Seal},
                                     {&Sealer::SealMarks},
                                     {&Sealer::RaiseHorizons},
+                                    {&Sealer::AddDigests},
                                     {&Sealer::Merge},
                                     {&Sealer::KeepSeams},
                                     {&Sealer::MergeMarks},
@@ -133,8 +134,8 @@ Status Sealer::SealAll() {
   pace_.EndRest();
   const Version committed = gate_.marker()->version();
   goal_ = committed;
-  TF_TRY(Exhaust({&Sealer::Mend, &Sealer::Seal, &Sealer::SealMarks, &Sealer::Merge,
-                  &Sealer::KeepSeams, &Sealer::MergeMarks}));
+  TF_TRY(Exhaust({&Sealer::Mend, &Sealer::Seal, &Sealer::SealMarks, &Sealer::AddDigests,
+                  &Sealer::Merge, &Sealer::KeepSeams, &Sealer::MergeMarks}));
   return horizons_.RaiseNow(committed);
 }
 
@@ -614,6 +615,12 @@ Status Sealer::InEachPart(Status (Sealer::*step)(const Part&)) {
   return failure;
 }
 
+Status Sealer::AddDigestsIn(const Part& part) {
+  TF_ASSIGN(const bool has_worked, digests_.Step(part));
+  if (has_worked) has_more_ = true;
+  return {};
+}
+
 Status Sealer::Merge() { return InEachPart(&Sealer::MergeIn); }
 
 Status Sealer::MergeIn(const Part& part) {
@@ -627,8 +634,12 @@ Status Sealer::MergeIn(const Part& part) {
     const sealed::Description& first = series.front().description;
     if (first.kind == Kind::kTable) limits.snapshots = catalog.Series(Kind::kSnapshot, first.shard);
     limits.least_growth = LeastGrowth(series);
+    // A merge would give its digest to a table that nothing vouches for.
+    const auto unproved =
+        std::ranges::find_if(series.rbegin(), series.rend(),
+                             [&](const ListedFile& file) { return NeedsProof(file, part.first); });
     const std::span<const ListedFile> inputs =
-        sealed::NextMerge(site_.lost_files.AfterLast(series), limits);
+        sealed::NextMerge(site_.lost_files.AfterLast({unproved.base(), series.end()}), limits);
     if (inputs.empty() || (goal_ && series.size() < kBacklogTables)) continue;
     const std::uint64_t bytes = sealed::BytesOf(inputs);
     TF_ASSIGN(const bool has_room, HasRoom(merged_bytes + bytes));

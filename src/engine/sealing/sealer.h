@@ -12,6 +12,7 @@
 #include "disk/stoppable_disk.h"
 #include "engine/cold/cold_mover.h"
 #include "engine/sealing/backlog.h"
+#include "engine/sealing/digest_adder.h"
 #include "engine/sealing/horizons.h"
 #include "engine/sealing/mender.h"
 #include "engine/sealing/range_keeper.h"
@@ -60,6 +61,7 @@ class Sealer {
   Status SealMarks();
   Status KeepSeams();
   Status RaiseHorizons();
+  Status AddDigests() { return InEachPart(&Sealer::AddDigestsIn); }
   Status Merge();
   Status MergeMarks();
   Status TakeSnapshot();
@@ -67,6 +69,7 @@ class Sealer {
   Status ScrubCatalog();
   // Takes a step in the live range, and then in each older one. A failure holds no other back.
   Status InEachPart(Status (Sealer::*step)(const Part&));
+  Status AddDigestsIn(const Part& part);
   Status MergeIn(const Part& part);
   Status MergeMarksIn(const Part& part);
   Status TakeSnapshotIn(const Part& part);
@@ -134,6 +137,9 @@ class Sealer {
                  pace_,
                  [this](std::uint64_t bytes) { return HasRoom(bytes); },
                  std::bind_front(&Sealer::RunSparing, this)};
+  DigestAdder digests_{stores_, workshop_, publisher_,
+                       [this](std::uint64_t bytes) { return HasRoom(bytes); },
+                       std::bind_front(&Sealer::RunSparing, this)};
   RangeKeeper ranges_{stores_,
                       gate_,
                       committer_,

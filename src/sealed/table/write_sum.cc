@@ -55,7 +55,7 @@ Status WriteSum::Add(const TableCursor& cursor) {
   return {};
 }
 
-Status WriteSum::Add(const Table& table, Version after) {
+Status WriteSum::Add(const Table& table, Version after, Version last) {
   const Description& description = table.description();
   TableCursor cursor(table, large_values_);
   Position earlier;
@@ -67,15 +67,15 @@ Status WriteSum::Add(const Table& table, Version after) {
       return Wrong(table, "has an entry that is out of place");
     }
     earlier = position;
-    if (position.version > after) TF_TRY(Add(cursor));
+    if (position.version > after && position.version <= last) TF_TRY(Add(cursor));
     TF_ASSIGN(found, cursor.Next());
   }
   return {};
 }
 
-Status WriteSum::Prove(const Table& table, Version after) {
+Status WriteSum::Prove(const Table& table, Version after, Version last) {
   WriteSum stored(key_, large_values_);
-  TF_TRY(stored.Add(table, after));
+  TF_TRY(stored.Add(table, after, last));
   stored.HashPending();
   HashPending();
   return stored.sum_ == sum_ ? Status() : Wrong(table, "does not hold the writes that it should");

@@ -30,11 +30,11 @@ class WriteSum {
   void HashPending();
   // Reads the whole table through its index. kCorrupt unless its entries ascend, and are of its
   // shard and versions. Every seek in a table that passes gives the right entry. Here and below,
-  // only the entries of versions above `after` are summed.
-  Status Add(const Table& table, Version after = {});
+  // only the entries of versions above `after` and up to `last` are summed.
+  Status Add(const Table& table, Version after = {}, Version last = Version{UINT64_MAX});
 
   // kCorrupt unless the table passes that check, and holds exactly the entries added so far.
-  Status Prove(const Table& table, Version after = {});
+  Status Prove(const Table& table, Version after = {}, Version last = Version{UINT64_MAX});
 
  private:
   WriteSum(const Identity& key, TableCursor::LargeValues large_values)
