@@ -14,6 +14,9 @@
 
 **What is left.** If the clock has gone back to before the dead processes ran, it still stands down, until it is restarted. That is a known issue.
 
+**A second failed attempt.** A trial build stood down only for a seat that names the process itself, and no longer for two higher seats in a row. That ended this case.
+But six cases of `SecondProcess` then failed, in which the earlier of two live processes must stand down after the later has restarted or an epoch has begun. Both cases show a process the same two seats, so parting them needs more in a seat, which changes A12.
+
 **Cost.** Up to seven more bytes in each ballot, and fourteen for each seat in a list.
 
 **Tests.** `Seats.NorDoTheSeatsOfTwoDeadProcessesMakeItStandDown`, which now runs real processes where it had planted a seat. `NotEvenIfItsClockWentBack` is expected to fail. `APermitOutranksThoseOfAClockThatWasAhead` has the tester's case.

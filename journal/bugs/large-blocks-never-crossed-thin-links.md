@@ -19,7 +19,11 @@
 **Results,** one run each with four validators on a busy machine. With 50 KB/s from the stubs, 4.3 MiB was acknowledged after 118 s, where one copy takes 90, and after 312 s behind queues of 3 s. With 50 KB/s both ways on all links, 1 MiB took 85 s.
 
 **What is left.** With both ways that thin and 4.3 MiB, the block commits after some minutes, but the client's tries each end sooner. Every retry must cross again, and is ordered as a duplicate, so the client gets `unavailable`. That is a known issue.
-A node could answer such a retry from its own receipts. That was not tried. At 10 KB/s both ways no link ended, but 1 MiB was not acknowledged in 700 s, and had not committed at the last change of term.
+At 10 KB/s both ways no link ended, but 1 MiB was not acknowledged in 700 s, and had not committed at the last change of term.
+
+**An attempt that was not kept.** In a trial build a node looked up each numbered submission of over 256 KiB in its own receipts before it offered it, and answered at once if all of it had run. The expected failure then passed.
+Only `ARetryThatComesAfterTheAcknowledgementIsNotOrderedAgain` objected, since it expects a late retry to reach the stub. But it is the stub that checks a request's era and its follower's right to submit.
+So, by reading, a node that was cut off while the ledger went back would acknowledge payments that were given up. That is worse than a doubt. A safe form must first ask a quorum, as a fresh read does, and keep later submissions in order meanwhile.
 
 **Cost.** A route that drops only one connection's packets is noticed after 10 s, not 2. A lane is first widened 50 ms later. Rates on long links were not measured again.
 
