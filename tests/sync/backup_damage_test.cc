@@ -198,6 +198,23 @@ TEST(BackupClaims, AFileThatWasDamagedWhileItsBackupLayUnfinishedIsNotKept) {
   });
 }
 
+TEST(BackupClaims, VersionsThatAResumedRunSavesAreNotCalledPruned) {
+  Simulate(1, [&](Runtime& runtime) {
+    ServingLedger ledger(runtime, {.accounts = 40});
+    TestNode node(runtime, 1);
+    ASSERT_OK(Create(node, ledger));
+    ledger.Grow(4);
+    ASSERT_OK(Create(node, ledger, {.full = true}));
+    ledger.Grow(4);
+    ASSERT_OK(Create(node, ledger));
+    ASSERT_OK(node.disk().Rename(FolderOf(14) + "/manifest", FolderOf(14) + "/plan"));
+    ASSERT_OK(node.disk().Remove(FolderOf(10) + "/manifest"));
+    EXPECT_OK(Create(node, ledger));
+    for (const Version version : {Version{8}, Version{14}})
+      EXPECT_TRUE(Restores(node, ledger.model(), version));
+  });
+}
+
 TEST(BackupClaims, DroppingAnUnfinishedBackupKeepsOthersFiles) {
   Simulate(1, [&](Runtime& runtime) {
     ServingLedger ledger(runtime, {.accounts = 40});

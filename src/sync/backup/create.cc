@@ -523,6 +523,12 @@ class Writer {
     NoteGapBefore(after);
     folder = std::move(written);
     folder.finished = true;
+    // A resumed backup may have left a gap that this one fills.
+    for (const VersionRange& saved : RestorableRanges(folders_)) {
+      std::erase_if(gaps_, [&](const VersionRange& gap) {
+        return saved.first <= gap.first && gap.last <= saved.last;
+      });
+    }
     snapshots_read_.insert(folder.path);
     blocks_read_.insert({folder.path, after, folder.history_end});
     return {};
