@@ -8,4 +8,6 @@
 
 **Fix.** It takes an earlier snapshot if the tables lead from it to that version's root.
 
-**Test.** `SetAside.ALostCatalogFindsAStartThatRetentionHasPassed`.
+Another model tester lost versions in the same way with a cold folder. The trial catalog for that proof did not know the folder, so it refused every cold file, which passed for a snapshot that did not fit. It now has the folder.
+
+**Test.** `SetAside.ALostCatalogFindsAStartThatRetentionHasPassed`, and `Ranges.ALostCatalogFindsThatStartInTheColdFolderToo`, which failed before.

@@ -366,6 +366,31 @@ TEST(Ranges, ALostCatalogFindsTheStartOfARangeThatWasPruned) {
   });
 }
 
+TEST(Ranges, ALostCatalogFindsThatStartInTheColdFolderToo) {
+  WithRig([](Rig& rig) {
+    ASSERT_OK(rig.Hold(0, 8));
+    ASSERT_OK(rig.engine().Compact());
+    rig.node.options().retained_versions = 5;
+    ASSERT_OK(rig.node.Open());
+    ASSERT_TRUE(rig.Await([&] { return rig.engine().floor() == Version{4}; }));
+    rig.node.options().retained_versions.reset();
+    ASSERT_OK(rig.node.Open());
+    ASSERT_OK(rig.Rejoin(12, 12));
+    ASSERT_OK(rig.Bridge());
+    ASSERT_OK(rig.node.disk().CreateDirectory("/cold"));
+    rig.node.options().cold_directory = "/cold";
+    rig.node.options().hot_versions = 0;
+    ASSERT_OK(rig.node.Open());
+    ASSERT_TRUE(rig.Await([&] { return rig.statistics().sealed.cold_bytes > 0; }));
+    rig.node.runtime().Sleep(seconds(30));
+    rig.node.Close();
+    rig.Remove("catalog");
+    ASSERT_OK(rig.node.Open());
+    ASSERT_OK(rig.engine().Compact());
+    rig.ExpectHolds({Span(4, 8), Span(12, 12)});
+  });
+}
+
 TEST(Ranges, TheScrubFindsALostFile) {
   WithGaps([](Rig& rig) {
     rig.Remove(NameOf(rig.Catalog().listed().back().identity));

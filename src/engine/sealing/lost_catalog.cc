@@ -175,10 +175,10 @@ class CatalogRebuilder {
   Status ProveStart(const OlderRange& range, const ListedFile& start,
                     std::vector<ListedFile> files) const {
     const std::uint8_t shard = start.description.shard;
-    TF_ASSIGN(
-        const sealed::Catalog catalog,
-        sealed::Catalog().With({.added = TakeFilesOf(range, marker_.identity.ledger, {&start, 1},
-                                                     files, workshop_.runtime)}));
+    TF_ASSIGN(const sealed::Catalog catalog,
+              sealed::Catalog().With({.added = TakeFilesOf(range, marker_.identity.ledger,
+                                                           {&start, 1}, files, workshop_.runtime),
+                                      .cold = cold_}));
     const sealed::Catalog& part = catalog.Part(range.id);
     TF_ASSIGN(const sealed::Boundary first, BoundaryIn(workshop_, part, range.first));
     if (start.description.last_header == HeaderHash(first.header)) return {};
