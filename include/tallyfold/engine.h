@@ -100,6 +100,9 @@ struct EngineOptions {
   // While this gives true, sealing keeps to its least share of the threads, however much it has to
   // do. It must not block, and any thread may call it.
   std::function<bool()> commits_are_urgent;
+  // If set, pruning spares the versions from the one that this gives, as a lease on it would. It is
+  // given the commit point. It must not block, and any thread may call it.
+  std::function<Version(Version)> highest_floor;
   Tuning tuning;
   // Another layout for the state shards and the Merkle tree. Empty is the built-in one.
   StateOpener open_state;

@@ -12,6 +12,9 @@ The same tester saw a second absence cut a proved range back to a coarser landma
 An absent cold volume erased them too, since they were proved against the floor, whose files were away. They are now proved against the newest version.
 Another tester showed that a going back then erased them, by giving that version up. They are now tried again without the nodes above the floor (`Landmarks.TheyOutlastAGoingBackWithinTheWindow`).
 
-**Still open.** A third tester showed that going back to where they have thinned out still erases them. By reading, the nodes between the last landmark and the floor are then missing. No fix has been tried, and `Landmarks.TheyOutlastAGoingBackToWhereTheyAreThin` is expected to fail.
+A third tester showed that going back to where they have thinned out still erased them. That second try had also dropped the nodes between the last landmark and the floor. It now keeps those that the stores lack (`Landmarks.TheyOutlastAGoingBackToWhereTheyAreThin`).
+
+Two more of the kind were found by reading. A peer's landmarks replaced older ones of the node's own, which are now joined to them if they lead to the same root (`Landmarks.APeersPoorerOnesReplaceNoneThatStillLeadToTheLedger`).
+A repair that raised the floor wrote none, and now does unless its damage hides them (`HardRepair.ItKeepsLandmarksOfTheVersionsThatItGivesUp`).
 
 **Test.** `History.PeersThatTakeSnapshotsInTurnCanStillProveWhatTheyPruned` and `SetAside.ABridgeOutlastsTheVersionThatItLedTo`.

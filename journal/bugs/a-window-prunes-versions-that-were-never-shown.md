@@ -6,6 +6,8 @@
 
 **Cause.** The window counts from the commit point, and readers see only what a quorum's pins hold, which may be 64 versions less.
 
-**Not fixed,** and no fix was tried. The engine would have to count its window from a version that the node gives it.
+**Fix.** The node gives its engine a highest floor, which pruning spares as it would a lease: the newest version that it may show. A node that does not serve hears of no pins, so it then spares its last 64 versions. Sparing all would let a long replay fill its disk.
 
-**Test.** `PinnedReads.TheWindowKeepsTheNewestVersionThatIsShown`, which is expected to fail.
+**Cost.** A window of under 64 versions is wider until the node serves. As with a lease, a disk that lacks the room to prune comes first.
+
+**Test.** `PinnedReads.TheWindowKeepsTheNewestVersionThatIsShown`.

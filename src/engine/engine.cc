@@ -78,7 +78,8 @@ class LocalEngine final : public Engine {
 
   Result<std::string> ExportLandmarks(Version anchor) const override {
     TF_ASSIGN(const Gate::Pass pass, gate().Enter());
-    Result<Landmarks> kept = ReadLandmarks(lifecycle_.site());
+    const Site& site = lifecycle_.site();
+    Result<Landmarks> kept = ReadLandmarks(site.disk, site.options.directory);
     if (kept.ok() && pass->Holds(anchor)) kept = MoveAnchor(*pass, *kept, anchor);
     if (!IsLostForGood(kept.status())) TF_TRY(kept.status());
     if (!kept.ok() || kept->marks.empty()) return Error(Code::kPruned, "it has no landmarks");

@@ -10,6 +10,7 @@
 #include "engine/directory/reserve.h"
 #include "engine/history/at_stake.h"
 #include "engine/history/certificates.h"
+#include "engine/history/landmarks.h"
 #include "engine/history/lost_marker.h"
 #include "engine/history/opening_proof.h"
 #include "engine/history/range_starts.h"
@@ -190,6 +191,9 @@ class Recovery {
     const Result<OpeningProof> proof = ProveOpening(site_, view, marker().committed.header);
     const Status kept = proof.ok() ? KeepOpeningProof(site_, *proof) : proof.status();
     if (kept.code() != Code::kPruned && kept.code() != Code::kCorrupt) TF_TRY(kept);
+    // No commit needs them, so only a stop holds the repair up.
+    Status marked = KeepLandmarksForRepair(site_, view, request_.floor);
+    if (marked.code() == Code::kCancelled) return marked;
     marker().RaiseFloor(request_.floor);
     TF_TRY(WriteMarker());
     return Plan();

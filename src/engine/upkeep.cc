@@ -269,7 +269,9 @@ Status Upkeep::RaiseFloor(Version wanted) {
 }
 
 Version Upkeep::ClaimFloor(Version wanted) {
-  const Version spared = gate_.ClaimFloor(wanted);
+  const auto& highest_floor = site_.options.highest_floor;
+  const Version highest = highest_floor ? highest_floor(gate_.marker()->version()) : wanted;
+  const Version spared = gate_.ClaimFloor(std::min(wanted, highest));
   if (spared == wanted) return wanted;
   const Status room = CheckRoomForLeases();
   if (room.ok()) return spared;
@@ -341,7 +343,9 @@ Status Upkeep::FindLandmarks(Version floor) {
   TF_ASSIGN(const Gate::Pass pass, gate_.Enter());
   if (floor <= pass->marker->oldest()) return {};
   floor = std::max(floor, pass->FloorAt(floor));
-  Result<Landmarks> read = unwritten_landmarks_ ? *unwritten_landmarks_ : ReadLandmarks(site_);
+  Result<Landmarks> read = unwritten_landmarks_
+                               ? *unwritten_landmarks_
+                               : ReadLandmarks(site_.disk, site_.options.directory);
   // A file that stays unreadable is replaced.
   if (read.status().code() == Code::kIo && landmark_failures_ > 0) read = Landmarks();
   TF_ASSIGN(const Landmarks kept, std::move(read));

@@ -97,7 +97,7 @@ std::vector<HeldRange> CountHolders(std::span<const Holding> members, Version ne
     if (!grows && held.last < newest) --changes[Next(held.last)];
   };
   for (const Holding& member : members) {
-    if (!member.versions || member.custody == Custody::kDiscards ||
+    if (!member.versions || member.awaits_repair || member.custody == Custody::kDiscards ||
         member.custody == Custody::kContradicted)
       continue;
     for (const VersionRange& held : member.older) count(held, /*grows=*/false);

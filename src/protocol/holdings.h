@@ -42,6 +42,7 @@ struct Holding {
   std::vector<VersionRange> older;  // What it holds below gaps, oldest first.
   // The last certificate that it gave up, having seen its holder halt and come back emptied (A4).
   Version saw_given_up{};
+  bool awaits_repair = false;  // Until then none of its versions can be read.
 
   // Oldest first, and with the versions below all that it holds if it `keeps_all`.
   std::vector<VersionRange> Gaps(bool keeps_all) const;
@@ -59,7 +60,7 @@ struct HeldRange {
   friend bool operator==(const HeldRange&, const HeldRange&) = default;
 };
 // Splits versions 0 to `newest` wherever the number of members that hold them changes. A member
-// that is discarding, or is contradicted, holds nothing.
+// that is discarding, is contradicted or awaits a repair holds nothing.
 std::vector<HeldRange> CountHolders(std::span<const Holding> members, Version newest);
 
 // What discarding a node's stores would delete.

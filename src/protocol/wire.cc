@@ -39,7 +39,7 @@ void Fields(auto& f, Is<Recall> auto& m) { f(m.stream, m.offered_below); }
 void Fields(auto& f, Is<Placements::Placement> auto& m) { f(m.number, m.block, m.first_index, m.shared, m.over_limit, m.era_ended, m.deferred, m.denied, m.refusal, m.may_pass); }
 void Fields(auto& f, Is<Appeal> auto& m) { f(m.term); }
 void Fields(auto& f, Is<VersionRange> auto& m) { f(m.first, m.last); }
-void Fields(auto& f, Is<Holding> auto& m) { f(m.versions, m.custody, m.serving, m.older, m.saw_given_up); }
+void Fields(auto& f, Is<Holding> auto& m) { f(m.versions, m.custody, m.serving, m.older, m.saw_given_up, m.awaits_repair); }
 void Fields(auto& f, Is<Inventory::Rumour> auto& m) { f(m.replica, m.age_ms, m.holding); }
 void Fields(auto& f, Is<Trace> auto& m) { f(m.version); }
 void Fields(auto& f, Is<Traced> auto& m) { f(m.facts); }

@@ -324,6 +324,7 @@ Time Protocol::DriveClients(Time now) {
   if (lifecycle_.halt()) submitter_.FailAll(refusal);
   context_.origins.SetFence(fences_.fence());
   pinned_.SetFence(fences_.fence());
+  storage_.SetPinned(pinned_.version());
   submitter_.Drive(now, refusal.ok() ? storage_.engine() : nullptr, voter_.term());
   if (!refusal.ok()) {
     reads_.FailAll(refusal);
@@ -339,6 +340,7 @@ Time Protocol::DriveClients(Time now) {
   const Version committed = committer_.chain().base().version;
   pinned_.Drive(now,
                 {committed, submitter_.acknowledged(), own_pin, relay_.LiveStub(now).has_value()});
+  storage_.SetPinned(pinned_.version());
   return reads_.Drive(now, std::move(own), committer_.committed()->header, pinned_.version());
 }
 

@@ -242,8 +242,9 @@ Status FillGap(SyncSession& session, Engine& engine, Intake& intake, const Gap& 
   for (const Piece& piece : PiecesOf(whole, survey.offers, held)) {
     const std::optional<Gap> left = NextGap(engine, Previous(gap.before));
     if (!left || left->before != gap.before) return obstacle;
+    const std::size_t answers = survey.offers.size() + survey.idle;
     const bool is_heard =
-        piece.span.first == options.from || survey.silent <= survey.offers.size() / 2;
+        piece.span.first == options.from || survey.silent - survey.idle <= answers / 2;
     const bool may_start = is_heard && piece.span.first >= options.from;
     if (left->after >= piece.span.last || (left->after < piece.span.first && !may_start)) continue;
     Status status = FillPiece(session, engine, intake, *left, piece, options);

@@ -209,6 +209,7 @@ SourcePool::Survey SourcePool::AskForOffers(
         survey.offers.push_back(*offer);
       } else {
         ++survey.silent;
+        if (status.code() == Code::kNotReady || status.code() == Code::kHalted) ++survey.idle;
         NoteFailure(member, status, started);
       }
     });

@@ -53,6 +53,7 @@ class SourcePool {
   struct Survey {
     std::vector<Offer> offers;
     std::size_t silent = 0;  // Sources that were asked and gave no good offer.
+    std::size_t idle = 0;    // Those of them that answered that they can give nothing for now.
     Status error;            // What to report if the offers will not do.
   };
   Survey AskForOffers(const std::function<Status(const Offer&)>& check,

@@ -1,7 +1,6 @@
 // Clients are shown only what a quorum's pins hold (A7, A13).
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "disk/files.h"
 #include "sim/revival.h"
@@ -109,7 +108,6 @@ TEST(PinnedReads, AreNotStaleThoughDisksAreEmptiedInTurnBesideFailingPins) {
   }
 }
 
-// Known issue: A narrow window prunes versions that no reader was shown
 TEST(PinnedReads, TheWindowKeepsTheNewestVersionThatIsShown) {
   ClusterOptions options;
   options.adjust_replica = [](ReplicaOptions& replica) { replica.engine.retained_versions = 5; };
@@ -120,8 +118,14 @@ TEST(PinnedReads, TheWindowKeepsTheNewestVersionThatIsShown) {
     for (const NodeId one : {kC, kD}) s.disk(one).Inject(kUnwritable);
     for (int block = 0; block < 25; ++block, s.Sleep(35ms)) s.PayLater(kA);
     s.Sleep(20s);
-    const bool is_kept = s.replica(kA)->engine()->ReadAt(paid).ok();
-    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_kept) << "pruned", "pruned");
+    EXPECT_OK(s.replica(kA)->engine()->ReadAt(paid));
+    s.Stop(kA, Ending::kClean);
+    s.Bring({kA});
+    s.Sleep(5s);
+    EXPECT_OK(s.replica(kA)->engine()->ReadAt(paid));
+    for (const NodeId one : {kC, kD}) s.disk(one).ClearFaults();
+    s.Sleep(20s);
+    EXPECT_TRUE(HasCode(s.replica(kA)->engine()->ReadAt(paid), Code::kPruned));
   });
 }
 

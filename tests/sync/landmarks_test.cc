@@ -24,6 +24,8 @@ class PruningPeer : public RangeRig {
     ASSERT_TRUE(Await([&] { return engine().floor() == Version{newest - 1}; }));
   }
 
+  Landmarks Kept() { return *ReadLandmarks(node.disk(), node.options().directory); }
+
   Status ProveFor(RangeRig& keeper) {
     SyncSession session(node.runtime(), OneSource(std::make_unique<EngineSource>("peer", engine())),
                         {});
@@ -160,15 +162,14 @@ TEST(Landmarks, TheyNeitherHoldPruningUpNorGoIfTheyCannotBeWritten) {
 
 // As age would, after thousands of versions.
 void ThinOutTheNewest(PruningPeer& peer) {
-  const Site site(peer.node.options(), peer.node.disk(), peer.node.runtime());
-  Landmarks kept = *ReadLandmarks(site);
+  Landmarks kept = peer.Kept();
   kept.marks.pop_back();
   ASSERT_EQ(kept.marks.back().version, Version{3});
   for (const AccumulatorNode node :
        SubtreesOf(kept.marks.back().leaf_index + 1, kept.anchor.accumulator_size))
     kept.nodes.emplace(node, *kept.Node(node));
   ASSERT_OK(WriteLandmarks(peer.node.disk(), peer.node.options().directory, kept));
-  ASSERT_EQ(ReadLandmarks(site)->marks.size(), kept.marks.size());
+  ASSERT_EQ(peer.Kept().marks.size(), kept.marks.size());
 }
 
 Spans HeldAfterAPeerGoesBack(const std::function<void(PruningPeer&)>& before) {
@@ -209,10 +210,31 @@ TEST(Landmarks, TheyOutlastAGoingBackWithinTheWindow) {
   EXPECT_EQ(HeldAfterAPeerGoesBack([](PruningPeer&) {}), (Spans{Span(0, 3), Span(9, 9)}));
 }
 
-// Known issue: Going far back erases the landmarks
 TEST(Landmarks, TheyOutlastAGoingBackToWhereTheyAreThin) {
-  const Spans held = HeldAfterAPeerGoesBack(ThinOutTheNewest);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(held, (Spans{Span(0, 3), Span(9, 9)})), "held");
+  EXPECT_EQ(HeldAfterAPeerGoesBack(ThinOutTheNewest), (Spans{Span(0, 3), Span(9, 9)}));
+}
+
+TEST(Landmarks, APeersPoorerOnesReplaceNoneThatStillLeadToTheLedger) {
+  for (const bool is_same_ledger : {true, false}) {
+    WithRig([&](RangeRig& rig) {
+      ServingLedger other(rig.node.runtime(), {.seed = 77, .accounts = 10, .versions = 9});
+      PruningPeer own(rig.node.runtime(), *rig.ledger);
+      if (!is_same_ledger) {
+        own.ledger = &other;
+        ASSERT_OK(own.Hold(0, 0));
+      }
+      ASSERT_NO_FATAL_FAILURE(own.PruneUpTo(8));
+      PruningPeer newcomer(rig.node.runtime(), *rig.ledger);
+      ASSERT_OK(newcomer.Hold(5, 5));
+      ASSERT_NO_FATAL_FAILURE(newcomer.PruneUpTo(14));
+      const Landmarks theirs = newcomer.Kept();
+      ASSERT_EQ(theirs.marks.front().version, Version{5});
+
+      ASSERT_OK(AdoptLandmarks(own.node.disk(), own.node.options().directory, theirs));
+      EXPECT_EQ(own.Kept().anchor, theirs.anchor);
+      EXPECT_EQ(own.Kept().marks.size(), theirs.marks.size() + (is_same_ledger ? 5 : 0));
+    });
+  }
 }
 
 TEST(Landmarks, AFileThatCannotBeReadIsReplaced) {

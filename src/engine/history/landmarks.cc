@@ -40,6 +40,8 @@ std::uint64_t DensityBelow(const Header& floor) {
   return density;
 }
 
+std::uint64_t EndOf(AccumulatorNode node) { return (node.index + 1) << node.level; }
+
 // The nodes that follow those of the landmarks so far: up to the next one's leaf, or else the end.
 std::vector<AccumulatorNode> NextNodes(const Landmarks& so_far, const Landmark* next) {
   const std::uint64_t begin = so_far.marks.empty() ? 0 : so_far.marks.back().leaf_index + 1;
@@ -100,7 +102,7 @@ class LandmarkReader {
     for (const AccumulatorFrame& frame : frames_) {
       if (frame.Holds(node)) return frame.Node(node);
     }
-    if ((node.index + 1) << node.level <= kept_.anchor.accumulator_size) {
+    if (EndOf(node) <= kept_.anchor.accumulator_size) {
       if (Result<Hash> hash = kept_.Node(node); hash.ok()) return hash;
     }
     return stored_.Node(node);
@@ -135,13 +137,35 @@ class LandmarkReader {
 };
 
 // What is left if the versions from the floor on have been given up.
-Landmarks Below(const Landmarks& kept, Version floor) {
+Landmarks Below(const View& view, const Landmarks& kept, const Header& anchor) {
   Landmarks older{kept.anchor};
   const NodeSource source = std::bind_front(&Landmarks::Node, &kept);
   for (const Landmark& mark : kept.marks) {
-    if (mark.version >= floor || !Add(older, mark, source).ok()) break;
+    if (mark.version >= view.floor() || !Add(older, mark, source).ok()) break;
+  }
+  // The last one's path also needs the nodes between it and the floor.
+  AccumulatorNodes stored(view, anchor);
+  for (const AccumulatorNode node : NextNodes(older, nullptr)) {
+    if (EndOf(node) > anchor.accumulator_size || stored.Node(node).ok()) continue;
+    if (const Result<Hash> hash = kept.Node(node); hash.ok()) older.nodes.emplace(node, *hash);
   }
   return older;
+}
+
+// All of `newer`, and those of `older` that come before them.
+Result<Landmarks> Join(const Landmarks& older, const Landmarks& newer) {
+  const NodeSource source = [&](AccumulatorNode node) {
+    Result<Hash> hash = newer.Node(node);
+    return hash.ok() ? hash : older.Node(node);
+  };
+  Landmarks both{newer.anchor};
+  for (const Landmark& mark : older.marks) {
+    if (newer.marks.empty() || mark.version >= newer.marks.front().version) break;
+    TF_TRY(Add(both, mark, source));
+  }
+  for (const Landmark& mark : newer.marks) TF_TRY(Add(both, mark, source));
+  TF_TRY(Finish(both, source));
+  return both;
 }
 
 enum class Thinning : std::uint8_t { kNone, kByAge };
@@ -166,13 +190,13 @@ Result<Landmarks> Extend(const View& view, const Landmarks& kept, Version floor,
     return Add(next, mark, source);
   };
   for (const Version version : chosen) {
-    if ((!kept.marks.empty() && version <= kept.marks.back().version) || !view.Holds(version))
+    if ((!next.marks.empty() && version <= next.marks.back().version) || !view.Holds(version))
       continue;
     if (const Status added = add(version); !IsLostForGood(added)) TF_TRY(added);
   }
   const Status finished = Finish(next, source);
   if (IsLostForGood(finished) && !kept.nodes.empty()) {
-    const Landmarks older = Below(kept, view.floor());
+    const Landmarks older = Below(view, kept, next.anchor);
     return Extend(view, older.nodes.size() < kept.nodes.size() ? older : Landmarks(), floor, anchor,
                   thinning, admit);
   }
@@ -238,9 +262,8 @@ std::vector<Version> ChooseLandmarks(const Header& floor) {
   return chosen;
 }
 
-Result<Landmarks> ReadLandmarks(const Site& site) {
-  const Result<std::string> bytes =
-      ReadCheckedFile(site.disk, JoinPath(site.options.directory, kLandmarksName));
+Result<Landmarks> ReadLandmarks(Disk& disk, const std::string& directory) {
+  const Result<std::string> bytes = ReadCheckedFile(disk, JoinPath(directory, kLandmarksName));
   Result<Landmarks> kept = bytes.ok() ? Landmarks::Decode(*bytes) : bytes.status();
   return IsLostForGood(kept.status()) ? Landmarks() : std::move(kept);
 }
@@ -250,6 +273,12 @@ Status WriteLandmarks(Disk& disk, const std::string& directory, const Landmarks&
   Status written = WriteCheckedFile(disk, path, landmarks.Encode());
   if (written.code() == Code::kDiskFull) TF_TRY(RemoveFile(disk, DraftOf(path)));
   return written;
+}
+
+Status AdoptLandmarks(Disk& disk, const std::string& directory, const Landmarks& theirs) {
+  const Result<Landmarks> own = ReadLandmarks(disk, directory);
+  const Result<Landmarks> both = own.ok() ? Join(*own, theirs) : own;
+  return WriteLandmarks(disk, directory, both.ok() ? *both : theirs);
 }
 
 Result<Landmarks> MoveAnchor(const View& view, const Landmarks& kept, Version anchor) {
@@ -265,6 +294,16 @@ Result<Landmarks> LandmarksBelow(const View& view, const Landmarks& kept, Versio
   return Extend(view, kept, floor, view.marker->version(), Thinning::kByAge, [&] {
     return is_stopped() ? Error(Code::kCancelled, "reading landmarks was stopped") : Status();
   });
+}
+
+Status KeepLandmarksForRepair(const Site& site, const View& view, Version floor) {
+  const EngineOptions& options = site.options;
+  TF_ASSIGN(const Landmarks kept, ReadLandmarks(site.disk, options.directory));
+  const auto is_stopped = [&] { return options.should_stop && options.should_stop(); };
+  TF_ASSIGN(const Landmarks next, LandmarksBelow(view, kept, floor, is_stopped));
+  if (next.marks.empty() || (!kept.marks.empty() && kept.marks[0].version < next.marks[0].version))
+    return {};
+  return WriteLandmarks(site.disk, options.directory, next);
 }
 
 // A header stands for all the versions before it, so those that the two share come first.

@@ -47,8 +47,10 @@ struct Landmarks {
 std::vector<Version> ChooseLandmarks(const Header& floor);
 
 // Empty if the file is missing or damaged.
-Result<Landmarks> ReadLandmarks(const Site& site);
+Result<Landmarks> ReadLandmarks(Disk& disk, const std::string& directory);
 Status WriteLandmarks(Disk& disk, const std::string& directory, const Landmarks& landmarks);
+// Writes a peer's landmarks, with any older ones of the file's that lead to the same anchor.
+Status AdoptLandmarks(Disk& disk, const std::string& directory, const Landmarks& theirs);
 
 // The same landmarks under another version that the view holds, with those in between that it can
 // read in a moment.
@@ -58,6 +60,8 @@ Result<Landmarks> MoveAnchor(const View& view, const Landmarks& kept, Version an
 // Their anchor is the newest version, so that they outlast old files that are lost or away.
 Result<Landmarks> LandmarksBelow(const View& view, const Landmarks& kept, Version floor,
                                  const std::function<bool()>& is_stopped);
+// Writes those for stores that await a repair, unless their damage would cost the oldest.
+Status KeepLandmarksForRepair(const Site& site, const View& view, Version floor);
 
 // Of a range that is set aside, the newest header that is a landmark.
 Result<std::optional<Header>> NewestLandmarkIn(const View& view, const OlderRange& range,

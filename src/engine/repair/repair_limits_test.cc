@@ -4,6 +4,7 @@
 
 #include "disk/files.h"
 #include "disk/memory_disk.h"
+#include "engine/history/landmarks.h"
 #include "log/format.h"
 #include "log/log.h"
 #include "support/sim_runtime.h"
@@ -184,6 +185,20 @@ TEST_F(HardRepair, AShardIsFetchedAtTheWindowsEdgeOnceThePeersHavePrunedTheFloor
   EXPECT_OK((*ledger.engine->ReadAt(Version{111}))->Prove(std::array{std::string_view("cold/1")}));
   EXPECT_OK(ledger.engine->ProveOpening(kTip));
   ExpectWhole();
+}
+
+TEST_F(HardRepair, ItKeepsLandmarksOfTheVersionsThatItGivesUp) {
+  ASSERT_NO_FATAL_FAILURE(PruneTo(150, [] { return true; }));
+  for (const std::string& path : FilesOf("state_03", "")) ASSERT_OK(ledger.disk->Remove(path));
+  ledger.options.retained_versions = 150;
+  ledger.Reopen();
+  peer->floor = Version{100};
+  peer->reached = Version{260};
+  ASSERT_OK(ledger.engine->Repair(&*peer));
+  ASSERT_EQ(ledger.engine->floor(), Version{111});
+  const Result<Landmarks> kept = ReadLandmarks(*ledger.disk, ledger.options.directory);
+  ASSERT_OK(kept);
+  EXPECT_EQ(kept->marks.size(), 111);
 }
 
 TEST_F(HardRepair, SoIsTheAccumulatorOrAShardWhoseWriteSetsBelowThatEdgeAreLost) {

@@ -114,6 +114,7 @@ Census::Own Lifecycle::inventory() const {
   } else if (context_.options.engine.prunes()) {
     custody = Custody::kPrunes;
   }
+  own.holding.awaits_repair = statistics.phase == Phase::kDamaged;
   own.holding.serving = standing().state == ReplicaState::kServing;
   return own;
 }

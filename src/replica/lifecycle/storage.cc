@@ -12,6 +12,7 @@
 #include "engine/directory/visit.h"
 #include "engine/history/annexes.h"
 #include "engine/history/opening_proof.h"
+#include "protocol/window.h"
 #include "replica/lifecycle/given_up.h"
 #include "replica/lifecycle/restored_node.h"
 #include "replica/lifecycle/resync_request.h"
@@ -42,13 +43,18 @@ constexpr std::string_view kNoSource =
     "no member that answers holds them. It fetches them as soon as one does";
 
 EngineOptions EngineOptionsOf(const Context& context, const std::atomic<bool>& stopping,
-                              const std::atomic<bool>& urgent) {
+                              const std::atomic<bool>& urgent, const std::atomic<Version>& pinned) {
   EngineOptions options = context.options.engine;
   options.ledger = context.options.genesis.LedgerHash();
   options.validators = context.options.genesis.ValidatorsHash();
   options.await_repair = true;
   options.should_stop = [&stopping] { return stopping.load(); };
   options.commits_are_urgent = [&urgent] { return urgent.load(); };
+  // A node that does not serve hears of no pins, but they lag by no more than the stub's window.
+  options.highest_floor = [&pinned](Version committed) {
+    const std::uint64_t lag = std::min<std::uint64_t>(Number(committed), kWindowVersions);
+    return std::max(pinned.load(), Version{Number(committed) - lag});
+  };
   return options;
 }
 
@@ -68,7 +74,7 @@ bool IsDamaged(const Engine& engine) {
 
 Storage::Storage(Context& context)
     : context_(context),
-      options_(EngineOptionsOf(context, cancelled_, urgent_)),
+      options_(EngineOptionsOf(context, cancelled_, urgent_, pinned_)),
       backfill_ended_(context.runtime.NewCondition()) {}
 
 Storage::~Storage() { StopBackfill(); }
@@ -231,7 +237,7 @@ Status Storage::SyncSnapshot(const std::vector<NodeId>& peers, Version minimum_v
   options.once_begun = [&](const Header& target) {
     if (!options_.prunes()) return;
     if (const Landmarks theirs = FetchLandmarksUnder(*session, target); !theirs.marks.empty())
-      std::ignore = WriteLandmarks(context_.disk, options_.directory, theirs);
+      std::ignore = AdoptLandmarks(context_.disk, options_.directory, theirs);
   };
   // A sync leaves a live engine alone if it is already at the peers' version.
   if (keeping != Keeping::kEveryVersion && engine()->phase() == Phase::kLive &&

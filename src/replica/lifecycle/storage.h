@@ -38,6 +38,8 @@ class Storage {
   void SetLate(bool late) { late_ = late; }
   // Keeps sealing from hurrying.
   void SetUrgent(bool urgent) { urgent_ = urgent; }
+  // Keeps pruning from passing the newest version that readers are shown.
+  void SetPinned(Version pinned) { pinned_ = pinned; }
   // The lease of its snapshot is renewed only while it gets on (S5).
   void SetAdvancing(bool advancing) { advancing_ = advancing; }
   LeaseHolders lease_holders() const {
@@ -130,6 +132,7 @@ class Storage {
   Context& context_;
   std::atomic<bool> cancelled_ = false;  // For good. Changes under mutex_.
   std::atomic<bool> urgent_ = false;
+  std::atomic<Version> pinned_{};
   const EngineOptions options_;
   LastCopy last_copy_ = LastCopy::kKept;
   std::unique_ptr<DirectoryLock> directory_watch_;
