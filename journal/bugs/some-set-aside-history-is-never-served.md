@@ -17,4 +17,8 @@
 **Still open.** What follows the range's last landmark can only be backed up, and so can all of it if no peer has any, as after pruning by 0.4.0. Nothing that any member holds then tells those versions from replaced ones.
 `Landmarks.NorIsHistoryUnservedIfNoPeerHasAny` is expected to fail.
 
-Nor is a range served if damage has cost it its first version's state, though it has a later start. It would have to be divided there, which has not been tried. `SetAside.WhatFollowsItsLostFirstRecordsIsServed` is expected to fail.
+Nor is a range served if damage has cost it its first version's state, though it has a later start. `SetAside.WhatFollowsItsLostFirstRecordsIsServed` is expected to fail.
+
+**An attempt at that, which was withdrawn.** Once the range was proved, it was divided at its first whole state: the earlier files became a range of their own, and the rest got new snapshots and was adopted. That served versions 4 to 8 of the test rightly, a later fill joined both parts, and 93 nearby tests passed.
+But the version at the division was then held without its records. By reading, a table that spans the division stayed with the later part, so the earlier one could no longer be served if a peer gave its start after all. Making that table again needs the very records that may be lost.
+It also moved the last copy of some history, and neither the simulation nor a tester had tried it. Those versions can still be backed up, so we kept the old behaviour.
