@@ -11,3 +11,9 @@
 **Test.** `Spans.ALostFileCostsAPeerAndABackupOnlyItsOwnVersions`, in which the file that holds version 0's header cannot be read.
 
 **Cost.** One small write at each start, and whenever the accumulator has doubled.
+
+## A job that lagged
+
+An independent model tester of the runbooks then found that a job saved nothing if its next versions were on that volume and the other nodes had pruned them. The keeper went on offering them, so each plan began there.
+
+Now, if the holder fails a second plan that the rest have pruned, the run saves the newest version and names the `--since` that fills the gap. Leaving such versions out of the offer lost, since a borrowed folder counts as out of reach too, though it can be read. The cost is that the versions in between wait for that later run. The test is `BackupHistory.NorDoesAHolderThatCannotReadWhatItOffersKeepTheNewestFromBeingSaved`, which failed before.

@@ -201,6 +201,30 @@ TEST(BackupHistory, ASourceThatIsFarBehindDoesNotHideAGap) {
   });
 }
 
+TEST(BackupHistory, NorDoesAHolderThatCannotReadWhatItOffersKeepTheNewestFromBeingSaved) {
+  Simulate(1, [&](Runtime& runtime) {
+    ServingLedger ledger(runtime, {.accounts = 40, .versions = 2});
+    TestNode node(runtime, 1);
+    ASSERT_OK(Create(node, ledger));
+    ledger.Grow(6);
+    const Interceptor cold_is_away = [](const wire::Request& request,
+                                        const Forward& forward) -> Result<std::string> {
+      const auto* const lease = std::get_if<wire::LeaseRequest>(&request);
+      if (lease != nullptr && lease->version < Version{5}) return Error(Code::kUnavailable, "away");
+      return forward(request);
+    };
+    const Status created =
+        CreateBackup(ContextOf(node),
+                     PrunedBeside(ledger, Version{6}, ledger.Connect(cold_is_away)), {})
+            .status();
+    EXPECT_TRUE(HasCode(created, Code::kUnavailable));
+    EXPECT_THAT(created.message(), testing::HasSubstr("--since 3"));
+    EXPECT_TRUE(Restores(node, ledger.model(), Version{8}));
+    EXPECT_OK(Create(node, ledger, {.since = Version{3}}));
+    EXPECT_TRUE(Restores(node, ledger.model(), Version{4}));
+  });
+}
+
 TEST(BackupHistory, NorDoesALongerHistoryThatWasGivenUp) {
   Simulate(1, [&](Runtime& runtime) {
     ServingLedger ledger(runtime, {.accounts = 40, .versions = 2});

@@ -254,6 +254,7 @@ class Writer {
 
   Result<Route> BringUpToDate() {
     Status failure;
+    bool has_skipped = false;
     for (int attempts = 0;; ++attempts) {
       TF_ASSIGN(const std::optional<Route> best, BestRoute());
       TF_ASSIGN(const std::optional<Base> base, BaseOf(best));
@@ -262,7 +263,16 @@ class Writer {
         TF_ASSIGN(const bool has_handovers, HasEveryHandover());
         if (has_handovers) return *best;
       }
-      TF_TRY(Attempt(base, attempts, failure));
+      const Status attempted = Attempt(base, attempts, failure);
+      if (attempted.ok()) continue;
+      // A holder may go on offering versions that it cannot read, as while its cold volume is away.
+      if (!base || attempted.code() != Code::kUnavailable || attempts + 1 == kMostAttempts ||
+          std::exchange(has_skipped, true) ||
+          !IsWorthAnotherPlan(origin_.AsTheRestSeeIt(attempted))) {
+        return attempted;
+      }
+      origin_.SkipHolder();
+      if (!folders_.back().finished) TF_TRY(GiveUpLast());
     }
   }
 

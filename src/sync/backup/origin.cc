@@ -95,7 +95,8 @@ Result<VersionSpan> Origin::SpanFor(const std::optional<Base>& base, std::option
                 : BestSpan(since.value_or(version()), std::nullopt);
   };
   TF_ASSIGN(const VersionSpan span, best());
-  const bool newest_only = outrun && base && span.first > Next(base->version);
+  const bool newest_only =
+      std::exchange(skips_holder_, false) || (outrun && base && span.first > Next(base->version));
   if (!newest_only && (!context_.read_current || span.first <= version())) return span;
   if (context_.read_current) TF_TRY(ChooseLater());
   if (newest_only) return VersionSpan{version(), version()};

@@ -25,6 +25,8 @@ class Origin {
   void NotePlanFailed() { a_plan_failed_ = true; }
   // The proofs of the spans up to there need a file that the source has lost.
   void PassOver(Version last) { passed_over_ = last; }
+  // The next span is only the newest version, since the holder of older ones does not give them.
+  void SkipHolder() { skips_holder_ = true; }
 
   // Comes first, and settles the version that is being saved.
   Status ChooseNewest(Version least);
@@ -69,6 +71,7 @@ class Origin {
   Committed newest_;
   CommitPoint passed_over_;
   bool holder_away_ = false;
+  bool skips_holder_ = false;
   bool a_plan_failed_ = false;
 };
 
