@@ -3,6 +3,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "disk/files.h"
+#include "faults/cold_rig.h"
 #include "faults/scenarios.h"
 
 namespace tallyfold {
@@ -322,6 +323,48 @@ TEST(Retention, GoesOnBesideAReadOfASealedFileThatHangs) {
     rig.disk().Release();
     commit_and_rest();
     EXPECT_GT(rig.engine().floor(), Version{20});
+  });
+}
+
+// Known issue: A size that is set late is passed for a long time
+TEST(Retention, ASizeThatIsSetAfterMergesStillBoundsTheFiles) {
+  CrashRig::Run({.history = kSmallHistory}, [](CrashRig& rig) {
+    constexpr std::uint64_t kLimitBytes = 1 << 20;
+    ASSERT_OK(SealInRounds(rig, 0));
+    for (int version = 1; version <= 64; ++version) ASSERT_OK(rig.Commit(NoisyBlock(rig)));
+    ASSERT_OK(rig.engine().Compact());
+    rig.Stop();
+    rig.engine_options().retained_bytes = kLimitBytes;
+    ASSERT_OK(rig.Recover());
+    rig.runtime().Sleep(10min);
+    const std::uint64_t sealed_bytes = rig.engine().statistics().sealed.disk_bytes;
+    EXPECT_NONFATAL_FAILURE(EXPECT_LT(sealed_bytes, 2 * kLimitBytes), "sealed_bytes");
+    rig.CheckContents();
+  });
+}
+
+// Known issue: A full copy-on-write cold volume is not pruned
+TEST(Retention, FreesAColdVolumeThatTakesNoWriteAtAll) {
+  cold_rig::RunWithColdFiles([](CrashRig& rig) {
+    const auto cold_bytes = [&] { return BytesUnder(rig, cold_rig::kCold); };
+    rig.Stop();
+    const std::uint64_t full_bytes = cold_bytes();
+    rig.engine_options().retained_versions = 2;
+    rig.disk().Inject({.operations = Operations::kWrite,
+                       .path = cold_rig::kCold,
+                       .times = Fault::kForever,
+                       .effect = Fault::Effect::kNone,
+                       .error = Code::kDiskFull});
+    ASSERT_OK(rig.Open());
+    for (int round = 0; round < 3; ++round) {
+      ASSERT_OK(rig.CommitBlocks(2));
+      rig.runtime().Sleep(20s);
+    }
+    ASSERT_GT(rig.engine().floor(), Version{12});
+    EXPECT_NONFATAL_FAILURE(EXPECT_LT(cold_bytes(), full_bytes / 2), "cold_bytes");
+    rig.disk().ClearFaults();
+    rig.runtime().Sleep(3min);
+    EXPECT_LT(cold_bytes(), full_bytes / 2);
   });
 }
 
