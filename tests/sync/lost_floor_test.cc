@@ -73,6 +73,30 @@ TEST_P(LostFloor, ARangeBeginsWhereItsBasesWerePrunedTo) {
   WithRig(body, {.accounts = 10, .versions = 80});
 }
 
+TEST_P(LostFloor, AVersionWhoseRecordsWerePrunedDoesNotComeBack) {
+  WithRig([](RangeRig& rig) {
+    rig.node.options().tuning.logged_versions = 0;
+    ASSERT_OK(rig.node.Open());
+    ASSERT_OK(rig.Hold(2, 2));
+    ASSERT_NO_FATAL_FAILURE(SealThrough(rig, 14));
+    rig.node.options().retained_versions = 8;
+    ASSERT_OK(rig.node.Open());
+    ASSERT_TRUE(rig.Await([&] { return OldestRecords(rig).first == Version{3}; }));
+    ASSERT_EQ(rig.PathsWith("base_index_000002").size(), kShardCount);
+    rig.node.options().retained_versions.reset();
+    ExpectKept(rig, Span(3, 14));
+  });
+}
+
+TEST_P(LostFloor, AFloorWhoseRecordsAreOnlyLoggedKeepsThem) {
+  WithRig([](RangeRig& rig) {
+    ASSERT_OK(rig.Hold(2, 2));
+    ASSERT_NO_FATAL_FAILURE(SealThrough(rig, 14));
+    ASSERT_EQ(OldestRecords(rig).first, Version{3});
+    ExpectKept(rig, Span(2, 14));
+  });
+}
+
 TEST_P(LostFloor, ASnapshotAboveTheBasesTakesNoVersion) {
   const auto body = [](RangeRig& rig) {
     ASSERT_NO_FATAL_FAILURE(SealAmidSnapshots(rig));

@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "engine/cold/cold_folder.h"
+#include "engine/history/landmarks.h"
 #include "engine/history/set_aside.h"
 #include "engine/sealing/catalog_files.h"
 #include "engine/sealing/lost_catalog.h"
@@ -23,19 +24,29 @@ using sealed::ListedFile;
 // For each shard, a version whose state is stored whole, if any is.
 using Starts = std::array<std::optional<Version>, kShardCount>;
 
-Result<Starts> ReadBases(const Site& site) {
+// What the directory shows of how far pruning had got.
+struct Traces {
+  Starts bases;
+  std::optional<Version> pruned_through;  // By the landmarks, which may be of an earlier range.
+};
+
+Result<Traces> ReadTraces(const Site& site) {
   TF_ASSIGN(const auto stores,
             StoreSet::Open(site, {.identity = site.identity()}, Access::kReadOnly));
-  Starts bases;
+  Traces traces;
+  // Doing without them only keeps more.
+  const Result<Landmarks> landmarks = ReadLandmarks(site.disk, site.options.directory);
+  if (landmarks.ok() && !landmarks->marks.empty())
+    traces.pruned_through = landmarks->marks.back().version;
   for (std::size_t shard = 0; shard < kShardCount; ++shard) {
     const std::unique_ptr<ShardHistory> history = stores->state().HistoryOf(shard);
     if (history == nullptr) break;
     const Result<BaseScan> base = history->ScanStoredBase();
     if (IsSealedDamage(base.status())) continue;
     TF_TRY(base.status());
-    bases[shard] = base->version;
+    traces.bases[shard] = base->version;
   }
-  return bases;
+  return traces;
 }
 
 Starts WithOldestSnapshots(Starts starts, std::span<const ListedFile> files) {
@@ -62,10 +73,13 @@ Version LowestFloor(const Site& site, const ListedFile& oldest) {
 // Only the marker knew the floor. A guess that is too high gives versions up, and one that is too
 // low leaves the range with no start, so that it is never served again. The floor lay within the
 // oldest records if every shard's state begins there. And pruning had reached any base that is the
-// oldest state of its shard.
+// oldest state of its shard. A version whose records it has deleted must not come back without
+// them.
 Version FirstVersion(const Site& site, const ListedFile& oldest, std::span<const ListedFile> files,
-                     const Starts& bases, Version bases_below) {
+                     const Traces& traces, Version bases_below) {
   Version first = LowestFloor(site, oldest);
+  if (first > Version{0} && first <= traces.pruned_through) first = oldest.description.first;
+  const Starts& bases = traces.bases;
   const Starts starts = WithOldestSnapshots(bases, files);
   if (const auto least = std::ranges::min(starts); least && *least < oldest.description.last)
     first = std::max(first, *least);
@@ -77,30 +91,32 @@ Version FirstVersion(const Site& site, const ListedFile& oldest, std::span<const
 }
 
 Version FirstOfPart(const Site& site, const sealed::Catalog& catalog, std::uint64_t id,
-                    const Starts& bases) {
+                    const Traces& traces) {
   const std::span<const ListedFile> files = catalog.Part(id).files();
   const std::span<const ListedFile> records = catalog.Part(id).Series(Kind::kRecords);
-  if (id != sealed::kLiveRange) {
-    const Version first = FirstVersion(site, records.front(), files, {}, {});
-    if (records.front().is_set_aside) return first;
-    // It was served, so it had a snapshot of every shard at or below its first version.
-    return std::max(first, std::ranges::max(WithOldestSnapshots({}, files)).value_or(first));
-  }
-  // The bases may be those of an unfinished restore, so a range that leads up to this one counts
-  // for more. It can give this one its start.
+  // A range that leads up to this one has its first records, and can give it its start. That counts
+  // for more than the bases, which may be those of an unfinished restore.
   const Version lowest = LowestFloor(site, records.front());
-  for (const ListedFile& file : catalog.listed()) {
+  const bool is_joined = std::ranges::any_of(catalog.listed(), [&](const ListedFile& file) {
     const Description& held = file.description;
-    if (file.range != id && held.kind == Kind::kRecords && held.last == lowest) return lowest;
+    return file.range != id && held.kind == Kind::kRecords && held.last == lowest;
+  });
+  if (id == sealed::kLiveRange) {
+    const Version last = records.back().description.last;
+    return is_joined ? lowest : FirstVersion(site, records.front(), files, traces, last);
   }
-  return FirstVersion(site, records.front(), files, bases, records.back().description.last);
+  const Traces own{.pruned_through = is_joined ? std::nullopt : traces.pruned_through};
+  const Version first = FirstVersion(site, records.front(), files, own, {});
+  if (records.front().is_set_aside) return first;
+  // It was served, so it had a snapshot of every shard at or below its first version.
+  return std::max(first, std::ranges::max(WithOldestSnapshots({}, files)).value_or(first));
 }
 
 void AddRange(std::uint64_t id, Version first, const Description& newest, OverallMarker& marker) {
   marker.set_aside.push_back({id, first, newest.last, newest.last_header, newest.end_leaf});
 }
 
-void AddParts(const Site& site, const sealed::Catalog& catalog, const Starts& bases,
+void AddParts(const Site& site, const sealed::Catalog& catalog, const Traces& traces,
               OverallMarker& marker) {
   marker.catalog = Sha256(catalog.Encode());
   marker.cold = catalog.cold();
@@ -111,12 +127,12 @@ void AddParts(const Site& site, const sealed::Catalog& catalog, const Starts& ba
     const std::span<const ListedFile> records = catalog.Part(id).Series(Kind::kRecords);
     if (records.empty()) continue;
     AddRange(id == sealed::kLiveRange ? marker.former_live_range : id,
-             FirstOfPart(site, catalog, id, bases), records.back().description, marker);
+             FirstOfPart(site, catalog, id, traces), records.back().description, marker);
   }
 }
 
 // Each run of records that follow one another by their headers becomes a range.
-void AddRuns(const Site& site, std::vector<ListedFile> files, const Starts& bases,
+void AddRuns(const Site& site, std::vector<ListedFile> files, const Traces& traces,
              OverallMarker& marker) {
   std::ranges::stable_sort(files, {}, [](const ListedFile& file) { return file.description.last; });
   std::map<Hash, ListedFile> oldest;  // Of the longest run that ends with each header.
@@ -135,7 +151,7 @@ void AddRuns(const Site& site, std::vector<ListedFile> files, const Starts& base
     if (held.kind != Kind::kRecords || !passed.insert(held.last_header).second) continue;
     // A run may have begun as an older range, which the bases say nothing of.
     const ListedFile& start = oldest.at(held.last_header);
-    const Version first = FirstVersion(site, start, files, bases, start.description.last);
+    const Version first = FirstVersion(site, start, files, traces, start.description.last);
     AddRange(marker.set_aside.size() + 1, first, held, marker);
   }
   // No catalog has this hash, so one is made from the files.
@@ -165,13 +181,13 @@ Status AddColdFiles(const Site& site, std::vector<ListedFile>& files, OverallMar
 
 Status FindUnmarkedHistory(const Site& site, OverallMarker& empty) {
   TF_ASSIGN(const sealed::Catalog catalog, ReadNewestCatalog(site.disk, site.options.directory));
-  TF_ASSIGN(const Starts bases, ReadBases(site));
+  TF_ASSIGN(const Traces traces, ReadTraces(site));
   if (catalog.listed().empty()) {
     TF_ASSIGN(std::vector<ListedFile> files, FindHotFiles(site, empty.identity.ledger));
     TF_TRY(AddColdFiles(site, files, empty));
-    AddRuns(site, std::move(files), bases, empty);
+    AddRuns(site, std::move(files), traces, empty);
   } else if (catalog.listed().front().description.ledger == empty.identity.ledger) {
-    AddParts(site, catalog, bases, empty);
+    AddParts(site, catalog, traces, empty);
   }
   return {};
 }

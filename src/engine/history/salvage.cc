@@ -87,6 +87,7 @@ class Salvage {
     TF_TRY(header.status());
     TF_ASSIGN(OlderRange* const own, RangeWith(*header));
     if (own != nullptr) own_ranges_.insert(own->id);
+    if (own != nullptr && own->first == start) TF_TRY(SealFirstIfMissing(*own));
     if (own != nullptr && own->last >= last) return last;
     Result<Boundary> end = EndOf(own != nullptr ? own->last : start);
     if (IsLostForGood(end.status()) && own != nullptr)
@@ -154,6 +155,15 @@ class Salvage {
     TF_ASSIGN(const ListedFile file, WriteFloor(workshop_, *records, source));
     Take(range, file);
     return {};
+  }
+
+  // The sealer writes the floor's records only when the logs are about to lose them.
+  Status SealFirstIfMissing(const OlderRange& range) {
+    if (catalog_.Part(range.id).Find(sealed::Kind::kRecords, 0, range.first) != nullptr) return {};
+    const Result<Boundary> first = EndOf(range.first);
+    if (IsLostForGood(first.status())) return {};
+    TF_TRY(first.status());
+    return SealFirst(range, first->shard_roots);
   }
 
   void Take(const OlderRange& range, ListedFile file) {
