@@ -114,7 +114,11 @@ Census::Own Lifecycle::inventory() const {
   } else if (context_.options.engine.prunes()) {
     custody = Custody::kPrunes;
   }
-  own.holding.awaits_repair = statistics.phase == Phase::kDamaged;
+  // For a moment after a repair has failed, the phase does not show the damage.
+  const auto* const recovering = std::get_if<state::Recovering>(&state_);
+  own.holding.awaits_repair =
+      statistics.phase == Phase::kDamaged ||
+      (recovering != nullptr && recovering->damaged == Damaged::kPastCommitting);
   own.holding.serving = standing().state == ReplicaState::kServing;
   return own;
 }
