@@ -120,6 +120,30 @@ TEST(Retention, ASizeSparesLogsThatWillFitOnceTheyAreSealed) {
   });
 }
 
+// It seals into almost nothing.
+TestBlock PlainBlock(int number, std::size_t value_bytes) {
+  TestBlock block{.hash = ModelSha256(std::to_string(number))};
+  for (std::size_t i = 0; i < 24; ++i) {
+    const std::string key = RandomHistory::Key(i);
+    block.AddTransaction({{key, std::to_string(number) + std::string(value_bytes, 'x')}}, key);
+  }
+  return block;
+}
+
+// Leaves a stopped engine no more room than it has, fills that, and retries as a node would.
+Status FreeFullDisk(CrashRig& rig) {
+  TF_TRY(rig.disk().SetQuota({.bytes = rig.disk().Usage()->bytes}));
+  TF_TRY(rig.Recover());
+  Status committed = rig.CommitBlocks(300);
+  EXPECT_TRUE(HasCode(committed, Code::kDiskFull));
+  for (int tries = 0; tries < 4 && !committed.ok(); ++tries) {
+    TF_TRY(rig.Recover());
+    rig.runtime().Sleep(20s);
+    committed = rig.CommitBlocks(1);
+  }
+  return committed;
+}
+
 TEST(Retention, ASizeOnAFullDiskSparesThemToo) {
   CrashRig::Run({.history = kSmallHistory}, [](CrashRig& rig) {
     constexpr std::uint64_t kLimitBytes = 1 << 20;
@@ -130,18 +154,49 @@ TEST(Retention, ASizeOnAFullDiskSparesThemToo) {
     ASSERT_OK(SealInRounds(rig, 0));
     while (rig.engine().statistics().disk_bytes < 6 * kLimitBytes) ASSERT_OK(rig.CommitBlocks(8));
     rig.Stop();
-    const Quota full{.bytes = rig.disk().Usage()->bytes};
     options.retained_bytes = kLimitBytes;
-    ASSERT_OK(rig.disk().SetQuota(full));
-    ASSERT_OK(rig.Recover());
-    ASSERT_TRUE(HasCode(rig.CommitBlocks(300), Code::kDiskFull));
-    for (int tries = 0; tries == 0 || !rig.CommitBlocks(1).ok(); ++tries) {
-      ASSERT_LT(tries, 4);
-      ASSERT_OK(rig.Recover());
-      rig.runtime().Sleep(20s);
-    }
+    ASSERT_OK(FreeFullDisk(rig));
     EXPECT_EQ(rig.engine().floor(), Version{0});
     rig.RecoverAndCheck();
+  });
+}
+
+TEST(Retention, ASizeOnAFullDiskDoesNotPutOffSealingALargeVersion) {
+  CrashRig::Run({.history = kSmallHistory}, [](CrashRig& rig) {
+    EngineOptions& options = rig.engine_options();
+    options.memory_bytes = 256 << 20;
+    options.tuning.segment_bytes = 1 << 20;
+    options.tuning.seal_interval_ms = UINT32_MAX;
+    const auto loans = std::make_shared<int>();
+    options.lend = [loans](const MemoryNeed&) {
+      ++*loans;
+      return std::make_unique<Pin>();
+    };
+    ASSERT_OK(SealInRounds(rig, 0));
+    ASSERT_OK(rig.Commit(PlainBlock(0, 200'000)));
+    ASSERT_OK(rig.CommitBlocks(8));
+    rig.Stop();
+    options.retained_bytes = 2 << 20;
+    ASSERT_OK(FreeFullDisk(rig));
+    EXPECT_GT(*loans, 0);
+    EXPECT_EQ(rig.engine().floor(), Version{0});
+  });
+}
+
+// Known issue: A window can keep a small disk full of logs
+TEST(Retention, AWindowThatIsSetOnADiskFullOfLogsFreesIt) {
+  CrashRig::Run({.history = kSmallHistory}, [](CrashRig& rig) {
+    EngineOptions& options = rig.engine_options();
+    options.memory_bytes = 256 << 20;
+    options.tuning.segment_bytes = 256 << 20;
+    options.tuning.seal_interval_ms = UINT32_MAX;
+    ASSERT_OK(SealInRounds(rig, 0));
+    for (int number = 0; number < 150; ++number) ASSERT_OK(rig.Commit(PlainBlock(number, 4000)));
+    rig.Stop();
+    options.retained_versions = 60;
+    options.tuning.seal_interval_ms = 5000;
+    const Status freed = FreeFullDisk(rig);
+    EXPECT_NONFATAL_FAILURE(EXPECT_OK(freed), "commits resume when");
   });
 }
 

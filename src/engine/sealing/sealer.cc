@@ -143,10 +143,10 @@ Result<bool> Sealer::SealForRoom() {
   const std::shared_ptr<const OverallMarker> before = gate_.marker();
   const std::lock_guard lock(step_mutex_);
   goal_ = before->version();
-  Status status = ShortenLogs();
+  Status status = WithoutCommits([this] { return ShortenLogs(); });
   if (status.ok()) status = horizons_.RaiseNow(before->version());
   pace_.EndRest();
-  if (status.code() == Code::kIo) return status;
+  if (status.code() == Code::kIo || status.code() == Code::kOverloaded) return status;
   const std::shared_ptr<const OverallMarker> after = gate_.marker();
   return after->horizons != before->horizons || after->catalog != before->catalog;
 }
@@ -171,13 +171,17 @@ Status Sealer::InTurn(const std::function<Status()>& step, const std::function<b
   return step();
 }
 
+Status Sealer::WithoutCommits(const std::function<Status()>& step) {
+  pace_.ExpectCommits(false);
+  Status status = step();
+  pace_.ExpectCommits(true);
+  return status;
+}
+
 Status Sealer::ForDiscard(const std::function<Status()>& step) {
   return InTurn([&] {
     pace_.EndRest();
-    pace_.ExpectCommits(false);
-    Status status = step();
-    pace_.ExpectCommits(true);
-    return status;
+    return WithoutCommits(step);
   });
 }
 
