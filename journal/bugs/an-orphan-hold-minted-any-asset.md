@@ -30,6 +30,9 @@ A hold of which no answer knows anything is now refused until every validator ha
 **The third fix.** A node without the file could tell an orphan only while it held an old enough version, so its own pruning made it forget. And setting `keys.pin` [left the list behind](setting-the-pin-left-a-members-notes-behind.md).
 Before such a node first opens its stores, it now reads its oldest version, and keeps in `NAME.holds` each hold that lacks its accounts there. Only version 0 shows that there is no other, so a later one's list is marked as a part, and clears nothing.
 
+An independent model tester of that fix lost a store before the first start. The reading failed, and the node mended itself, pruned, and then let the hold mint. A node that has data but cannot read it, or cannot note the orphans that it found, now spares all its versions until its next start, as a lease would. So it still prunes if its disk is short of room.
+The same tester waited 46 s for a stop during the reading, which now looks for a signal at each hold. The reading is no faster: 1.5 million holds took 116 s on a loaded machine.
+
 **What remains** is a known issue: the file is gone, and an earlier release has pruned, on every validator, all the versions from before the accounts were opened.
 
 No rule can fix that. Take two ledgers. One opens with a hold and its two empty accounts. The other opens with the hold alone, and a transaction opens the same accounts. From then on their states are equal: a hold names no asset, an account no version, and no record holds a supply.
@@ -40,7 +43,7 @@ An export knows only what its node knows. And a funded hold with an ended orphan
 
 **Tests.** `tests/e2e/test_opening_holds.py`, with a ledger that 0.4.0 founded. Nine of its cases failed before the second fix. A model reviewer had called the earlier ones weak, since they took any exit code and read one balance.
 Each way of ending the hold must now be refused, and leave the whole state as it was. `OrphanHold` shows that execution is unchanged.
-`test_a_member_notes_what_its_oldest_version_shows_before_it_prunes` failed before the third fix.
+`test_a_member_notes_what_its_oldest_version_shows_before_it_prunes` failed before the third fix, and `test_a_member_prunes_nothing_that_it_has_yet_to_note` and `test_a_member_that_is_told_to_stop_does_not_read_its_oldest_version_to_the_end` before its mending.
 
 **Cost.** Checking a file that has holds reads its sorted copy twice more. Each member of a ledger with rules and an opening file sorts that file once, and a stub does not start if it lacks the room. A node without the file reads a whole version once instead, before it starts.
 A stub without the file waits a round trip for each request that ends a hold, and later requests wait behind it. That is a second if a validator is down and the rest cannot clear the hold. If nobody has the file, a sound hold from before every floor cannot be ended while a validator is down. The links have two more messages.

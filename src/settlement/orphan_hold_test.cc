@@ -48,7 +48,7 @@ TEST(OrphanHold, OneBetweenTwoAssetsIsAnOrphanToo) {
                                          {AccountKey("a"), EncodeAccount({0, "EUR"})},
                                          {AccountKey("b"), EncodeAccount({0, "USD"})}})));
   const auto snapshot = *engine.ReadAt(Version{0});
-  const Result<OpeningOrphans> found = FindOrphansIn(*snapshot);
+  const Result<OpeningOrphans> found = FindOrphansIn(*snapshot, [] { return false; });
   ASSERT_OK(found);
   EXPECT_TRUE(found->is_whole);
   EXPECT_EQ(found->holds, (HoldList{{key, value}}));

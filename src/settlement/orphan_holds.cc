@@ -20,9 +20,15 @@ Result<bool> AreOfOneAsset(const Value& from, const Value& to) {
   return payer.asset == payee.asset;
 }
 
-Status AddOrphans(const Snapshot& snapshot, const EntryList& entries, HoldList& orphans) {
+Status CheckNotStopped(const std::function<bool()>& should_stop) {
+  return should_stop() ? Error(Code::kCancelled, "it was asked to stop") : Status();
+}
+
+Status AddOrphans(const Snapshot& snapshot, const EntryList& entries, HoldList& orphans,
+                  const std::function<bool()>& should_stop) {
   for (std::size_t i = 0; i < entries.size(); ++i) {
     if (!entries.keys[i].starts_with(kHoldPrefix)) continue;
+    TF_TRY(CheckNotStopped(should_stop));
     TF_ASSIGN(const HoldName name, DecodeHoldKey(entries.keys[i]));
     const std::string from = AccountKey(name.from);
     const std::string to = AccountKey(name.to);
@@ -56,9 +62,11 @@ Result<Funding> JudgeBy(const Engine& engine, VersionSpan span, std::string_view
 
 }  // namespace
 
-Result<OpeningOrphans> FindOrphansIn(const Snapshot& snapshot) {
+Result<OpeningOrphans> FindOrphansIn(const Snapshot& snapshot,
+                                     const std::function<bool()>& should_stop) {
   OpeningOrphans orphans{.is_whole = snapshot.header().version == Version{0}};
   for (std::vector<Prefix> left = {Prefix()}; !left.empty();) {
+    TF_TRY(CheckNotStopped(should_stop));
     const Prefix prefix = left.back();
     left.pop_back();
     TF_ASSIGN(const std::optional<Chunk> chunk, snapshot.Export(prefix, kChunkBytes));
@@ -67,7 +75,7 @@ Result<OpeningOrphans> FindOrphansIn(const Snapshot& snapshot) {
       continue;
     }
     TF_TRY(VerifyChunk(snapshot.header().state_root, *chunk).status());
-    TF_TRY(AddOrphans(snapshot, chunk->entries, orphans.holds));
+    TF_TRY(AddOrphans(snapshot, chunk->entries, orphans.holds, should_stop));
   }
   return orphans;
 }

@@ -28,8 +28,10 @@ struct OpeningOrphans {
 // A hold that is absent counts as funded, since only a transaction can put one in its place.
 enum class Funding : std::uint8_t { kUnknown, kFunded, kOrphan };
 
-// Reads a whole version, and lists each hold that lacks two accounts of one asset in it.
-Result<OpeningOrphans> FindOrphansIn(const Snapshot& snapshot);
+// Reads a whole version, and lists each hold that lacks two accounts of one asset in it. It ends
+// with kCancelled once `should_stop` gives true.
+Result<OpeningOrphans> FindOrphansIn(const Snapshot& snapshot,
+                                     const std::function<bool()>& should_stop);
 
 // Judges the hold that has this state key in `snapshot`. Any thread may call it.
 Result<Funding> FundingOf(const Engine& engine, const Snapshot& snapshot,

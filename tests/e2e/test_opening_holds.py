@@ -1,10 +1,23 @@
 """No ledger has a hold that could pay out an asset which it never took."""
 
 import json
+import os
 import shutil
+import signal
+import subprocess
+import time
 
 import pytest
-from harness import INVALID, UNSETTLED, block_lines, json_lines, tallyfold, wait_for
+from harness import (
+    BINARY,
+    INVALID,
+    PATIENCE_SECONDS,
+    UNSETTLED,
+    block_lines,
+    json_lines,
+    tallyfold,
+    wait_for,
+)
 from known_issues import known_issue, promised
 from saved_data import install, unpack
 from test_opening_file import Ledger
@@ -165,6 +178,48 @@ def test_a_member_notes_what_its_oldest_version_shows_before_it_prunes(inherited
     inherited.cluster.down()
     inherited.cluster.up()
     assert_only_funded_holds_pay(inherited.cluster)
+
+
+@pytest.mark.parametrize("fault", ["a store is lost", "the note cannot be written"])
+def test_a_member_prunes_nothing_that_it_has_yet_to_note(inherited, fault):
+    cluster = inherited.cluster
+    cluster.up()
+    cluster.manage("add", "--role", "follower")
+    cluster.options = ("--followers", 1)
+    cluster.converge()
+    cluster.down()
+    inherited.file.unlink()
+    for listed in cluster.directory.glob("*/*.holds"):
+        listed.unlink()
+    note = cluster.directory / "v0/v0.holds"
+    if fault == "a store is lost":
+        shutil.rmtree(cluster.directory / "v0/data/merkle")
+    else:
+        note.mkdir()
+    add_below(cluster.directory / "v0/node.toml", "data_dir =", "retain_versions = 40")
+    cluster.up()
+    cluster.submit([[]] * 100, "--as-blocks")
+    time.sleep(3)  # Pruning would have begun.
+    assert floor_of(cluster, "v0") == 0
+
+    cluster.down()
+    if note.is_dir():
+        note.rmdir()
+    cluster.up()
+    wait_for(lambda: floor_of(cluster, "v0") > 20, "the accounts' openings to be pruned")
+    assert_only_funded_holds_pay(cluster)
+
+
+def test_a_member_that_is_told_to_stop_does_not_read_its_oldest_version_to_the_end(inherited):
+    inherited.file.unlink()
+
+    def with_a_pending_signal():
+        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+        os.kill(os.getpid(), signal.SIGTERM)
+
+    command = [BINARY, "node", inherited.cluster.directory / "v0/node.toml"]
+    subprocess.run(command, preexec_fn=with_a_pending_signal, check=True, timeout=PATIENCE_SECONDS)
+    assert not list(inherited.cluster.directory.glob("v0/*.holds"))
 
 
 @known_issue("An old orphan hold looks funded once the opening file and its versions are gone")

@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/text.h"
 #include "node/config/member_notes.h"
+#include "tallyfold/directory.h"
 #include "tallyfold/engine.h"
 
 namespace tallyfold {
@@ -39,7 +40,8 @@ Status WriteList(const Path& path, const OpeningFile& file, const OpeningOrphans
 }
 
 // This runs before the node opens its stores, since it may then prune that version at once.
-Result<OpeningOrphans> FindInOldestVersion(const MemberSetup& setup, Runtime& runtime) {
+Result<OpeningOrphans> FindInOldestVersion(const MemberSetup& setup, Runtime& runtime,
+                                           const std::function<bool()>& should_stop) {
   const std::unique_ptr<Disk> disk = NewRealDisk();
   TF_ASSIGN(EngineOptions options, EngineOptionsOf(setup.config));
   TF_ASSIGN(options.memory_bytes, EngineMemoryOf(setup));
@@ -49,28 +51,38 @@ Result<OpeningOrphans> FindInOldestVersion(const MemberSetup& setup, Runtime& ru
   runtime.Log(Severity::kInfo,
               fmt::format("checking the holds of version {}", Number(held.front().first)));
   TF_ASSIGN(const auto oldest, engine->ReadAt(held.front().first));
-  return FindOrphansIn(*oldest);
+  return FindOrphansIn(*oldest, should_stop);
+}
+
+bool MayHaveVersions(const NodeConfig& config) {
+  const auto identity = ReadIdentity(config.data_dir, *NewRealDisk());
+  return !identity.ok() || identity->has_value();
 }
 
 }  // namespace
 
-Result<OpeningOrphans> LoadOrphans(const MemberSetup& setup, Runtime& runtime) {
+Result<LoadedOrphans> LoadOrphans(const MemberSetup& setup, Runtime& runtime,
+                                  const std::function<bool()>& should_stop) {
   const std::optional<OpeningFile>& file = setup.network.opening_file;
-  if (!file || setup.network.opening.rules.number == 0) return OpeningOrphans();
+  if (!file || setup.network.opening.rules.number == 0) return LoadedOrphans();
   Result<OpeningOrphans> listed = ReadList(FindNote(setup.config, kHoldsNote), *file);
-  if (listed.ok() && listed->is_whole) return listed;
+  if (listed.ok() && listed->is_whole) return LoadedOrphans{*std::move(listed)};
 
   const auto warn = [&](const Status& cause, std::string_view effect) {
     if (!cause.ok()) runtime.Log(Severity::kWarning, cause.During(effect).message());
   };
-  const auto keep = [&](OpeningOrphans orphans) {
-    warn(WriteList(NotePath(setup.config, kHoldsNote), *file, orphans),
-         "the next start must look for orphan holds again");
-    return orphans;
+  const auto keep = [&](const OpeningOrphans& orphans) {
+    const Status written = WriteList(NotePath(setup.config, kHoldsNote), *file, orphans);
+    warn(written, "the next start must look for orphan holds again");
+    return written.ok();
   };
   runtime.Log(Severity::kInfo, "checking the holds of the opening file");
   Result<HoldList> found = file->FindUnsoundHolds();
-  if (found.ok()) return keep({.holds = *std::move(found)});
+  if (found.ok()) {
+    LoadedOrphans loaded{{.holds = *std::move(found)}};
+    keep(loaded.orphans);
+    return loaded;
+  }
   const Code code = found.status().code();
   const bool is_gone = code == Code::kNotFound || code == Code::kMismatch || code == Code::kInvalid;
   const bool is_stub = setup.member().role == Role::kStub;
@@ -78,13 +90,19 @@ Result<OpeningOrphans> LoadOrphans(const MemberSetup& setup, Runtime& runtime) {
   if (is_stub && !is_gone)
     return found.status().During("a stub must check the opening file's holds once, in TMPDIR");
   warn(found.status(), "only old versions, or other members, can show which holds are orphans");
-  if (listed.ok()) return listed;
-  if (!is_stub) {
-    Result<OpeningOrphans> seen = FindInOldestVersion(setup, runtime);
-    if (seen.ok()) return keep(*std::move(seen));
-    warn(seen.status(), "its oldest version cannot show them either");
+  if (listed.ok()) return LoadedOrphans{*std::move(listed)};
+  LoadedOrphans loaded{{.is_whole = false}};
+  if (is_stub) return loaded;
+  Result<OpeningOrphans> seen = FindInOldestVersion(setup, runtime, should_stop);
+  if (seen.status().code() == Code::kCancelled) return seen.status();
+  warn(seen.status(), "its oldest version cannot show them either");
+  if (seen.ok()) {
+    loaded.orphans = *std::move(seen);
+    loaded.needs_history = !keep(loaded.orphans) && !loaded.orphans.holds.empty();
+  } else {
+    loaded.needs_history = MayHaveVersions(setup.config);
   }
-  return OpeningOrphans{.is_whole = false};
+  return loaded;
 }
 
 }  // namespace tallyfold

@@ -46,6 +46,12 @@ sigset_t BlockSignals() {
   return signals;
 }
 
+bool IsAskedToStop() {
+  sigset_t pending;
+  sigpending(&pending);
+  return sigismember(&pending, SIGTERM) == 1 || sigismember(&pending, SIGINT) == 1;
+}
+
 LogSink NewMemberLog(Severity least, LogFormat format) {
   const auto writer = std::make_shared<LogWriter>(STDERR_FILENO, [format](std::uint64_t lines) {
     return FormatLogLine(Severity::kWarning,
@@ -111,9 +117,10 @@ class MemberProcess {
     if (const Status carried = CarryNotesOver(setup_.config); !carried.ok()) {
       runtime_.Log(Severity::kWarning, carried.During("it still needs the key's folder").message());
     }
-    TF_ASSIGN(const OpeningOrphans orphans, LoadOrphans(setup_, runtime_));
+    TF_ASSIGN(const LoadedOrphans loaded, LoadOrphans(setup_, runtime_, IsAskedToStop));
+    const OpeningOrphans& orphans = loaded.orphans;
     TF_TRY(setup_.member().role == Role::kStub ? StartOrderer(std::move(genesis), orphans)
-                                               : StartReplica(std::move(genesis), orphans));
+                                               : StartReplica(std::move(genesis), loaded));
     Receiver* receiver = replica_ ? static_cast<Receiver*>(replica_.get()) : orderer_.get();
     ServiceContext context{.replica = replica_.get(),
                            .memory_bytes = setup_.config.memory_bytes,
@@ -211,7 +218,7 @@ class MemberProcess {
     return !pin.ok() || pin->version == Version{0};
   }
 
-  Status StartReplica(Genesis genesis, const OpeningOrphans& orphans) {
+  Status StartReplica(Genesis genesis, const LoadedOrphans& loaded) {
     LogHowReadsAreBatched(runtime_);
     const NodeConfig& config = setup_.config;
     if (setup_.member().role == Role::kValidator) {
@@ -235,12 +242,18 @@ class MemberProcess {
     options.self = setup_.self;
     options.key = setup_.signing_key;
     options.epochs = Epochs();
-    options.orphans = orphans;
+    options.orphans = loaded.orphans;
     options.calling_time = kCallingTime;
     options.pin = config.pin;
     options.pin_writer = pin_writer_ = std::make_shared<replica::PinWriter>(disk(), runtime_);
     TF_ASSIGN(options.engine, EngineOptionsOf(config));
     TF_ASSIGN(options.engine.memory_bytes, EngineMemoryOf(setup_));
+    if (loaded.needs_history && options.engine.prunes()) {
+      runtime_.Log(Severity::kWarning,
+                   "until a start has noted its orphan holds, it prunes only if its disk is short "
+                   "of room: restart it once it serves");
+      options.engine.highest_floor = [](Version /*committed*/) { return Version{0}; };
+    }
     options.engine.open_state =
         faults_ ? faults_->WrapState(options_.open_state) : options_.open_state;
     options.engine.cold_volume = cold_ = std::make_shared<ColdVolume>(disk(), runtime_);
@@ -352,7 +365,8 @@ class MemberProcess {
 };
 
 Status RunUntilSignalled(MemberProcess& process, const sigset_t& signals, Runtime& runtime) {
-  TF_TRY(process.Start());
+  if (Status started = process.Start(); !started.ok())
+    return started.code() == Code::kCancelled && IsAskedToStop() ? Status() : started;
   Status opened;
   std::unique_ptr<Thread> opener = runtime.Spawn("opener", [&] {
     opened = process.WaitUntilOpen();

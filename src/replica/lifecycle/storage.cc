@@ -51,9 +51,10 @@ EngineOptions EngineOptionsOf(const Context& context, const std::atomic<bool>& s
   options.should_stop = [&stopping] { return stopping.load(); };
   options.commits_are_urgent = [&urgent] { return urgent.load(); };
   // A node that does not serve hears of no pins, but they lag by no more than the stub's window.
-  options.highest_floor = [&pinned](Version committed) {
+  options.highest_floor = [&pinned, hosts = options.highest_floor](Version committed) {
     const std::uint64_t lag = std::min<std::uint64_t>(Number(committed), kWindowVersions);
-    return std::max(pinned.load(), Version{Number(committed) - lag});
+    const Version shown = std::max(pinned.load(), Version{Number(committed) - lag});
+    return hosts ? std::min(shown, hosts(committed)) : shown;
   };
   return options;
 }
