@@ -22,6 +22,9 @@ That fix left out the tables of release 0.4.0. A merge took them as they were, a
 
 Two first attempts failed existing tests. Copying every table rewrote the cold volume after a lost catalog, so one that has its hashes now stays in place. Demanding all of a table's records refused statements while the last of them were only in the logs, so a proof may now end early.
 
-**Cost.** After the upgrade, a node reads its sealed records once and copies its tables, cold ones too. After a lost catalog it only reads. Until then, a statement that reaches a larger table is `unavailable`. If records under such a table are lost, its statements from there on are `corrupt` until a peer supplies them. None of this was timed, and no test reaches the 64 MiB.
+An independent model tester of this fix removed a late file of records under a large table. Statements below that file were then `unavailable` for good: they waited for the sealer, which tried to prove only whole tables. It now proves a table as far as its records go, and a read beyond them is `corrupt` at once.
+The tester also called the upgrade off as the changelog said, and 0.4.0 missed the cold tables, which had been replaced by their copies. The changelog now says to copy the cold folder too.
 
-**Test.** `ForgedFiles.TablesThatLackWritesAndWhoseDigestsAreUnknown`, which failed before, and `ForgedFiles.TablesGetTheirDigestsBackOnlyFromTheRecords`.
+**Cost.** After the upgrade, a node reads its sealed records once and copies its tables, cold ones too. After a lost catalog it only reads. Until then, a statement that reaches a larger table is `unavailable`. If records under such a table are lost, its statements from there on are `corrupt` until a peer supplies them. None of this was timed.
+
+**Test.** `ForgedFiles.TablesThatLackWritesAndWhoseDigestsAreUnknown`, which failed before, and `ForgedFiles.TablesGetTheirDigestsBackOnlyFromTheRecords`. `ForgedFiles.ATableTooLargeForAReadToProveIsProvedUpToItsLostRecords` failed while the sealer proved only whole tables.

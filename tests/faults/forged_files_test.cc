@@ -169,6 +169,59 @@ TEST(ForgedFiles, TablesGetTheirDigestsBackOnlyFromTheRecords) {
   });
 }
 
+TEST(ForgedFiles, ATableTooLargeForAReadToProveIsProvedUpToItsLostRecords) {
+  CrashRig::Run({.damages_files = true}, [](CrashRig& rig) {
+    constexpr std::uint64_t kVersionsOfAFile = 66;
+    const auto listed = [&] {
+      const Hash hash = MarkerFiles::Read(rig.files(), CrashRig::kDirectory)->found()->catalog;
+      return *ReadCatalog(rig.files(), CrashRig::kDirectory, hash);
+    };
+    rig.engine_options().memory_bytes = 1 << 30;
+    rig.engine_options().tuning = {.seal_interval_ms = UINT32_MAX, .logged_versions = 0};
+    ASSERT_OK(rig.Boot());
+    for (std::uint64_t number = 1; number <= 3 * kVersionsOfAFile; ++number) {
+      std::string bulk;
+      while (number <= kVersionsOfAFile && bulk.size() < (1 << 20))
+        PutFixed64(bulk, rig.runtime().Random());
+      TestBlock block;
+      block.AddTransaction({{"bulk", bulk}, {"key", std::to_string(number)}});
+      ASSERT_OK(rig.Commit(block));
+      if (number % kVersionsOfAFile == 0) ASSERT_OK(rig.engine().Compact());
+    }
+    rig.Stop();
+    rig.engine_options().tuning.seal_interval_ms = Tuning().seal_interval_ms;
+    ASSERT_OK(rig.Open());
+    rig.runtime().Sleep(std::chrono::minutes(5));  // It merges the tables.
+    rig.Stop();
+    const sealed::Catalog catalog = listed();
+    const Version lost{2 * kVersionsOfAFile};
+    ASSERT_GE(catalog.Find(Kind::kTable, ShardOf(ModelSha256("key")), Version{1})->description.last,
+              lost);
+    const std::string name = NameOf(catalog.Find(Kind::kRecords, 0, lost)->identity);
+    LoseCatalog(rig);
+    ASSERT_OK(rig.Open());
+    rig.disk().Inject({.operations = Operations::kRead,
+                       .path = name,
+                       .times = Fault::kForever,
+                       .error = Code::kUnavailable});
+    rig.Stop();
+    rig.disk().ClearFaults();
+    ASSERT_FALSE(listed().Find(Kind::kTable, ShardOf(ModelSha256("key")), Version{1})->digest);
+    const std::vector<std::string> paths = *ListFiles(rig.files(), PathOf("transactions"));
+    for (const std::string& path : paths) {
+      if (path.ends_with(name)) ASSERT_OK(rig.files().Remove(path));
+    }
+    ASSERT_OK(rig.Open());
+    rig.runtime().Sleep(std::chrono::minutes(5));
+    const auto below = (*rig.engine().ReadAt(Version{10}))->Changes("key", 3);
+    ASSERT_OK(below);
+    ASSERT_EQ(below->size(), 3U);
+    EXPECT_EQ(below->back(), (Snapshot::Change{Version{8}, "8"}));
+    const auto above = rig.engine().ReadAt(Version{3 * kVersionsOfAFile});
+    EXPECT_TRUE(HasCode((*above)->Changes("key", 1000), Code::kCorrupt));
+  });
+}
+
 TEST(ForgedFiles, OneLargeTransactionDoesNotMakeEachChangeCostAValue) {
   CrashRig::Run({}, [](CrashRig& rig) {
     rig.engine_options().tuning.seal_interval_ms = UINT32_MAX;

@@ -27,6 +27,9 @@ DigestAdder::DigestAdder(StoreSet& stores, const sealed::Workshop& workshop, Pub
 
 Result<ListedFile> DigestAdder::WithDigest(const TableProofs::Claim& claim, bool has_room) {
   TableProofs& proofs = stores_.sealed().table_proofs();
+  // Reads below records that are lost wait for this, though the table can get no digest.
+  if (const Version end = proofs.EndOfRecords(claim); claim.floor < end && end < claim.last)
+    TF_TRY(proofs.Prove(workshop_, {claim.part, claim.table, claim.floor, end}));
   ListedFile file = claim.table;
   const auto opened = workshop_.Open<sealed::Table>(file);
   const auto digest = opened.ok() ? (*opened)->pieces().ReadDigest() : opened.status();

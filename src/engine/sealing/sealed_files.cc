@@ -155,7 +155,8 @@ Status SealedFiles::Vouch(const TableProofs::Claim& claim) {
   if (!NeedsProof(claim.table, claim.floor) || claim.last <= claim.floor ||
       table_proofs_.IsProved(claim))
     return {};
-  if (has_sealer_ && sealed::BytesOf(table_proofs_.RecordsFor(claim)) > kMostBytesToProveInRead) {
+  if (has_sealer_ && claim.last <= table_proofs_.EndOfRecords(claim) &&
+      sealed::BytesOf(table_proofs_.RecordsFor(claim)) > kMostBytesToProveInRead) {
     return Error(Code::kUnavailable,
                  "the changes of versions {} to {} have yet to be checked against their records",
                  Number(claim.table.description.first), Number(claim.last));

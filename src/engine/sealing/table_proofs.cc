@@ -46,6 +46,11 @@ std::span<const ListedFile> TableProofs::RecordsFor(const Claim& claim) const {
   return {first, count};
 }
 
+Version TableProofs::EndOfRecords(const Claim& claim) const {
+  const std::span<const ListedFile> records = RecordsFor(claim);
+  return records.empty() ? claim.floor : records.back().description.last;
+}
+
 Result<TableProofs::Expected> TableProofs::ExpectedFor(const sealed::Workshop& workshop,
                                                        const Claim& claim) {
   {

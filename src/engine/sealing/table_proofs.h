@@ -31,6 +31,8 @@ class TableProofs {
   bool IsProved(const Claim& claim) const;
   // The files that a proof reads: those of the table's versions, up to the first gap or lost one.
   std::span<const sealed::ListedFile> RecordsFor(const Claim& claim) const;
+  // The last version of those files, or else the floor. No claim beyond it can be proved.
+  Version EndOfRecords(const Claim& claim) const;
   // One reading of the records serves every table that they cover. A table that they deny is noted
   // as lost.
   Status Prove(const sealed::Workshop& workshop, const Claim& claim);
