@@ -1,6 +1,7 @@
 package tallyfold
 
 import (
+	"bytes"
 	"crypto/tls"
 	"encoding/hex"
 	"errors"
@@ -49,7 +50,7 @@ func LoadNetwork(directory string) (Network, error) {
 	}
 	var followers struct{ Follower []Member }
 	_, followersErr := toml.DecodeFile(in("followers.toml"), &followers)
-	identity, identityErr := tls.LoadX509KeyPair(in("client/tls.crt"), in("client/tls.key"))
+	identity, identityErr := loadIdentity(in("client/tls.crt"), in("client/tls.key"))
 	cards, cardsErr := os.ReadFile(in("members.cards"))
 	for name, err := range map[string]error{
 		"followers.toml": followersErr, "client": identityErr, "members.cards": cardsErr,
@@ -75,6 +76,21 @@ func LoadNetwork(directory string) (Network, error) {
 	var err error
 	network.CardsFile, err = filepath.Abs(in("members.cards"))
 	return network, err
+}
+
+// withoutMark drops the byte-order mark that some editors write, which hides a first PEM block.
+func withoutMark(pem []byte) []byte { return bytes.TrimPrefix(pem, []byte("\ufeff")) }
+
+func loadIdentity(certificatePath, keyPath string) (tls.Certificate, error) {
+	certificate, err := os.ReadFile(certificatePath)
+	if err != nil {
+		return tls.Certificate{}, err
+	}
+	key, err := os.ReadFile(keyPath)
+	if err != nil {
+		return tls.Certificate{}, err
+	}
+	return tls.X509KeyPair(withoutMark(certificate), withoutMark(key))
 }
 
 // saveLines starts a new line, in case an earlier write was cut short.

@@ -31,7 +31,7 @@ type place struct {
 
 func newPlace(serial uint64, address string, certificate []byte) (place, bool) {
 	roots := x509.NewCertPool()
-	return place{serial, address, roots}, roots.AppendCertsFromPEM(certificate)
+	return place{serial, address, roots}, roots.AppendCertsFromPEM(withoutMark(certificate))
 }
 
 // verify is Go's own check, except that the name may be the common name, as it may for the members.
