@@ -48,11 +48,11 @@ Result<Offer> EngineSource::Describe(Duration) {
   const std::vector<VersionSpan> spans = engine_.annexes().AddReadable(ReadableSpans(statistics));
   if (!newest || spans.empty()) return Error(Code::kNotReady, "no version is committed");
   const auto offered = std::span(spans).last(std::min(spans.size(), kMostOfferedSpans));
-  return Offer{
-      .floor = spans.back().first,
-      .newest = *newest,
-      .may_gain = statistics.archive_unopened || spans.size() > 1 || spans != statistics.held,
-      .older = {offered.begin(), std::prev(offered.end())}};
+  return Offer{.floor = spans.back().first,
+               .newest = *newest,
+               .may_gain = statistics.archive_unopened || (spans.size() > 1 && !is_stopped_) ||
+                           spans != statistics.held,
+               .older = {offered.begin(), std::prev(offered.end())}};
 }
 
 Result<SnapshotHead> EngineSource::Lease(const VersionRequest& request, Duration) {

@@ -4,6 +4,7 @@ import shutil
 
 import pytest
 from harness import PRUNED, json_lines, tallyfold, transfer, wait_for
+from known_issues import known_issue, promised
 from test_history import lose_landmarks
 from test_keeping_history import set_aside
 from test_permits import set_option
@@ -87,6 +88,36 @@ def test_a_keeper_that_fell_behind_every_window_serves_what_it_held(cluster, set
         cluster.stop("f0")
         assert set_aside(data_of(cluster, "f0")) == []
     restore_set_aside(cluster, last, tmp_path, cluster.run)
+
+
+def leave_a_gap(cluster):
+    """Gives the last version below the gap in f0's history, which nobody can fill."""
+    last = leave_behind(cluster)
+    bring_back(cluster)
+    await_served(cluster, 5)
+    return last
+
+
+def test_a_backup_of_a_stopped_node_calls_its_gap_pruned(cluster, tmp_path):
+    last = leave_a_gap(cluster)
+    newest = cluster.converge()["version"]
+    cluster.stop("f0")
+    backups = tmp_path / "backups"
+    source = ("--data", data_of(cluster, "f0"), "--since", 0)
+    made = tallyfold("backup", "create", *source, "--to", backups, code=PRUNED)
+    assert f"versions {last + 1} to" in made.stderr
+    for version in (last, newest):
+        drill = ("--data", tmp_path / f"drill{version}", "--version", version)
+        tallyfold("restore", "--from", backups, *drill, "--accept-unproved-gap")
+
+
+@known_issue("A backup waits for a running node's gap that nobody can fill")
+def test_so_does_one_of_a_running_node(cluster, tmp_path):
+    leave_a_gap(cluster)
+    options = ("--since", 0, "--to", tmp_path / "backups", "--timeout", "5s")
+    made = cluster.run("backup", "create", *options, code=None)
+    with promised():
+        assert made.returncode == PRUNED, made.stderr
 
 
 def test_versions_that_an_old_image_replaced_are_not_served(cluster, tmp_path):

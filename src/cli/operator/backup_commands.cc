@@ -205,8 +205,9 @@ class BackupCommand {
     members_.LearnFrom(*disk_, arguments_.data);
     context_.sync.pool.patience = Duration::zero();
     const ReplyRoom room(arguments_.memory_bytes);
-    return CreateFrom(OneSource(std::make_unique<EngineSource>(arguments_.data, *engine, room)),
-                      options);
+    auto source = std::make_unique<EngineSource>(arguments_.data, *engine, room);
+    source->MarkStopped();
+    return CreateFrom(OneSource(std::move(source)), options);
   }
 
   Status List() {
