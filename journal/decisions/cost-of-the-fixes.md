@@ -1,6 +1,10 @@
 # What the correctness fixes cost one node
 
-The main job ran at ecd5e9e6, before the fixes, against two later builds.
+The main job ran at ecd5e9e6, before the fixes, against three later builds.
+
+**At 1ce2f716, release 0.4.1, 286 commits later, both medians are worse, but within the earlier build's range.** At 70,000 transfers a second the median p99 was 73 ms before (62 to 88) and 81 after (69 to 104). One run of the later build missed the goal of 100 ms.
+Flat out the median fell by 1.7%, from 133,800 to 131,500 a second. The later build had the fastest run and the slowest, and trailed in three rounds of four. A small cost is neither shown nor ruled out.
+The published 76 ms lies within both builds' ranges, and every run flat out beat the published 124,000 a second.
 
 **At 78021add, 249 commits later, the runs show no cost.** At 70,000 transfers a second the median p99 was 75 ms before and 72 after, and no run's was over 77.
 Flat out the median fell by 2.6%, from 124,500 to 121,300 a second, which is within the earlier build's range. Each build led in two rounds of four. The published 76 ms and 124,000 a second lie within both builds' ranges.
@@ -18,7 +22,7 @@ Each build loaded its own state of the full size once, and ran 15 s flat out on 
     $job --rate 70000 --seconds 20
     $job --seconds 8
 
-[The documented command](../../docs/evidence/performance.md#running-it) warms up for 20 s and measures for 30. No control group limited the memory here. The process peaked at 791 MiB in both builds of the first comparison. In the second it peaked at 776 before and 781 after.
+[The documented command](../../docs/evidence/performance.md#running-it) warms up for 20 s and measures for 30. No control group limited the memory here. The process peaked at 791 MiB in both builds of the first comparison. In the second it peaked at 776 before and 781 after, and in the third at 781 before and 776 after.
 
 ## Every run, in order
 
@@ -52,9 +56,24 @@ Each build loaded its own state of the full size once, and ran 15 s flat out on 
 | **Median** | Before | 69,853 | 43.6 | 75.3 | 5.2 | 124,534 | 272 |
 | **Median** | After | 69,855 | 43.5 | 71.6 | 5.3 | 121,326 | 268 |
 
+### Third, against 1ce2f716
+
+| Round | Build | Achieved of 70,000 | p50, ms | p99, ms | Cores | Flat out, a second | Its p99, ms |
+|---|---|---|---|---|---|---|---|
+| 1 | Before | 69,894 | 39.9 | 88.0 | 4.4 | 131,425 | 244 |
+| 1 | After | 69,803 | 43.1 | 85.5 | 4.8 | 130,641 | 295 |
+| 2 | Before | 69,892 | 38.7 | 61.7 | 5.4 | 139,647 | 226 |
+| 2 | After | 69,858 | 49.5 | 104.4 | 6.0 | 132,266 | 237 |
+| 3 | Before | 69,850 | 41.6 | 74.7 | 5.2 | 136,102 | 256 |
+| 3 | After | 69,895 | 39.9 | 69.4 | 5.7 | 144,273 | 245 |
+| 4 | Before | 69,780 | 43.1 | 71.7 | 5.3 | 130,696 | 284 |
+| 4 | After | 69,831 | 41.8 | 77.1 | 5.1 | 128,857 | 272 |
+| **Median** | Before | 69,871 | 40.7 | 73.2 | 5.3 | 133,764 | 250 |
+| **Median** | After | 69,845 | 42.5 | 81.3 | 5.4 | 131,454 | 259 |
+
 ## What it does not show
 
 - **The wait for the pins.** The benchmark's replica writes its pin, but the stand-in for the network counts each certified version as acknowledged. [Four validators](../bugs/a-pin-lacked-an-acknowledged-payment.md) measured that wait.
-- **A small cost.** In the first comparison each build's p99 spread over 44 ms or more, and a run's p99 rests on about seven of its 700 blocks. The later build's 3 ms more at p50 and half a core more are within the earlier one's range. In the second, each build's rate flat out spread over 14,000 a second or more.
+- **A small cost.** In the first comparison each build's p99 spread over 44 ms or more, and a run's p99 rests on about seven of its 700 blocks. The later build's 3 ms more at p50 and half a core more are within the earlier one's range. In the second, each build's rate flat out spread over 14,000 a second or more. The median flat out fell in all three comparisons, by 10%, 2.6% and 1.7%.
 - **The published p99 of 76 ms on every machine.** In the first comparison neither build's median matched it, and each went over 100 ms in two runs of four.
-- Long runs, other workloads, gRPC, networks, recovery, or any commit after 78021add.
+- Long runs, other workloads, gRPC, networks, recovery, or any commit after 1ce2f716.
