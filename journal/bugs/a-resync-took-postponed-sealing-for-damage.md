@@ -10,9 +10,11 @@ The hang followed from that. The node fetched the lost versions again, and then 
 
 **Cause.** The sealer puts off a large version for one interval, to leave the memory to commits, and reports no error. It did so during a discard too. The next step found no file for the floor, which is damage to a reader, and a discard goes on after damage. A disk with no room to seal anything took the same path, and lost nothing only because the next write failed as well.
 
-**Fix.** No commits come during a discard, or while a full disk is being freed, so the sealer then borrows at once. The first fix left out the full disk. If sealing ends without an error and leaves a version unsealed, the discard fails as interrupted or as `disk_full`, whatever the later steps say.
+**Fix.** No commits come during a discard, or while a full disk is being freed, so the sealer then borrows at once. On a full disk it does so only for versions whose logs can then go.
 
-**Tests.** `Discard.ALargeVersionThatHasJustBeenCommittedIsKept`, `Retention.ASizeOnAFullDiskDoesNotPutOffSealingALargeVersion` and `Discard.ADiskWithNoRoomToSealAnythingIsNotTakenForDamage`. With each creation slowed by 200 ms, the set-up of `test_the_cache_gives_way_to_a_large_block_of_older_history` hung before the fix, with the filler in `FetchMissingMarks`, and ended after it.
+**Failed attempts.** The first fix left out the full disk. The second sealed every large version there. A model tester of that fix found that it spent the last room on versions that the logs keep, and the disk then stayed full until a restart. If sealing ends without an error and leaves a version unsealed, the discard fails as interrupted or as `disk_full`, whatever the later steps say.
+
+**Tests.** `Discard.ALargeVersionThatHasJustBeenCommittedIsKept`, `Retention.ASizeOnAFullDiskDoesNotPutOffSealingALargeVersion`, `Retention.AFullDiskIsNotSpentOnSealingALargeVersionThatTheLogsKeep` and `Discard.ADiskWithNoRoomToSealAnythingIsNotTakenForDamage`. With each creation slowed by 200 ms, the set-up of `test_the_cache_gives_way_to_a_large_block_of_older_history` hung before the fix, with the filler in `FetchMissingMarks`, and ended after it.
 
 **Wrong guess.** That the drop waited for the sealer. It waits only for the filler, as it must: that may be publishing the range that is to go.
 

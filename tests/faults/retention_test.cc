@@ -161,29 +161,41 @@ TEST(Retention, ASizeOnAFullDiskSparesThemToo) {
   });
 }
 
+// Version 1 is too large for the sealer's own memory. Gives the count of loans to seal it.
+int FillDiskBehindALargeVersion(CrashRig& rig, std::uint64_t logged_versions) {
+  EngineOptions& options = rig.engine_options();
+  options.memory_bytes = 256 << 20;
+  options.tuning.segment_bytes = 1 << 20;
+  options.tuning.seal_interval_ms = UINT32_MAX;
+  const auto loans = std::make_shared<int>();
+  options.lend = [loans](const MemoryNeed&) {
+    ++*loans;
+    return std::make_unique<Pin>();
+  };
+  EXPECT_OK(SealInRounds(rig, 0));
+  EXPECT_OK(rig.Commit(PlainBlock(0, 200'000)));
+  EXPECT_OK(rig.CommitBlocks(8));
+  rig.Stop();
+  options.retained_bytes = 2 << 20;
+  options.tuning.logged_versions = logged_versions;
+  std::ignore = FreeFullDisk(rig);
+  return *loans;
+}
+
 TEST(Retention, ASizeOnAFullDiskDoesNotPutOffSealingALargeVersion) {
   CrashRig::Run({.history = kSmallHistory}, [](CrashRig& rig) {
-    EngineOptions& options = rig.engine_options();
-    options.memory_bytes = 256 << 20;
-    options.tuning.segment_bytes = 1 << 20;
-    options.tuning.seal_interval_ms = UINT32_MAX;
-    const auto loans = std::make_shared<int>();
-    options.lend = [loans](const MemoryNeed&) {
-      ++*loans;
-      return std::make_unique<Pin>();
-    };
-    ASSERT_OK(SealInRounds(rig, 0));
-    ASSERT_OK(rig.Commit(PlainBlock(0, 200'000)));
-    ASSERT_OK(rig.CommitBlocks(8));
-    rig.Stop();
-    options.retained_bytes = 2 << 20;
-    ASSERT_OK(FreeFullDisk(rig));
-    EXPECT_GT(*loans, 0);
+    EXPECT_GT(FillDiskBehindALargeVersion(rig, 0), 0);
+    EXPECT_OK(rig.CommitBlocks(1));
     EXPECT_EQ(rig.engine().floor(), Version{0});
   });
 }
 
-// Known issue: A window can keep a small disk full of logs
+TEST(Retention, AFullDiskIsNotSpentOnSealingALargeVersionThatTheLogsKeep) {
+  CrashRig::Run({.history = kSmallHistory},
+                [](CrashRig& rig) { EXPECT_EQ(FillDiskBehindALargeVersion(rig, 64), 0); });
+}
+
+// Known issue: Retention can leave a disk full of logs
 TEST(Retention, AWindowThatIsSetOnADiskFullOfLogsFreesIt) {
   CrashRig::Run({.history = kSmallHistory}, [](CrashRig& rig) {
     EngineOptions& options = rig.engine_options();

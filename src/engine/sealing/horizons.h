@@ -42,6 +42,8 @@ class HorizonRaiser {
   // Two of the steps before logs go, which a discard takes too.
   Status SealFloor();
   Status ReadBack(Version first, Version last);
+  // A commit point, less the versions that the logs always keep.
+  Version Highest(Version committed) const;
 
  private:
   struct Waiting {
@@ -49,8 +51,6 @@ class HorizonRaiser {
     Time until;
   };
 
-  // A commit point, less the versions that the logs always keep.
-  Version Highest(Version committed) const;
   // How far the records and the tables can stand in for the logs, up to that.
   Version Replaced() const;
   // The oldest retained version that some log holds.

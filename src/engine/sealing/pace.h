@@ -43,8 +43,8 @@ class BackgroundPace {
   // the result is destroyed. Large blocks come in bursts and need the same memory, so a version
   // is kNotReady until it has been seen committed for one interval of sealing.
   Result<std::shared_ptr<Pin>> Borrow(Version version, std::uint64_t bytes);
-  // While no commits are expected, that does not wait for the interval.
-  void ExpectCommits(bool expects) { expects_commits_ = expects; }
+  // Versions up to this one do not wait for that interval.
+  void BorrowAtOnceThrough(CommitPoint last) { at_once_through_ = last; }
   // Whether Borrow is waiting. Any thread may call it.
   bool awaits_loan() const { return awaits_loan_; }
 
@@ -65,7 +65,6 @@ class BackgroundPace {
   const std::unique_ptr<Condition> stopped_or_lent_;
   std::atomic<bool> stopping_ = false;
   std::atomic<bool> awaits_loan_ = false;
-  std::atomic<bool> expects_commits_ = true;
   Time turn_at_;    // All threads rest until then.
   Version seen_{};  // The commit point before the last rest.
   std::weak_ptr<Pin> loan_;
@@ -79,7 +78,9 @@ class BackgroundPace {
   bool is_losing_ground_ = false;
   std::int64_t width_ = 1;
 
-  std::unique_ptr<WorkerPool> workers_;  // Changes only while no other thread uses it.
+  // These change only while no other thread uses them.
+  std::unique_ptr<WorkerPool> workers_;
+  CommitPoint at_once_through_;
 };
 
 }  // namespace tallyfold

@@ -143,7 +143,9 @@ Result<bool> Sealer::SealForRoom() {
   const std::shared_ptr<const OverallMarker> before = gate_.marker();
   const std::lock_guard lock(step_mutex_);
   goal_ = before->version();
-  Status status = WithoutCommits([this] { return ShortenLogs(); });
+  // A later version would take room, and free no log.
+  Status status =
+      BorrowingThrough(horizons_.Highest(before->version()), [this] { return ShortenLogs(); });
   if (status.ok()) status = horizons_.RaiseNow(before->version());
   pace_.EndRest();
   if (status.code() == Code::kIo || status.code() == Code::kOverloaded) return status;
@@ -171,17 +173,17 @@ Status Sealer::InTurn(const std::function<Status()>& step, const std::function<b
   return step();
 }
 
-Status Sealer::WithoutCommits(const std::function<Status()>& step) {
-  pace_.ExpectCommits(false);
+Status Sealer::BorrowingThrough(Version last, const std::function<Status()>& step) {
+  pace_.BorrowAtOnceThrough(last);
   Status status = step();
-  pace_.ExpectCommits(true);
+  pace_.BorrowAtOnceThrough(std::nullopt);
   return status;
 }
 
 Status Sealer::ForDiscard(const std::function<Status()>& step) {
   return InTurn([&] {
     pace_.EndRest();
-    return WithoutCommits(step);
+    return BorrowingThrough(gate_.marker()->version(), step);
   });
 }
 

@@ -83,8 +83,8 @@ class Sealer {
   bool AreListed(std::span<const sealed::ListedFile> files) const;
   // For another thread's call.
   Status InTurn(const std::function<Status()>& step, const std::function<bool()>& given_up = {});
-  // For a step that commits wait for, so that no large version is put off for their sake.
-  Status WithoutCommits(const std::function<Status()>& step);
+  // For a step that commits wait for, so that no version up to `last` is put off for their sake.
+  Status BorrowingThrough(Version last, const std::function<Status()>& step);
   Status ForDiscard(const std::function<Status()>& step);
   // Takes each step until it has no more to do.
   Status Exhaust(std::initializer_list<Status (Sealer::*)()> steps);
