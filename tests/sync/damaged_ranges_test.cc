@@ -35,6 +35,44 @@ TEST(Ranges, RecordsThatWereDamagedBeforeAResyncAreRememberedAndNotCutToTheNewFl
   }
 }
 
+// Removes a file of records, and every trace of it, from one of a closed node's ranges.
+void Unlist(RangeRig& rig, VersionSpan span,
+            const std::function<OlderRange(OverallMarker&)>& choose) {
+  const std::string& directory = rig.node.options().directory;
+  MarkerFiles files = *MarkerFiles::Read(rig.node.disk(), directory);
+  OverallMarker marker = *files.found();
+  const sealed::Catalog whole = rig.Catalog();
+  const auto* const cut = whole.Part(choose(marker).id).Find(Kind::kRecords, 0, span.last);
+  ASSERT_NE(cut, nullptr);
+  ASSERT_EQ((VersionSpan{cut->description.first, cut->description.last}), span);
+  marker.SetCatalog(
+      *WriteCatalog(rig.node.disk(), directory, *whole.With({.given_up = {cut->identity}})));
+  ASSERT_OK(files.Write(marker));
+  rig.Remove(NameOf(cut->identity));
+}
+
+TEST(Ranges, OfTwoCopiesTheFirstRecordsSurviveThoughTheServedOneLacksThem) {
+  for (const bool serves_shorter_first : {false, true}) {
+    WithRig([&](RangeRig& rig) {
+      SCOPED_TRACE(serves_shorter_first);
+      ASSERT_OK(rig.Hold(2, 6));
+      ASSERT_OK(rig.Rejoin(2, 4));
+      ASSERT_OK(rig.Rejoin(9, 10));
+      ASSERT_EQ(rig.statistics().set_aside, (Spans{Span(2, 6), Span(2, 4)}));
+      rig.node.Close();
+      ASSERT_NO_FATAL_FAILURE(Unlist(rig, Span(2, 2), [&](OverallMarker& marker) {
+        if (serves_shorter_first) std::ranges::reverse(marker.set_aside);
+        return marker.set_aside.at(0);
+      }));
+      ASSERT_OK(rig.node.Open());
+      ASSERT_OK(rig.Bridge());
+      ASSERT_TRUE(rig.Await(
+          [&] { return rig.engine().JoinSetAside().ok() && rig.statistics().set_aside.empty(); }));
+      rig.ExpectHolds({Span(2, 6), Span(9, 10)});
+    });
+  }
+}
+
 TEST(Ranges, RecordsThatAreNotEvenListedAreReportedAndFetched) {
   for (const std::uint64_t last : {2, 4, 6}) {
     WithRig([&](RangeRig& rig) {
@@ -47,17 +85,8 @@ TEST(Ranges, RecordsThatAreNotEvenListedAreReportedAndFetched) {
       ASSERT_OK(rig.Rejoin(9, 10));
       ASSERT_OK(rig.Bridge());
       rig.node.Close();
-      const std::string& directory = rig.node.options().directory;
-      MarkerFiles files = *MarkerFiles::Read(rig.node.disk(), directory);
-      OverallMarker marker = *files.found();
-      const sealed::Catalog whole = rig.Catalog();
-      const auto* const cut =
-          whole.Part(marker.older.at(0).id).Find(Kind::kRecords, 0, Version{last});
-      ASSERT_EQ(cut->description.first, Version{last - 1});
-      marker.SetCatalog(
-          *WriteCatalog(rig.node.disk(), directory, *whole.With({.given_up = {cut->identity}})));
-      ASSERT_OK(files.Write(marker));
-      rig.Remove(NameOf(cut->identity));
+      ASSERT_NO_FATAL_FAILURE(Unlist(rig, Span(last - 1, last),
+                                     [](OverallMarker& marker) { return marker.older.at(0); }));
 
       ASSERT_OK(rig.node.Open());
       ASSERT_TRUE(rig.Await([&] { return !rig.statistics().is_whole(); }));

@@ -312,9 +312,33 @@ Result<bool> RangeKeeper::DropIfHeld(const OlderRange& aside) {
   }
   TF_ASSIGN(const bool is_whole, ReadBackCopyOf({aside.first, aside.last}, *held));
   if (!is_whole) return false;
+  TF_ASSIGN(const bool has_first_records, ShareFirstRecords(aside));
+  if (!has_first_records) return false;
   TF_TRY(committer_.Amend([&](OverallMarker& marker) {
     if (marker.older == held->older) std::erase(marker.set_aside, aside);
   }));
+  return true;
+}
+
+Result<bool> RangeKeeper::ServesRecordsOf(Version version) {
+  if (version == Version{0}) return true;
+  TF_ASSIGN(const Gate::Pass pass, gate_.EnterAt(version));
+  TF_ASSIGN(const VersionSummary served, SummaryAt(*pass, version));
+  return served.has_records;
+}
+
+Result<bool> RangeKeeper::ShareFirstRecords(const OlderRange& aside) {
+  const sealed::Catalog catalog = Current();
+  const ListedFile* const own = catalog.Part(aside.id).Find(Kind::kRecords, 0, aside.first);
+  if (own == nullptr) return true;
+  TF_ASSIGN(const bool are_served, ServesRecordsOf(aside.first));
+  if (are_served) return true;
+  const Part part = View{gate_.marker()}.PartAt(aside.first);
+  if (part.is_live() || own->description.first != own->description.last) return false;
+  sealed::CatalogChange change;
+  ListedFile& file = change.moved.emplace_back(*own);
+  std::tie(file.range, file.is_set_aside) = std::pair(part.id, false);
+  TF_TRY(publisher_.Publish(change));
   return true;
 }
 
@@ -436,6 +460,9 @@ Status RangeKeeper::SettleOverlap(OlderRange& range, OverallMarker& marker) {
         View{std::make_shared<OverallMarker>(marker)}.FloorAt(below.last) <= range.first;
     if (is_whole) {
       TF_ASSIGN(is_whole, ReadBackCopyOf({range.first, below.last}, marker));
+    }
+    if (is_whole) {
+      TF_ASSIGN(is_whole, ServesRecordsOf(range.first));
     }
     if (is_whole) {
       range.first = below.last;

@@ -55,6 +55,10 @@ class RangeKeeper {
   Result<bool> AdoptThrough(const OlderRange& aside, Version last, const Header& anchor,
                             std::span<const Hash> path);
   Result<bool> DropIfHeld(const OlderRange& aside);
+  // A floor may be served without its records.
+  Result<bool> ServesRecordsOf(Version version);
+  // Gives such a floor the range's records of it. False if it cannot.
+  Result<bool> ShareFirstRecords(const OlderRange& aside);
   // Whether the files that are served hold all these versions whole.
   Result<bool> ReadBackCopyOf(VersionSpan versions, const OverallMarker& marker);
   // The oldest version of the live range whose header and roots can be read.
