@@ -82,6 +82,9 @@ void Inventory::Take() {
     if (AccountOf(id).lacks_room && found->recovery.phase == Phase::kDamaged) continue;
     Expire(id, ListedIn(*found));
     Failures left = Read(id, *copy, *found, owed);
+    std::erase_if(AccountOf(id).excused, [&](Version version) {
+      return !left.contains(version) && AccountOf(id).startless.erase(version) > 0;
+    });
     std::erase_if(left, [&](const auto& failure) {
       return NeedsLostFile(id, failure.first, failure.second);
     });
@@ -179,6 +182,7 @@ void Inventory::ReadWarnings(NodeId id) {
 bool Inventory::NeedsLostFile(NodeId id, Version version, const Status& error) {
   if (error.message() == kUnlisted && AccountOf(id).startless.contains(version)) {
     ++tallies_["versions left with no start"];
+    AccountOf(id).excused.insert(version);
     return true;
   }
   return NamesAMissingFile(error) &&

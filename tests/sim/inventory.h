@@ -66,6 +66,7 @@ class Inventory {
     std::map<std::string, LostFile> spared;
     // A discard met the loss of their own records, so it had nothing to prove their state by.
     Versions startless;
+    Versions excused;  // Those of them that were found so. Each is owed again once it is back.
   };
 
   Account& AccountOf(NodeId replica);
