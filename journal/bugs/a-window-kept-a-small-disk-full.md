@@ -10,4 +10,6 @@ A model tester of fixes saw a like end in most runs of a validator with `retain_
 
 **Failed attempt.** Logs counted as long once they exceeded the free space. The disk stayed full, with a hundred versions sealed in the room that the reserve had left.
 
+A trace of the case with large blocks showed new bases refused for lack of room, and nothing trying them again once some was free. Retrying then is untried.
+
 **Test.** `Retention.AWindowThatIsSetOnADiskFullOfLogsFreesIt` is expected to fail. It frees the disk without the window.
