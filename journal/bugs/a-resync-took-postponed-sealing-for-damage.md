@@ -18,4 +18,4 @@ The hang followed from that. The node fetched the lost versions again, and then 
 
 **Wrong guess.** That the drop waited for the sealer. It waits only for the filler, as it must: that may be publishing the range that is to go.
 
-**Cost.** A resync waits for the memory to seal a large version.
+**Cost.** A resync waits for the memory to seal a large version. A model tester filled 420 MB with blocks of 5 MiB under a size: the disk was full 46 times in 126 blocks and kept every version, where it had been full 3 times and pruned. That is part of [a known issue](a-window-kept-a-small-disk-full.md).

@@ -31,7 +31,8 @@ A hold of which no answer knows anything is now refused until every validator ha
 Before such a node first opens its stores, it now reads its oldest version, and keeps in `NAME.holds` each hold that lacks its accounts there. Only version 0 shows that there is no other, so a later one's list is marked as a part, and clears nothing.
 
 An independent model tester of that fix lost a store before the first start. The reading failed, and the node mended itself, pruned, and then let the hold mint. A node that has data but cannot read it, or cannot note the orphans that it found, now spares all its versions until its next start, as a lease would. So it still prunes if its disk is short of room.
-The same tester waited 46 s for a stop during the reading, which now looks for a signal at each hold. The reading is no faster: 1.5 million holds took 116 s on a loaded machine.
+A tester of that mending found that no start prunes if the oldest version's records are lost for good, since each tries only that version. It is a known issue, shown by `test_a_member_prunes_though_its_oldest_version_is_lost`. Reading the oldest readable version instead is untried. The mending stays, since minting is worse.
+The first tester waited 46 s for a stop during the reading, which now looks for a signal at each hold. The reading is no faster: 1.5 million holds took 116 s on a loaded machine.
 
 **What remains** is a known issue: the file is gone, and an earlier release has pruned, on every validator, all the versions from before the accounts were opened.
 

@@ -22,7 +22,7 @@ from known_issues import known_issue, promised
 from saved_data import install, unpack
 from test_opening_file import Ledger
 from test_operator import edit
-from test_sync import floor_of, wipe
+from test_sync import floor_of, status_of, wipe
 from test_volumes import add_below
 
 
@@ -208,6 +208,29 @@ def test_a_member_prunes_nothing_that_it_has_yet_to_note(inherited, fault):
     cluster.up()
     wait_for(lambda: floor_of(cluster, "v0") > 20, "the accounts' openings to be pruned")
     assert_only_funded_holds_pay(cluster)
+
+
+@known_issue("A node with no opening file does not prune past lost records")
+def test_a_member_prunes_though_its_oldest_version_is_lost(make_cluster):
+    new = Ledger(lambda **options: make_cluster("--rules", 1, **options))
+    cluster = new.cluster
+    new.open_with(file_of([account("hub")]))
+    add_below(new.config, "data_dir =", 'seal_interval = "500ms"')
+    new.start()
+    cluster.submit([[]] * 150, "--as-blocks")
+    wait_for(lambda: int(status_of(cluster, "v0")["storage"].get("log_horizon", 0)) > 40, "sealing")
+    cluster.down()
+    records = cluster.directory.glob("v0/data/transactions/*.sealed")
+    for gone in [*records, *cluster.directory.glob("*/*.holds"), new.file]:
+        gone.unlink()
+    add_below(new.config, "data_dir =", "retain_versions = 40")
+    for _ in range(2):
+        cluster.down()
+        cluster.up()
+        cluster.submit([[]] * 20, "--as-blocks")
+        time.sleep(3)  # Pruning would have begun.
+    with promised():
+        assert floor_of(cluster, "v0") > 0
 
 
 def test_a_member_that_is_told_to_stop_does_not_read_its_oldest_version_to_the_end(inherited):
