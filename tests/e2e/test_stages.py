@@ -1,7 +1,10 @@
-"""The runner behind scripts/test, on stand-in stages."""
+"""The runner behind scripts/test, on stand-in stages, and the memory of clang-tidy's passes."""
 
+import itertools
+import json
 import os
 import re
+import shutil
 import subprocess
 import sys
 
@@ -67,3 +70,41 @@ def test_stages_run_side_by_side_and_the_quiet_one_last(run, tmp_path):
     """
     code, results, output = run(table)
     assert code == 0 and len(results) == 4, output
+
+
+@pytest.mark.skipif(not shutil.which("clang-tidy-19"), reason="only .ci/run installs clang-tidy")
+def test_clang_tidy_skips_only_what_it_has_passed_as_it_is(tmp_path):
+    clean = {
+        ".clang-tidy": "{Checks: '-*,modernize-use-nullptr', WarningsAsErrors: '*', "
+        "HeaderFilterRegex: '.*'}",
+        "late/a.h": "int* excused = 0;  // NOLINT\n",
+        "a.cc": '#include "a.h"\ntypedef int Old;\n#ifdef BAD\nint* bad = 0;\n#endif\n',
+    }
+    checkouts = (tmp_path / f"checkout{number}" for number in itertools.count())
+
+    def tidy(changes, flags=""):
+        """Gives the exit code, and how many sources were checked, in a new checkout."""
+        root = next(checkouts)
+        command = f"c++ -I{root}/early -I{root}/late {flags} -o a.o -c {root}/a.cc"
+        entry = {"directory": f"{root}/build", "command": command, "file": f"{root}/a.cc"}
+        database = {"build/compile_commands.json": json.dumps([entry])}
+        for name, text in (clean | database | changes).items():
+            (root / name).parent.mkdir(parents=True, exist_ok=True)
+            (root / name).write_text(text)
+        ran = subprocess.run(
+            [sys.executable, ROOT / "scripts/tidy.py", "a.cc"],
+            cwd=root,
+            env=os.environ | {"XDG_CACHE_HOME": str(tmp_path)},
+            stdout=subprocess.PIPE,
+            text=True,
+        )
+        return ran.returncode, int(re.search(r"(\d+) checked anew", ran.stdout)[1])
+
+    assert tidy({}) == (0, 1)
+    assert tidy({}) == (0, 0)
+    for _ in range(2):
+        assert tidy({"late/a.h": "int* excused = 0;\n"}) == (1, 1)
+    assert tidy({"early/a.h": "int* in_front = 0;\n"}) == (1, 1)
+    assert tidy({"late/a.h": '#include "missing.h"\n'}) == (1, 1)
+    assert tidy({".clang-tidy": clean[".clang-tidy"].replace("nullptr", "using")}) == (1, 1)
+    assert tidy({}, "-DBAD") == (1, 1)
