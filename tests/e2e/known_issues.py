@@ -1,4 +1,4 @@
-"""Marks the tests that show the README's known issues.
+"""Marks the tests that show the manual's known issues.
 
 Such a test must fail, and only inside `with promised():`. So a fix and a broken set-up both fail
 the run.
@@ -14,7 +14,7 @@ class BrokenPromise(Exception):
 
 
 def known_issue(title):
-    """Marks a test of the README's known issue that has this title."""
+    """Marks a test of the manual's known issue that has this title."""
     return pytest.mark.xfail(strict=True, raises=BrokenPromise, reason=title)
 
 

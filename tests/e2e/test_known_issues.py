@@ -1,4 +1,4 @@
-"""The README's known issues are exactly those that the tests expect to fail."""
+"""The manual's known issues are exactly those that the tests expect to fail."""
 
 import re
 
@@ -6,7 +6,7 @@ from harness import ROOT
 
 
 def test_each_known_issue_has_a_test_and_each_such_test_an_entry():
-    section = (ROOT / "README.md").read_text().split("## Known issues")[1].split("\n## ")[0]
+    section = (ROOT / "docs/reference/limits.md").read_text().split("## Known issues")[1]
     listed = set(re.findall(r"^\| \*\*(.+?)\*\*", section, flags=re.MULTILINE))
     tested = set()
     for path in (ROOT / "tests/e2e").glob("test_*.py"):

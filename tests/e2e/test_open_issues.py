@@ -1,8 +1,36 @@
-"""Known issues of the stores and of a node's start."""
+"""Known issues of the stores, of their volumes and of a node's start."""
 
+import json
+import re
+import shutil
+import time
+
+from harness import finish_load, spawn, wait_for
 from known_issues import known_issue, promised
+from test_cold_tier import ColdNode
+from test_filling_in import puts
 from test_mending import flip_middle, segments
-from test_sync import open_accounts, pay_bob
+from test_sealing import PAYER
+from test_sync import data_of, floor_of, open_accounts, pay_bob, status_of
+from test_volumes import add_below, mount  # noqa: F401
+
+
+def restart_with(cluster, name, settings):
+    cluster.stop(name)
+    add_below(cluster.directory / name / "node.toml", "data_dir =", settings)
+    cluster.start(name)
+    cluster.converge()
+
+
+def storage_of(cluster, name, field):
+    return int(status_of(cluster, name)["storage"].get(field) or 0)
+
+
+def comes_true(condition, seconds):
+    deadline = time.monotonic() + seconds
+    while not (holds := condition()) and time.monotonic() < deadline:
+        time.sleep(0.2)
+    return holds
 
 
 @known_issue("A repair of the state pauses its node")
@@ -19,3 +47,158 @@ def test_a_node_answers_while_it_repairs_its_state(make_cluster):
     cluster.converge()
     with promised():
         assert read.returncode == 0
+
+
+@known_issue("One bad sector can make a node that prunes fetch a whole shard")
+def test_a_bad_sector_of_a_base_costs_only_its_own_keys(make_cluster):
+    cluster = make_cluster("--records", 60_000, validators=1, followers=1)
+    restart_with(cluster, "f0", 'seal_interval = "1s"\nretain_versions = 50')
+    open_accounts(cluster)
+    pay_bob(cluster, 150)
+    wait_for(lambda: floor_of(cluster, "f0") > 0, "f0 to prune")
+
+    def counter(name):
+        return int(status_of(cluster, "f0")["counters"][name])
+
+    base = max(data_of(cluster, "f0").glob("state_00/base_0*"))
+    shard_bytes, before = base.stat().st_size, counter("peer_received_bytes")
+    with base.open("r+b") as file:
+        file.seek(8192)
+        file.write(bytes(512))
+    cluster.run("export", "--node", "f0", "--timeout", "1s", code=None)
+    wait_for(lambda: counter("repairs") > 0, "the repair")
+    cluster.converge()
+    with promised():
+        assert counter("peer_received_bytes") - before < shard_bytes / 2
+
+
+@known_issue("Catching up can outrun sealing and fill the disk")
+def test_a_node_that_catches_up_leaves_its_sealing_room(make_cluster):
+    cluster = make_cluster("--allow-faults", validators=1, followers=1)
+    open_accounts(cluster)
+    cluster.converge()
+    cluster.fault("f0", "partition peers=all")
+    cluster.submit([[puts(["noise"], 64 << 10)] for _ in range(200)], "--as-blocks", "--node", "v0")
+    cluster.fault("f0", "hold op=write path=.sealed")
+    cluster.fault("f0", f"quota bytes={storage_of(cluster, 'f0', 'disk_bytes') + (24 << 20)}")
+    cluster.fault("f0", "heal")
+    wait_for(lambda: cluster.nodes()["f0"]["version"] > 1, "f0 to replay")
+    filled = comes_true(lambda: "disk_full" in cluster.log("f0"), 120)
+    cluster.fault("f0", "clear")
+    cluster.fault("f0", "release")
+    cluster.converge()
+    with promised():
+        assert not filled
+
+
+@known_issue("A node that replays more slowly than the ledger commits serves nothing")
+def test_a_node_that_is_behind_answers_for_the_versions_that_it_has(make_cluster):
+    cluster = make_cluster("--allow-faults", validators=1, followers=1)
+    open_accounts(cluster)
+    cluster.converge()
+    cluster.stop("f0")
+    pay_bob(cluster, 200)
+    cluster.pause("v0")
+    for stub in ("stub0", "stub1"):
+        cluster.stop(stub)
+    cluster.start("f0")
+    wait_for(lambda: status_of(cluster, "f0").get("version") is not None, "f0 to open its stores")
+    cluster.fault("f0", "hold op=sync store=events")
+    cluster.resume("v0")
+    cluster.start("stub0")
+    cluster.wait_for_state("f0", "catching_up")
+    old = ("--node", "f0", "--version", 1, "--timeout", "2s")
+    read = cluster.run("get", *old, "account", "bob", code=None)
+    cluster.fault("f0", "release")
+    cluster.converge()
+    with promised():
+        assert read.returncode == 0
+
+
+@known_issue("Statements on a slow cold volume hold up fresh reads")
+def test_a_fresh_read_does_not_wait_for_the_cold_volume(make_cluster, tmp_path):
+    cluster = make_cluster("--accounts", 200, "--memory", "256MiB", "--allow-faults", validators=1)
+    cold = tmp_path / "slow-volume"
+    cold.mkdir()
+    restart_with(cluster, "v0", f'seal_interval = "1s"\ncold_path = "{cold}"\nhot_versions = 200')
+    load = cluster.start_load("--rate", 1000, "--clients", 4)
+    wait_for(lambda: storage_of(cluster, "v0", "log_horizon") > 1500, "a long history")
+    finish_load(load)
+    wait_for(lambda: storage_of(cluster, "v0", "cold_bytes"), "files to move")
+    cluster.fault("v0", "slow delay=2s op=read path=slow-volume")
+    statement = ("statement", "--cluster", cluster.directory, "--entries", "--version", 300)
+    old = [spawn(*statement, "--timeout", "180s", "account", f"n{n:010}") for n in range(12)]
+
+    def is_refused():
+        read = cluster.run("get", "--prove", "--timeout", "1s", "account", PAYER, code=None)
+        return read.returncode != 0
+
+    refused = comes_true(is_refused, 60)
+    cluster.fault("v0", "clear")
+    for each in old:
+        errors = each.communicate()[1]
+        assert each.returncode == 0, errors
+    with promised():
+        assert not refused
+
+
+@known_issue("A large ledger refuses some recent values while its cold volume is away")
+def test_a_value_on_the_main_disk_needs_no_cold_volume(make_cluster, tmp_path):
+    node = ColdNode(make_cluster("--accounts", 1_100_000, validators=1), tmp_path / "cold")
+    node.cold.rename(tmp_path / "away")
+    node.restart()
+    old = ("--version", 1, "--timeout", "2s")  # The records that hold the floor never move.
+    read = node.cluster.run("get", *old, "account", PAYER, code=None)
+    with promised():
+        assert read.returncode == 0, read.stderr
+
+
+@known_issue("A write that hangs stops sealing in silence")
+def test_a_node_tells_of_a_hung_write(make_cluster):
+    cluster = make_cluster("--allow-faults", validators=1)
+    restart_with(cluster, "v0", 'seal_interval = "200ms"')
+    cluster.fault("v0", "hold op=write path=.sealed")
+    before = len(cluster.log("v0"))
+    open_accounts(cluster)
+    told = comes_true(lambda: "sealed" in cluster.log("v0")[before:], 10)
+    assert storage_of(cluster, "v0", "sealed_version") == 0
+    cluster.fault("v0", "release")
+    wait_for(lambda: storage_of(cluster, "v0", "sealed_version") == 1, "sealing")
+    with promised():
+        assert told
+
+
+@known_issue("The free space of a store's own volume is not reported")
+def test_status_shows_the_volume_that_will_fill_first(mount, make_cluster, tmp_path):  # noqa: F811
+    volume = tmp_path / "volume"
+    volume.mkdir()
+    mount("-t", "tmpfs", "-o", "size=64m", "none", volume)
+    cluster = make_cluster(validators=1)
+    cluster.stop("v0")
+    shutil.move(data_of(cluster, "v0") / "events", volume)
+    add_below(cluster.directory / "v0/node.toml", r"\[storage.paths\]", f'events = "{volume}"')
+    cluster.start("v0")
+    cluster.converge()
+    shown = re.findall(r'free_bytes": "(\d+)"', json.dumps(status_of(cluster, "v0")))
+    assert shown
+    with promised():
+        assert min(map(int, shown)) <= 64 << 20
+
+
+@known_issue("The logs grow while the newest sealed records are lost")
+def test_logs_go_though_nobody_can_mend_a_sealed_file(make_cluster):
+    cluster = make_cluster(validators=1)
+    open_accounts(cluster)
+    pay_bob(cluster, 90)
+    restart_with(cluster, "v0", 'seal_interval = "200ms"')
+    wait_for(lambda: storage_of(cluster, "v0", "log_horizon") > 20, "the old logs to go")
+    wait_for(lambda: storage_of(cluster, "v0", "sealed_version") == 91, "sealing")
+    cluster.stop("v0")
+    for path in data_of(cluster, "v0").glob("transactions/*.sealed"):
+        path.unlink()
+    cluster.start("v0")
+    wait_for(lambda: "damage in the sealed records" in cluster.log("v0"), "the loss to be noticed")
+    pay_bob(cluster, 150)
+    freed = comes_true(lambda: storage_of(cluster, "v0", "log_horizon") > 100, 10)
+    with promised():
+        assert freed

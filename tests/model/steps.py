@@ -123,5 +123,5 @@ STEPS = {take.__name__: Step(take, beside) for beside, all in _TAKEN.items() for
 _ON_HISTORY = {each.__name__ for each in (file_steps, history_steps, member_steps, node_steps)}
 HISTORY_KINDS = [kind for kind, step in STEPS.items() if step.take.__module__ in _ON_HISTORY]
 
-# The kinds that meet one of the README's known issues, with its title. Only `--kinds` draws them.
+# The kinds that meet one of the manual's known issues, with its title. Only `--kinds` draws them.
 LEFT_OUT: dict[str, str] = {}
