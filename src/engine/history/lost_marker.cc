@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <map>
+#include <ranges>
 #include <set>
 
 #include "base/check.h"
@@ -11,6 +12,7 @@
 #include "engine/history/set_aside.h"
 #include "engine/sealing/catalog_files.h"
 #include "engine/sealing/lost_catalog.h"
+#include "engine/sealing/lost_range.h"
 #include "engine/store_set.h"
 #include "merkle/sha256.h"
 
@@ -131,29 +133,49 @@ void AddParts(const Site& site, const sealed::Catalog& catalog, const Traces& tr
   }
 }
 
-// Each run of records that follow one another by their headers becomes a range.
-void AddRuns(const Site& site, std::vector<ListedFile> files, const Traces& traces,
-             OverallMarker& marker) {
-  std::ranges::stable_sort(files, {}, [](const ListedFile& file) { return file.description.last; });
-  std::map<Hash, ListedFile> oldest;  // Of the longest run that ends with each header.
-  std::set<Hash> passed;
+// The first file of the longest run of records that ends with this header. The files ascend.
+std::optional<ListedFile> StartOfRun(std::span<const ListedFile> files, const Hash& last_header) {
+  std::map<Hash, const ListedFile*> oldest;  // Of the longest run that ends with each header.
   for (const ListedFile& file : files) {
     const Description& held = file.description;
     if (held.kind != Kind::kRecords) continue;
     const auto before = oldest.find(held.parent_header);
-    const ListedFile start = before == oldest.end() ? file : before->second;
-    ListedFile& best = oldest.emplace(held.last_header, start).first->second;
-    if (start.description.first < best.description.first) best = start;
-    passed.insert(held.parent_header);
+    const ListedFile* const start = before == oldest.end() ? &file : before->second;
+    const ListedFile*& best = oldest.emplace(held.last_header, start).first->second;
+    if (start->description.first < best->description.first) best = start;
   }
+  const auto found = oldest.find(last_header);
+  return found == oldest.end() ? std::nullopt : std::optional(*found->second);
+}
+
+// Each run of records that follow one another by their headers becomes a range. A file can be in
+// only one, so of runs that begin alike the longest has those files, and each other begins where it
+// branches off. The catalog is later made by the same division (sealing/lost_range.h).
+void AddRuns(const Site& site, std::vector<ListedFile> files, const Traces& traces,
+             OverallMarker& marker) {
+  std::ranges::stable_sort(files, {}, [](const ListedFile& file) { return file.description.last; });
+  std::set<Hash> parents;
+  std::set<Hash> ends;
   for (const ListedFile& file : files) {
-    const Description& held = file.description;
-    if (held.kind != Kind::kRecords || !passed.insert(held.last_header).second) continue;
-    // A run may have begun as an older range, which the bases say nothing of.
-    const ListedFile& start = oldest.at(held.last_header);
-    const Version first = FirstVersion(site, start, files, traces, start.description.last);
-    AddRange(marker.set_aside.size() + 1, first, held, marker);
+    if (file.description.kind != Kind::kRecords) continue;
+    parents.insert(file.description.parent_header);
+    ends.insert(file.description.last_header);
   }
+  std::vector<ListedFile> left = files;
+  for (const ListedFile& file : files | std::views::reverse) {
+    const Description& held = file.description;
+    if (held.kind != Kind::kRecords || !parents.insert(held.last_header).second) continue;
+    const std::optional<ListedFile> start = StartOfRun(left, held.last_header);
+    if (!start) continue;
+    // A branch can get its start from the run that it leaves. Any other may have begun as an older
+    // range, which the bases say nothing of.
+    const Version first = ends.contains(start->description.parent_header)
+                              ? LowestFloor(site, *start)
+                              : FirstVersion(site, *start, files, traces, start->description.last);
+    AddRange(marker.set_aside.size() + 1, first, held, marker);
+    TakeFilesOf(marker.set_aside.back(), held.ledger, {}, left, site.runtime);
+  }
+  std::ranges::stable_sort(marker.set_aside, {}, &OlderRange::first);
   // No catalog has this hash, so one is made from the files.
   if (!marker.set_aside.empty()) marker.catalog = Sha256("lost");
 }

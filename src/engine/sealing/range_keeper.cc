@@ -61,6 +61,28 @@ Result<std::optional<Header>> HeaderOfSize(const View& view, std::uint64_t size)
   return std::nullopt;
 }
 
+// A table outlasts the records of its first versions, so it is its own source. The copy has a
+// digest only if one vouches for the original.
+Result<ListedFile> CopyPartOfTable(const sealed::Workshop& workshop, const ListedFile& file,
+                                   const sealed::Description& part) {
+  constexpr auto kCopied = sealed::TableCursor::LargeValues::kCopied;
+  TF_ASSIGN(const auto table, workshop.Open<sealed::Table>(file));
+  sealed::WriteSum sum(workshop.runtime, kCopied);
+  TF_TRY(sum.Add(*table, Version{0}, part.last));
+  const auto fill = [&](sealed::TableWriter& writer) -> Status {
+    sealed::TableCursor cursor(*table, kCopied);
+    TF_ASSIGN(bool found, cursor.SeekFirst());
+    while (found) {
+      if (cursor.position().version <= part.last) TF_TRY(writer.Add(cursor));
+      TF_ASSIGN(found, cursor.Next());
+    }
+    return {};
+  };
+  TF_ASSIGN(ListedFile copy, sealed::WriteTable(workshop, part, sum, fill));
+  if (!file.digest) copy.digest.reset();
+  return copy;
+}
+
 struct Crossing {
   Header anchor;
   std::vector<Hash> path;
@@ -105,10 +127,18 @@ Status RangeKeeper::Publish(const sealed::CatalogChange& change, const OverallMa
                             const OverallMarker& after) {
   bool fits = false;
   TF_TRY(publisher_.Publish(change, [&](OverallMarker& marker) {
-    fits = marker.floor == before.floor && marker.older == before.older &&
-           marker.set_aside == before.set_aside;
-    if (fits) std::tie(marker.older, marker.set_aside) = std::tie(after.older, after.set_aside);
-    return fits;
+    const auto has_ranges_of = [&](const OverallMarker& other) {
+      return marker.older == other.older && marker.set_aside == other.set_aside;
+    };
+    // Under steady commits a window may move on more often than a long step ends.
+    const Version kept_from = has_ranges_of(before) ? Version{0} : marker.oldest_kept();
+    OverallMarker trimmed = before;
+    trimmed.KeepFrom(kept_from);
+    fits = marker.floor == before.floor && has_ranges_of(trimmed);
+    if (!fits) return false;
+    std::tie(marker.older, marker.set_aside) = std::tie(after.older, after.set_aside);
+    marker.KeepFrom(kept_from);
+    return true;
   }));
   return fits ? Status() : Error(Code::kPruned, "older history was dropped meanwhile");
 }
@@ -434,20 +464,22 @@ Status RangeKeeper::Bridge(const Header& last, const Header& anchor, std::span<c
   return outcome;
 }
 
-Result<ListedFile> RangeKeeper::Cut(const sealed::Catalog& part, ListedFile file,
+Result<ListedFile> RangeKeeper::Cut(const sealed::Catalog& part, const ListedFile& file,
                                     const OlderRange& range) {
-  sealed::Description& held = file.description;
-  held.last = range.last;
-  held.last_header = range.last_header;
-  OldVersions versions(site_, workshop_, part.Series(Kind::kRecords), nullptr,
-                       [this] { return pace_.stopping(); });
+  ListedFile wanted = file;
+  sealed::Description& held = wanted.description;
+  std::tie(held.last, held.last_header, held.end_leaf) =
+      std::tie(range.last, range.last_header, range.end_leaf);
+  const sealed::Identity identity = sealed::Identity::Random(site_.runtime);
   if (held.kind == Kind::kRecords) {
-    return RemakeRecords(workshop_, file, range.first, sealed::Identity::Random(site_.runtime),
-                         versions);
+    OldVersions versions(site_, workshop_, part.Series(Kind::kRecords), nullptr,
+                         [this] { return pace_.stopping(); });
+    return RemakeRecords(workshop_, wanted, range.first, identity, versions);
   }
-  const ListedFile* const start = part.SnapshotAt(held.shard, range.first);
-  return RemakeTable(workshop_, file, start != nullptr ? start->description.last : range.first,
-                     versions, SealerBytes(site_.options));
+  Result<ListedFile> copied = CopyPartOfTable(workshop_, file, held);
+  if (!IsOldDamage(copied.status())) return copied;
+  stores_.sealed().Suspect(file.identity);
+  return ListedFile{identity, held};
 }
 
 // A copy gives way only to one that has just been read back. One that fails is set aside instead.
@@ -545,6 +577,9 @@ Status RangeKeeper::Adopt(const OlderRange& aside, const Header& last, const Hea
       whole_change.moved.emplace_back(file).is_set_aside = true;
   }
   TF_TRY(Publish(whole_change, before, after));
+  for (const ListedFile& file : change.added) {
+    if (file.file_bytes == 0) stores_.sealed().Suspect(file.identity);
+  }
   site_.runtime.Log(Severity::kInfo,
                     fmt::format("versions {} to {}, which were set aside, are served again",
                                 Number(range.first), Number(range.last)));

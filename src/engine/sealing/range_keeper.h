@@ -46,7 +46,8 @@ class RangeKeeper {
   sealed::Catalog Current() const { return *stores_.sealed().catalog().Pin(); }
   Status FollowWithCertificates(const OverallMarker& marker);
   Status CheckDrafts(std::span<const sealed::ListedFile> files) const;
-  // The ranges of `after` take the place of those of `before`, unless they have changed meanwhile.
+  // The ranges of `after` take the place of those of `before`, less what retention has trimmed off
+  // those meanwhile. Any other change to them voids this one.
   Status Publish(const sealed::CatalogChange& change, const OverallMarker& before,
                  const OverallMarker& after);
   // These say whether they have changed the marker.
@@ -77,8 +78,9 @@ class RangeKeeper {
                std::span<const Hash> path);
   Status StartTheRest(const sealed::Catalog& part, Version first,
                       std::vector<sealed::ListedFile>& starts);
-  // The part of a file that lies within the range, made again from the records.
-  Result<sealed::ListedFile> Cut(const sealed::Catalog& part, sealed::ListedFile file,
+  // The part of a file that lies within the range. That of a damaged table is listed as missing,
+  // and is mended like any other.
+  Result<sealed::ListedFile> Cut(const sealed::Catalog& part, const sealed::ListedFile& file,
                                  const OlderRange& range);
 
   const Site& site_;

@@ -1,0 +1,167 @@
+// History whose files are whole is served again, whatever else has happened to the node.
+
+#include "settlement/transaction.h"
+#include "sync/range_rig.h"
+
+namespace tallyfold {
+namespace {
+
+using sealed::Kind;
+using std::chrono::seconds;
+
+void SealInSteps(RangeRig& rig, std::uint64_t step, std::uint64_t last) {
+  for (std::uint64_t version = Number(*rig.statistics().committed); version < last;) {
+    version = std::min(version + step, last);
+    ASSERT_OK(rig.ledger->Feed(rig.engine(), Version{version}));
+    ASSERT_OK(rig.engine().Compact());
+  }
+}
+
+// The versions from `first` on are set aside, and some table spans both that and `snapshot`.
+void TrimBeforeTheJoin(RangeRig& rig, std::uint64_t first, std::uint64_t snapshot) {
+  rig.node.options().tuning.stack_bytes = 1 << 30;
+  rig.node.options().within_restore = true;
+  ASSERT_OK(rig.node.Open());
+  ASSERT_OK(rig.Hold(0, 0));
+  ASSERT_NO_FATAL_FAILURE(SealInSteps(rig, 2, 12));
+  ASSERT_OK(rig.Rejoin(snapshot, 14));
+  rig.node.options().retained_versions = 15 - first;
+  ASSERT_OK(rig.node.Open());
+  const auto part = [&] { return rig.Catalog().Part(rig.Catalog().listed().back().range); };
+  ASSERT_TRUE(rig.Await([&] { return part().Find(Kind::kRecords, 0, Version{2}) == nullptr; }));
+  ASSERT_TRUE(std::ranges::any_of(part().files(), [&](const sealed::ListedFile& file) {
+    const sealed::Description& held = file.description;
+    return held.kind == Kind::kTable && held.first <= Version{2} && held.last > Version{snapshot};
+  }));
+  rig.node.options().within_restore = false;
+  rig.node.Close();
+}
+
+TEST(Rejoining, ATableIsDividedThoughItsFirstRecordsArePruned) {
+  for (const std::uint64_t snapshot : {7, 8}) {
+    for (const bool loses_catalog : {false, true}) {
+      WithRig([&](RangeRig& rig) {
+        SCOPED_TRACE(fmt::format("at {}, loses its catalog: {}", snapshot, loses_catalog));
+        ASSERT_NO_FATAL_FAILURE(TrimBeforeTheJoin(rig, 5, snapshot));
+        if (loses_catalog) rig.Remove("catalog");
+        ASSERT_OK(rig.node.Open());
+        ASSERT_OK(rig.engine().JoinSetAside());
+        rig.ExpectHolds({Span(5, 14)});
+      });
+    }
+  }
+}
+
+TEST(Rejoining, SuchATableComesBackIfItIsLost) {
+  WithRig([](RangeRig& rig) {
+    ASSERT_NO_FATAL_FAILURE(TrimBeforeTheJoin(rig, 5, 7));
+    const sealed::Catalog catalog = rig.Catalog();
+    for (const sealed::ListedFile& file : catalog.listed()) {
+      if (file.is_set_aside && file.description.kind == Kind::kTable &&
+          file.description.Holds(Version{7}) && file.description.shard % 4 == 0)
+        rig.Remove(NameOf(file.identity));
+    }
+    ASSERT_OK(rig.node.Open());
+    ASSERT_OK(rig.engine().JoinSetAside());
+    EXPECT_EQ(rig.engine().held(), Spans{Span(5, 14)});
+    ASSERT_TRUE(rig.Mend());
+    rig.ExpectHolds({Span(5, 14)});
+  });
+}
+
+TEST(Rejoining, AWindowThatMovesOnVoidsNoJoin) {
+  const auto body = [](RangeRig& rig) {
+    rig.node.options().retained_versions = 13;
+    ASSERT_OK(rig.node.Open());
+    ASSERT_OK(rig.Hold(0, 10));
+    ASSERT_OK(rig.Rejoin(12, 12));
+    Runtime& runtime = rig.node.runtime();
+    runtime.Sleep(seconds(30));
+    rig.node.Stall("catalog", seconds(5));
+    const auto commits = runtime.Spawn("commits", [&] {
+      runtime.Sleep(seconds(1));
+      EXPECT_OK(rig.ledger->Feed(rig.engine(), Version{15}));
+    });
+    ASSERT_OK(rig.Bridge());
+    rig.node.Stall("", {});
+    rig.ExpectHolds({Span(3, 10), Span(12, 15)});
+  };
+  WithRig(body, {.accounts = 10, .versions = 15});
+}
+
+// The node holds the ledger's versions up to `fork`, and then others up to `last`.
+void HoldAnotherHistory(RangeRig& rig, LedgerShape shape, std::uint64_t fork, std::uint64_t last) {
+  shape.seed += ExtraSeed();
+  shape.versions = fork;
+  ServingLedger other(rig.node.runtime(), shape);
+  ByteList block;
+  block.Add(EncodeTransaction({WriteRecords{.puts = {{.key = "given up", .value = "yes"}}}}));
+  other.Commit(std::move(block));
+  other.Grow(last - fork - 1);
+  ServingLedger* const real = std::exchange(rig.ledger, &other);
+  SealInSteps(rig, 2, last);
+  rig.ledger = real;
+}
+
+// No peer holds anything older than version 14.
+void ResyncWithNoMarkerOrCatalog(RangeRig& rig) {
+  rig.node.Close();
+  rig.Remove("marker");
+  rig.Remove("catalog");
+  ASSERT_OK(DiscardDirectory(rig.node.options(), rig.node.disk(), rig.node.runtime(),
+                             Keeping::kWhatIsWhole));
+  ASSERT_OK(rig.node.Open());
+  ASSERT_OK(rig.Hold(14, 14));
+  const auto pruned = [](const wire::Request&, const Forward&) -> Result<std::string> {
+    return Error(Code::kPruned, "pruned");
+  };
+  for (int round = 0; round < 4; ++round) {
+    SyncSession session(rig.node.runtime(), rig.ledger->Peers(1, pruned), {});
+    PeerRepair peers(session, rig.engine().committed()->header);
+    std::ignore = rig.engine().FetchLostHistory(peers);
+    rig.node.runtime().Sleep(seconds(70));
+  }
+}
+
+TEST(Rejoining, AFormerForkCostsNothingWhenMarkersAndCatalogAreLost) {
+  const LedgerShape shape{.accounts = 10, .versions = 14};
+  // The fork lies between two files or within one, and either branch may be the longer.
+  for (const std::uint64_t fork : {4, 5}) {
+    for (const std::uint64_t given_up_last : {8, 18}) {
+      const auto body = [&](RangeRig& rig) {
+        SCOPED_TRACE(fmt::format("given up after {}, up to {}", fork, given_up_last));
+        ASSERT_OK(rig.Hold(0, 0));
+        ASSERT_NO_FATAL_FAILURE(SealInSteps(rig, 2, 4));
+        ASSERT_NO_FATAL_FAILURE(HoldAnotherHistory(rig, shape, fork, given_up_last));
+        ASSERT_OK(rig.Rejoin(fork, fork));
+        ASSERT_OK(rig.engine().JoinSetAside());
+        ASSERT_NO_FATAL_FAILURE(SealInSteps(rig, 3, 14));
+        for (int times = 0; times < 2; ++times) {
+          ASSERT_NO_FATAL_FAILURE(ResyncWithNoMarkerOrCatalog(rig));
+          rig.ExpectHolds({Span(0, 14)});
+        }
+      };
+      WithRig(body, shape);
+    }
+  }
+}
+
+TEST(Rejoining, NorDoesASecondCopyThatBeginsWithTheSameFiles) {
+  for (const std::uint64_t step : {1, 3, 5}) {
+    WithRig([&](RangeRig& rig) {
+      SCOPED_TRACE(step);
+      ASSERT_OK(rig.Hold(0, 0));
+      ASSERT_NO_FATAL_FAILURE(SealInSteps(rig, 4, 8));
+      rig.node.options().within_restore = true;
+      ASSERT_OK(rig.node.Open());
+      ASSERT_OK(rig.Rejoin(4, 4));
+      ASSERT_NO_FATAL_FAILURE(SealInSteps(rig, step, 14));
+      rig.node.options().within_restore = false;
+      ASSERT_NO_FATAL_FAILURE(ResyncWithNoMarkerOrCatalog(rig));
+      rig.ExpectHolds({Span(0, 14)});
+    });
+  }
+}
+
+}  // namespace
+}  // namespace tallyfold
