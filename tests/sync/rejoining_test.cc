@@ -163,5 +163,43 @@ TEST(Rejoining, NorDoesASecondCopyThatBeginsWithTheSameFiles) {
   }
 }
 
+// Versions 4 to 10 are set aside, and were given up after 6. One shard, or each, has no start.
+void GiveUpWithNoStart(RangeRig& rig, const LedgerShape& shape, std::string_view lost) {
+  ASSERT_OK(rig.Hold(4, 6));
+  ASSERT_NO_FATAL_FAILURE(HoldAnotherHistory(rig, shape, 6, 10));
+  rig.node.Close();
+  rig.Remove(lost);
+  ASSERT_OK(DiscardDirectory(rig.node.options(), rig.node.disk(), rig.node.runtime(),
+                             Keeping::kWhatIsWhole));
+  ASSERT_OK(rig.node.Open());
+}
+
+TEST(Rejoining, GivenUpHistoryWithNoStartStopsNoDiscard) {
+  const LedgerShape shape{.accounts = 10, .versions = 14};
+  for (const std::string_view lost : {"/base_", "/state_03/base_"}) {
+    for (const std::uint64_t snapshot : {2, 6, 8, 10, 12}) {
+      const auto body = [&](RangeRig& rig) {
+        SCOPED_TRACE(fmt::format("with no {}, and then from {} on", lost, snapshot));
+        ASSERT_NO_FATAL_FAILURE(GiveUpWithNoStart(rig, shape, lost));
+        ASSERT_OK(rig.Hold(snapshot, 13));
+        ASSERT_OK(rig.engine().Discard(Keeping::kEveryVersion));
+        ASSERT_OK(rig.Hold(snapshot, 14));
+        rig.node.Close();
+        rig.Remove("marker");
+        ASSERT_OK(DiscardDirectory(rig.node.options(), rig.node.disk(), rig.node.runtime(),
+                                   Keeping::kWhatIsWhole));
+        ASSERT_OK(rig.node.Open());
+        ASSERT_OK(rig.Hold(14, 14));
+        ASSERT_OK(rig.engine().JoinSetAside());
+        for (Version version{snapshot}; version <= Version{14}; version = Next(version))
+          EXPECT_TRUE(MatchesAt(rig.engine(), rig.ledger->model(), version));
+        EXPECT_TRUE(
+            std::ranges::count(rig.statistics().set_aside, Version{10}, &VersionSpan::last));
+      };
+      WithRig(body, shape);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace tallyfold

@@ -10,6 +10,7 @@
 #include "engine/repair/remake.h"
 #include "engine/sealing/sealed_ledger.h"
 #include "engine/store_set.h"
+#include "sealed/state/subtree_hasher.h"
 
 namespace tallyfold {
 namespace {
@@ -32,6 +33,22 @@ Result<ListedFile> MakeStart(const sealed::Workshop& workshop, const sealed::Cat
     }
   }
   return FetchSnapshotAt(workshop, shard, start, peers);
+}
+
+// Nothing ties stored bases to a range, since going back reuses version numbers. So they must give
+// its root before any room is taken, and a draft that then fails can only be the disk's fault.
+Result<ListedFile> SalvageStart(const sealed::Workshop& workshop, const sealed::Catalog& part,
+                                std::uint8_t shard, ShardHistory& history,
+                                const sealed::Boundary& start) {
+  const Version version = start.header.version;
+  TF_ASSIGN(const BaseScan to_prove, history.ScanStoredBase());
+  sealed::StackFiles above;
+  if (to_prove.version != version) {
+    TF_ASSIGN(above, StackBelow(part, shard, version, to_prove.version));
+  }
+  TF_TRY(ProveShard(workshop, shard, above, to_prove.next, version, start.shard_roots[shard]));
+  TF_ASSIGN(const BaseScan base, history.ScanStoredBase());
+  return WriteStart(workshop, part, shard, base, start);
 }
 
 }  // namespace
@@ -67,6 +84,27 @@ Result<sealed::Boundary> BoundaryIn(const sealed::Workshop& workshop, const seal
   return summary.end;
 }
 
+Status ProveShard(const sealed::Workshop& workshop, std::size_t shard,
+                  const sealed::StackFiles& files, const sealed::BaseReader& base, Version version,
+                  const Subtree& root) {
+  std::optional<sealed::Stack> stack;
+  if (files.snapshot != nullptr || !files.tables.empty()) {
+    TF_ASSIGN(stack,
+              sealed::OpenStack(
+                  files, std::bind_front(&sealed::Workshop::Open<sealed::Table>, &workshop)));
+  }
+  const Prefix prefix = Prefix::Nth(shard, kShardBits);
+  sealed::SubtreeHasher hasher(prefix);
+  const auto add = [&](const sealed::Entry& entry) {
+    hasher.Add(entry.position.key_hash, *entry.value);
+    return true;
+  };
+  TF_TRY(sealed::ScanShard(stack ? &*stack : nullptr, files.snapshot == nullptr ? base : nullptr,
+                           prefix, version, add));
+  if (hasher.Finish().hash == root.hash) return {};
+  return Error(Code::kMismatch, "the files do not give the root of version {}", Number(version));
+}
+
 Result<ListedFile> WriteStart(const sealed::Workshop& workshop, const sealed::Catalog& part,
                               std::uint8_t shard, const BaseScan& base,
                               const sealed::Boundary& start) {
@@ -85,15 +123,16 @@ Result<std::vector<ListedFile>> SalvageStarts(const Site& site, const sealed::Ca
   if (shards.empty()) return starts;
   TF_ASSIGN(const auto stores,
             StoreSet::Open(site, {.identity = site.identity()}, Access::kReadOnly));
-  std::map<std::uint8_t, BaseScan> bases;
+  std::map<std::uint8_t, std::unique_ptr<ShardHistory>> bases;
   Version first = range.first;
   for (const std::uint8_t shard : shards) {
-    const std::unique_ptr<ShardHistory> history = stores->state().HistoryOf(shard);
+    std::unique_ptr<ShardHistory> history = stores->state().HistoryOf(shard);
     if (history == nullptr) return starts;
-    Result<BaseScan> base = history->ScanStoredBase();
+    const Result<BaseScan> base = history->ScanStoredBase();
     if (IsSealedDamage(base.status())) continue;
-    TF_ASSIGN(bases[shard], std::move(base));
-    first = std::max(first, bases[shard].version);
+    TF_TRY(base.status());
+    first = std::max(first, base->version);
+    bases[shard] = std::move(history);
   }
   StoppableDisk disk(site.disk,
                      [&] { return site.options.should_stop && site.options.should_stop(); });
@@ -107,9 +146,9 @@ Result<std::vector<ListedFile>> SalvageStarts(const Site& site, const sealed::Ca
     }
   }
   if (readable.ok()) first = readable->header.version;
-  const auto write = [&](std::uint8_t shard, const BaseScan& base) -> Result<ListedFile> {
+  const auto write = [&](std::uint8_t shard, ShardHistory& base) -> Result<ListedFile> {
     TF_ASSIGN(const sealed::Boundary start, readable);
-    Result<ListedFile> own = WriteStart(workshop, part, shard, base, start);
+    Result<ListedFile> own = SalvageStart(workshop, part, shard, base, start);
     if (!IsOldDamage(own.status())) return own;
     // If lost records have divided the history, the tables that lead here are of another part.
     for (const ListedFile& table : catalog.listed() | std::views::reverse) {
@@ -117,14 +156,15 @@ Result<std::vector<ListedFile>> SalvageStarts(const Site& site, const sealed::Ca
       if (table.range == range.id || held.kind != sealed::Kind::kTable || held.shard != shard ||
           !held.Holds(first))
         continue;
-      Result<ListedFile> made = WriteStart(workshop, catalog.Part(table.range), shard, base, start);
+      Result<ListedFile> made =
+          SalvageStart(workshop, catalog.Part(table.range), shard, base, start);
       if (!IsSealedDamage(made.status()) && made.status().code() != Code::kUnavailable) return made;
     }
     return own;
   };
   for (const auto& [shard, base] : bases) {
     if (part.Find(sealed::Kind::kSnapshot, shard, first) != nullptr) continue;
-    Result<ListedFile> start = write(shard, base);
+    Result<ListedFile> start = write(shard, *base);
     if (IsOldDamage(start.status())) continue;
     if (IsSealedDamage(start.status())) return Status(Code::kIo, start.status().message());
     TF_ASSIGN(starts.emplace_back(), std::move(start));

@@ -23,11 +23,18 @@ std::vector<std::uint8_t> ShardsWithNoStart(const sealed::Catalog& catalog,
 Result<sealed::Boundary> BoundaryIn(const sealed::Workshop& workshop, const sealed::Catalog& part,
                                     Version version);
 
+// kMismatch unless the files give the shard this root. `base` lies below them if they have no
+// snapshot, and is all of the shard if there are none.
+Status ProveShard(const sealed::Workshop& workshop, std::size_t shard,
+                  const sealed::StackFiles& files, const sealed::BaseReader& base, Version version,
+                  const Subtree& root);
+
 // One of them, from a shard's base and the part's tables.
 Result<sealed::ListedFile> WriteStart(const sealed::Workshop& workshop, const sealed::Catalog& part,
                                       std::uint8_t shard, const BaseScan& base,
                                       const sealed::Boundary& start);
-// Writes them as drafts from the bases of stores that cannot open, but for those that are damaged.
+// Writes them as drafts from the bases of stores that cannot open, but for those that are damaged
+// or of another history.
 // A lost marker may leave the range's first version below a base, and they are then of that base's.
 // If its first records are lost, they are of the first version that the rest can prove.
 Result<std::vector<sealed::ListedFile>> SalvageStarts(const Site& site,

@@ -11,7 +11,6 @@
 #include "engine/repair/remake.h"
 #include "engine/sealing/lost_range.h"
 #include "sealed/policy.h"
-#include "sealed/state/subtree_hasher.h"
 
 namespace tallyfold {
 namespace {
@@ -185,22 +184,7 @@ class CatalogRebuilder {
     Status other = Error(Code::kMismatch, "the snapshot is another range's");
     const sealed::StackFiles above = sealed::StackAt(part, shard, range.first);
     if (above.snapshot == nullptr) return other;
-    return ProveStack(above, nullptr, range.first, first.shard_roots[shard]);
-  }
-
-  Status ProveStack(const sealed::StackFiles& above, const sealed::BaseReader& base,
-                    Version version, const Subtree& root) const {
-    TF_ASSIGN(const sealed::Stack stack,
-              sealed::OpenStack(
-                  above, std::bind_front(&sealed::Workshop::Open<sealed::Table>, &workshop_)));
-    const Prefix prefix = Prefix::Nth(stack.description().shard, kShardBits);
-    sealed::SubtreeHasher hasher(prefix);
-    TF_TRY(sealed::ScanShard(&stack, base, prefix, version, [&](const sealed::Entry& entry) {
-      hasher.Add(entry.position.key_hash, *entry.value);
-      return true;
-    }));
-    if (hasher.Finish().hash == root.hash) return {};
-    return Error(Code::kMismatch, "the files do not give the root of version {}", Number(version));
+    return ProveShard(workshop_, shard, above, nullptr, range.first, first.shard_roots[shard]);
   }
 
   // The floor may have passed every header that could vouch for the tables between a shard's old
@@ -223,8 +207,7 @@ class CatalogRebuilder {
         const sealed::StackFiles stack = sealed::StackAt(after, shard, horizon);
         if (stack.snapshot == nullptr && !stack.Reaches(base.version))
           return Error(Code::kMismatch, "the tables do not reach the base");
-        return ProveStack(stack, stack.snapshot == nullptr ? base.next : nullptr, horizon,
-                          roots[0]);
+        return ProveShard(workshop_, shard, stack, base.next, horizon, roots[0]);
       }();
       if (IsUnproved(proved)) continue;
       TF_TRY(proved);
