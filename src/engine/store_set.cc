@@ -136,7 +136,11 @@ Result<Frontier> StoreSet::Resume() {
   const Status loaded = LoadCatalog();
   if (opened_at_.horizon() > Version{0}) TF_TRY(loaded);
   TF_ASSIGN(Frontier frontier, ledger_.Resume(header));
-  TF_ASSIGN(const Hash root, Watch(state_->Resume(opened_at_.floor, header.version)));
+  const Result<Hash> resumed = state_->Resume(opened_at_.floor, header.version);
+  // No sealer runs until this has succeeded, so a sealed file that stops it is the repair's to
+  // mend.
+  if (resumed.status().code() == Code::kCorrupt) site_.damage.AddState(resumed.status());
+  TF_ASSIGN(const Hash root, resumed);
   if (root == header.state_root) return frontier;
   return Watch<Frontier>(
       Error(Code::kCorrupt, "the state gives root {} at version {}, and the overall marker has {}",

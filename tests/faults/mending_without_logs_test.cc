@@ -2,6 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include <map>
+#include <random>
+
 #include "base/coding.h"
 #include "disk/files.h"
 #include "engine/marker.h"
@@ -284,6 +287,7 @@ std::vector<Case> Cases() {
       {"CatalogAndShardFolder", Both(Removes(kFolder), LoseCatalog)},
       {"CatalogAndBothFolders", Both(Both(Removes("transactions"), Removes(kFolder)), LoseCatalog),
        SIZE_MAX},
+      {"CheckpointsAndSealedFiles", Both(Removes("merkle", "tree_"), Removes(kFolder, ".sealed"))},
   };
 }
 
@@ -308,6 +312,69 @@ TEST_P(MendingWithoutLogs, UnderRetention) {
   RigOptions options = Options(3 + ExtraSeed());
   options.retained_versions = 10;
   Run(options, true);
+}
+
+// Each kind of file that a node keeps. Some may not be there.
+std::map<std::string, Paths> FilesByKind(CrashRig& rig) {
+  const auto some = [](Paths paths, std::size_t index) {
+    return paths.empty() ? paths : Paths{paths[std::min(index, paths.size() - 1)]};
+  };
+  std::map<std::string, Paths> kinds = {
+      {"first table", some(SealedPaths(rig, Kind::kTable), 0)},
+      {"last table", some(SealedPaths(rig, Kind::kTable), SIZE_MAX)},
+      {"snapshots", SealedPaths(rig, Kind::kSnapshot)},
+      {"marks", SealedPaths(rig, Kind::kMarks)},
+      {"first records", some(SealedPaths(rig, Kind::kRecords), 0)},
+      {"last records", some(SealedPaths(rig, Kind::kRecords), SIZE_MAX)},
+      {"checkpoint", PathsIn(rig, "merkle", "tree_03")},
+      {"pages", PathsIn(rig, kFolder, "pages_")},
+      {"base", PathsIn(rig, kFolder, "base_0")},
+      {"base index", PathsIn(rig, kFolder, "base_index")},
+      {"another shard", PathsIn(rig, "state_09", "")},
+      {"catalog", PathsWith(rig, "catalog-")},
+      {"seams", PathsWith(rig, "seams")}};
+  for (const char* const store :
+       {"transactions", "events", "write_sets", "metadata", "accumulator", "merkle", "state_03"})
+    kinds[fmt::format("log of {}", store)] = PathsIn(rig, store, ".log");
+  return kinds;
+}
+
+// `chooses` is asked once about each kind, by its index.
+void LoseAndMend(std::uint64_t seed, const std::function<bool(std::size_t)>& chooses) {
+  RigOptions options = Options(seed);
+  if (seed % 3 == 2) options.retained_versions = 10;
+  CrashRig::Run(options, [&](CrashRig& rig) {
+    ASSERT_OK(Age(rig, 3, /*takes_snapshots=*/seed % 2 == 0));
+    std::string lost = fmt::format("with seed {}, it lost", seed);
+    for (std::size_t index = 0; const auto& [name, paths] : FilesByKind(rig)) {
+      if (!chooses(index++)) continue;
+      lost += ", " + name;
+      for (const std::string& path : paths) ASSERT_OK(RemoveFile(rig.files(), path));
+    }
+    SCOPED_TRACE(lost);
+    ASSERT_OK(MendWithPeer(rig));
+    ExpectMended(rig);
+  });
+}
+
+constexpr std::size_t kKindsOfFile = 20;
+
+struct LostTogether : testing::TestWithParam<std::size_t> {};
+INSTANTIATE_TEST_SUITE_P(Kinds, LostTogether, testing::Range<std::size_t>(0, kKindsOfFile));
+
+TEST_P(LostTogether, AnyTwoAreMended) {
+  for (std::size_t other = 0; other < GetParam(); ++other) {
+    LoseAndMend(GetParam() + other + ExtraSeed(),
+                [&](std::size_t index) { return index == GetParam() || index == other; });
+  }
+}
+
+TEST_P(LostTogether, SoAreMany) {
+  for (std::uint64_t turn = 0; turn < 3; ++turn) {
+    const std::uint64_t seed = 3 * GetParam() + turn + 100 * ExtraSeed();
+    std::mt19937_64 random(seed);
+    LoseAndMend(seed, [&](std::size_t) { return random() % kKindsOfFile <= GetParam(); });
+  }
 }
 
 TEST(LostHistory, TablesAndSnapshotsComeBackWhileCommitsGoOn) {
