@@ -8,9 +8,9 @@
 #include <algorithm>
 #include <chrono>
 #include <deque>
-#include <fstream>
 #include <future>
 
+#include "base/allocator.h"
 #include "base/check.h"
 #include "base/coding.h"
 #include "disk/files.h"
@@ -211,13 +211,9 @@ class Benchmark {
     Report(fmt::format("updates, {}", what), before, updates);
     std::uint64_t disk_bytes = 0;
     for (const Store* store : state_->stores()) disk_bytes += store->disk_bytes();
-    std::uint64_t total_pages = 0;
-    std::uint64_t resident_pages = 0;
     malloc_trim(0);
-    std::ifstream("/proc/self/statm") >> total_pages >> resident_pages;
     fmt::print("  history {:.1f} B an update, {} MiB on disk, {} MiB in memory\n",
-               (LogBytes() - log_bytes) / updates, disk_bytes >> 20,
-               resident_pages * kPageBytes >> 20);
+               (LogBytes() - log_bytes) / updates, disk_bytes >> 20, ResidentBytes() >> 20);
     return {};
   }
 

@@ -6,6 +6,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -15,7 +16,8 @@
 
 namespace tallyfold {
 
-// A multiple of every supported sector size, so I/O aligned to it is always legal.
+// A multiple of every supported sector size, so I/O aligned to it is always legal. It is not the
+// size of a page of memory, which may be larger.
 inline constexpr std::size_t kPageBytes = 4096;
 
 // Tells a file or a directory from any other, even from a later one of the same name.
@@ -33,6 +35,12 @@ struct PathFacts {
   Kind kind = Kind::kFile;
   FileId id;  // Of what the path leads to. It is all zeros for a link that leads nowhere.
   bool is_mount_point = false;  // Also of what it leads to.
+  // Set for a directory whose file system has several device numbers, as btrfs has one for each
+  // subvolume.
+  std::optional<std::uint64_t> file_system;
+
+  // Directories that share their free space have the same.
+  std::uint64_t volume() const { return file_system.value_or(id.device); }
 };
 
 class File {
@@ -118,7 +126,9 @@ class Disk {
   virtual Counters counters() const = 0;
 };
 
-// The machine's file system. What root creates gets the owner of the directory that it is in.
-std::unique_ptr<Disk> NewRealDisk();
+// The machine's file system. What root creates gets the owner of the directory that it is in. A
+// drive whose sectors are larger than kPageBytes is kDenied. The sink gets one warning for each
+// file system that works through the kernel's cache.
+std::unique_ptr<Disk> NewRealDisk(LogSink sink = {});
 
 }  // namespace tallyfold

@@ -5,7 +5,7 @@
 //
 // That sets one rule: a std::mutex is never held across anything that blocks (disk or network
 // I/O, a sleep, a join, parallel work, or a wait that releases some other mutex). A lock that
-// must be held across those is a BlockingMutex. Nothing spins, and nothing is thread_local.
+// must be held across those is a BlockingMutex. Nothing spins, and fibers share a thread_local.
 
 #include <chrono>
 #include <cstdint>

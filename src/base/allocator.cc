@@ -38,11 +38,19 @@ void KeepFreedPagesFor(ssize_t milliseconds) {
 
 }  // namespace
 
+std::size_t SystemPageBytes() { return static_cast<std::size_t>(getpagesize()); }
+
+std::size_t SystemHugePageBytes() {
+  std::size_t bytes = 0;
+  std::ifstream("/sys/kernel/mm/transparent_hugepage/hpage_pmd_size") >> bytes;
+  return bytes;
+}
+
 std::uint64_t ResidentBytes() {
   std::uint64_t total_pages = 0;
   std::uint64_t resident_pages = 0;
   std::ifstream("/proc/self/statm") >> total_pages >> resident_pages;
-  return resident_pages * static_cast<std::uint64_t>(getpagesize());
+  return resident_pages * SystemPageBytes();
 }
 
 void PurgeFreedPages() {

@@ -1,6 +1,7 @@
 #include "disk/real_disk.h"
 
 #include <fcntl.h>
+#include <linux/btrfs.h>
 #include <linux/fiemap.h>
 #include <linux/fs.h>
 #include <linux/magic.h>
@@ -13,16 +14,19 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
+#include <bit>
 #include <cerrno>
 #include <cstdio>
 #include <filesystem>
-#include <fstream>
 #include <map>
+#include <set>
 #include <system_error>
 
 #include "base/aligned_buffer.h"
 #include "base/check.h"
 #include "disk/batch_reader.h"
+#include "disk/drive.h"
 #include "disk/files.h"
 #include "disk/io_counters.h"
 #include "disk/mount_id.h"
@@ -31,7 +35,8 @@
 namespace tallyfold {
 namespace {
 
-constexpr std::size_t kSmallestSectorBytes = 512;
+// It takes the flag for direct I/O, yet caches whatever is less than one of its records.
+constexpr std::int64_t kZfsMagic = 0x2fc12fc1;
 constexpr std::uint64_t kZerosPerWrite = 1 << 20;
 constexpr std::uint32_t kExtentsPerQuery = 64;
 
@@ -80,10 +85,10 @@ Result<bool> IsMountPoint(const std::string& path, const struct statx& facts) {
                path);
 }
 
-Result<PathFacts> FactsOf(PathFacts::Kind kind, const std::string& path,
-                          const struct statx& facts) {
-  TF_ASSIGN(const bool is_mount_point, IsMountPoint(path, facts));
-  return PathFacts{kind, IdOf(facts), is_mount_point};
+// Zero if it cannot be told.
+std::int64_t TypeOfFileSystem(const std::string& path) {
+  struct statfs system{};
+  return statfs(path.c_str(), &system) == 0 ? system.f_type : 0;
 }
 
 // A file system that cannot map extents shares none that it could show.
@@ -134,19 +139,48 @@ Result<Descriptor> OpenDirectory(const std::string& path) {
   return Descriptor(number);
 }
 
-// The physical size, since a drive that only emulates small sectors tears their neighbours too.
-// A device that does not say gets the size that is always safe.
-std::size_t SectorBytesOfDevice(dev_t device) {
-  const std::string folder = fmt::format("/sys/dev/block/{}:{}", major(device), minor(device));
-  // A partition shares the queue of the drive above it.
-  for (const char* queue : {"/queue", "/../queue"}) {
-    std::size_t bytes = 0;
-    if (std::ifstream(folder + queue + "/physical_block_size") >> bytes) {
-      return std::clamp(bytes, kSmallestSectorBytes, kPageBytes);
-    }
+// Empty unless the directory is on btrfs.
+Result<std::optional<std::uint64_t>> FileSystemOfSubvolume(const std::string& path) {
+  if (TypeOfFileSystem(path) != BTRFS_SUPER_MAGIC) return std::nullopt;
+  const Result<Descriptor> directory = OpenDirectory(path);
+  if (directory.status().code() == Code::kDenied) return std::nullopt;  // Nothing is kept there.
+  TF_TRY(directory.status());
+  btrfs_ioctl_fs_info_args facts{};
+  if (ioctl(directory->number(), BTRFS_IOC_FS_INFO, &facts) != 0) {
+    return SystemError("examine", path);
   }
-  return kPageBytes;
+  const auto [low, high] = std::bit_cast<std::array<std::uint64_t, 2>>(facts.fsid);
+  return low ^ high;
 }
+
+Result<PathFacts> FactsOf(PathFacts::Kind kind, const std::string& path,
+                          const struct statx& facts) {
+  PathFacts found{kind, IdOf(facts)};
+  TF_ASSIGN(found.is_mount_point, IsMountPoint(path, facts));
+  // A subvolume's device is made up, and all of those have this major number.
+  if (S_ISDIR(facts.stx_mode) && facts.stx_dev_major == 0) {
+    TF_ASSIGN(found.file_system, FileSystemOfSubvolume(path));
+  }
+  return found;
+}
+
+// Whether the kernel says that it has no direct I/O for this file. It may take the flag all the
+// same, as it does on ext4 with data=journal. Only Linux 6.1 and later say.
+bool IsKnownToBeBuffered([[maybe_unused]] int descriptor) {
+#ifdef STATX_DIOALIGN
+  struct statx facts{};
+  return statx(descriptor, "", AT_EMPTY_PATH, STATX_DIOALIGN, &facts) == 0 &&
+         (facts.stx_mask & STATX_DIOALIGN) != 0 && facts.stx_dio_offset_align == 0;
+#else
+  return false;
+#endif
+}
+
+// What is known of one device number.
+struct Device {
+  std::int64_t type = 0;  // Of its file system.
+  DriveSectors sectors;
+};
 
 class RealFile final : public File {
  public:
@@ -278,6 +312,8 @@ int OpenFile(const Place& place, OpenMode mode) {
 
 class RealDisk final : public Disk {
  public:
+  explicit RealDisk(LogSink sink) : sink_(std::move(sink)) {}
+
   Result<std::unique_ptr<File>> Open(const std::string& path, OpenMode mode) override {
     const Place place = mode == OpenMode::kRead ? Place{.path = path} : PlaceOfChange(path);
     Descriptor descriptor(AboveStandardStreams(OpenFile(place, mode)));
@@ -286,13 +322,11 @@ class RealDisk final : public Disk {
       return SystemError("open", path);
     }
     if (S_ISDIR(facts.stx_mode)) return SystemError("open", path, EISDIR);
-    // A file system with no direct I/O, such as an older tmpfs, works through its cache.
-    if (fcntl(descriptor.number(), F_SETFL, O_DIRECT) != 0 && errno != EINVAL) {
-      return SystemError("open", path);
-    }
     const FileId id = IdOf(facts);
+    TF_ASSIGN(const Device device, UsableDeviceAt(path, id.device));
+    TF_TRY(AskForDirectIo(descriptor.number(), path, id.device, device));
     return std::make_unique<RealFile>(std::move(descriptor), path, id,
-                                      SectorBytesAt(path, id.device), counters_);
+                                      device.sectors.write_unit_bytes, counters_);
   }
 
   Result<PathFacts> Stat(const std::string& path) override {
@@ -355,6 +389,10 @@ class RealDisk final : public Disk {
 
   Result<std::unique_ptr<DirectoryLock>> Lock(const std::string& path) override {
     TF_ASSIGN(Descriptor directory, OpenDirectory(path));
+    // A directory that cannot be used is refused before anything is made in it.
+    if (struct stat facts{}; fstat(directory.number(), &facts) == 0) {
+      TF_TRY(UsableDeviceAt(path, facts.st_dev).status());
+    }
     if (flock(directory.number(), LOCK_EX | LOCK_NB) == 0) {
       auto locked = std::make_shared<const Descriptor>(std::move(directory));
       const std::lock_guard lock(mutex_);
@@ -378,7 +416,8 @@ class RealDisk final : public Disk {
 
   std::size_t SectorBytes(const std::string& path) override {
     struct stat facts{};
-    if (stat(path.c_str(), &facts) == 0) return SectorBytesAt(path, facts.st_dev);
+    if (stat(path.c_str(), &facts) == 0)
+      return DeviceAt(path, facts.st_dev).sectors.write_unit_bytes;
     const std::string parent = ParentOf(path);
     return parent == path ? kPageBytes : SectorBytes(parent);
   }
@@ -424,21 +463,50 @@ class RealDisk final : public Disk {
     return place;
   }
 
-  std::size_t SectorBytesAt(const std::string& path, dev_t device) {
+  Device DeviceAt(const std::string& path, dev_t number) {
     const std::lock_guard lock(mutex_);
-    std::size_t& bytes = sector_bytes_[device];
-    if (bytes == 0) {
-      struct statfs system{};
-      const bool in_memory = statfs(path.c_str(), &system) == 0 && system.f_type == TMPFS_MAGIC;
-      bytes = in_memory ? kSmallestSectorBytes : SectorBytesOfDevice(device);
+    const auto [entry, is_new] = devices_.try_emplace(number);
+    Device& device = entry->second;
+    if (is_new) {
+      device = {TypeOfFileSystem(path), ReadDriveSectors(number)};
+      if (device.type == TMPFS_MAGIC) device.sectors.write_unit_bytes = kSmallestSectorBytes;
     }
-    return bytes;
+    return device;
   }
 
+  Result<Device> UsableDeviceAt(const std::string& path, dev_t number) {
+    const Device device = DeviceAt(path, number);
+    if (device.sectors.least_bytes <= kPageBytes) return device;
+    return Error(Code::kDenied,
+                 "{} is on a drive with sectors of {} bytes, and the largest that can be used are "
+                 "{}: use another drive, or format this one with smaller sectors",
+                 path, device.sectors.least_bytes, kPageBytes);
+  }
+
+  // A file system with no direct I/O works through its cache. That is no loss on tmpfs, which has
+  // no drive behind it.
+  Status AskForDirectIo(int descriptor, const std::string& path, dev_t number,
+                        const Device& device) {
+    const bool is_refused = fcntl(descriptor, F_SETFL, O_DIRECT) != 0;
+    if (is_refused && errno != EINVAL) return SystemError("open", path);
+    if (!sink_ || device.type == TMPFS_MAGIC) return {};
+    if (const std::lock_guard lock(mutex_); !judged_devices_.insert(number).second) return {};
+    if (is_refused || device.type == kZfsMagic || IsKnownToBeBuffered(descriptor)) {
+      sink_(Severity::kWarning,
+            fmt::format("the file system of {} does not do all I/O directly, so its cache takes "
+                        "memory beyond the bound, and a check may read that cache and miss damage "
+                        "on the drive: use ext4 or XFS, with their default options",
+                        ParentOf(path)));
+    }
+    return {};
+  }
+
+  const LogSink sink_;
   IoCounters counters_;
   BatchReader batch_reader_;
-  std::mutex mutex_;  // Guards the next two.
-  std::map<dev_t, std::size_t> sector_bytes_;
+  std::mutex mutex_;  // Guards the next three.
+  std::map<dev_t, Device> devices_;
+  std::set<dev_t> judged_devices_;  // Those whose direct I/O has been looked at.
   std::map<std::string, std::weak_ptr<const Descriptor>> locked_;
 };
 
@@ -446,6 +514,8 @@ class RealDisk final : public Disk {
 
 bool IsRealDisk(const Disk& disk) { return dynamic_cast<const RealDisk*>(&disk) != nullptr; }
 
-std::unique_ptr<Disk> NewRealDisk() { return std::make_unique<RealDisk>(); }
+std::unique_ptr<Disk> NewRealDisk(LogSink sink) {
+  return std::make_unique<RealDisk>(std::move(sink));
+}
 
 }  // namespace tallyfold

@@ -282,7 +282,7 @@ class Benchmark {
   const BenchOptions& options_;
   const bench::TrafficOptions traffic_options_;
   const std::unique_ptr<Runtime> runtime_ = NewRealRuntime(NewLogSink(Severity::kWarning));
-  const std::unique_ptr<Disk> disk_ = NewRealDisk();
+  const std::unique_ptr<Disk> disk_ = NewRealDisk(NewLogSink(Severity::kWarning));
   bench::Traffic traffic_;
   bench::Network network_{*runtime_};
   std::unique_ptr<Replica> replica_;

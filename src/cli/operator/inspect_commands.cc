@@ -105,8 +105,9 @@ Status VerifyHandovers(const std::string& directory, const Header& newest) {
 
 Status Verify(const DirectoryOptions& options, const ProgramContext& context) {
   TF_ASSIGN(const EngineOptions engine, ToEngineOptions(options, context));
-  TF_ASSIGN(const Verification verified,
-            VerifyDirectory(engine, *NewRealDisk(), *NewRealRuntime()));
+  TF_ASSIGN(
+      const Verification verified,
+      VerifyDirectory(engine, *NewRealDisk(NewLogSink(Severity::kWarning)), *NewRealRuntime()));
   if (verified.marker_copy_lost) {
     return Error(Code::kCorrupt,
                  "one copy of the overall marker is torn or damaged. The rest is whole, and the "

@@ -39,8 +39,8 @@ Result<std::map<std::uint64_t, Volume>> VolumesOf(StoreSet& stores) {
     const Store& store = *stores.stores().last(kShardCount)[shard];
     const std::string folder = site.DirectoryOf(store.name());
     TF_ASSIGN(const PathFacts facts, site.disk.Stat(folder));
-    if (facts.id.device == records.id.device) continue;
-    Volume& volume = volumes[facts.id.device];
+    if (facts.volume() == records.volume()) continue;
+    Volume& volume = volumes[facts.volume()];
     if (volume.path.empty()) volume.path = JoinPath(folder, kReserveName);
     volume.used_bytes += store.disk_bytes();
     const ShardHistory::PruningBytes bytes = stores.state().HistoryOf(shard)->MeasurePruning();

@@ -16,7 +16,7 @@ bool IsOwnVolume(Disk& disk, const std::string& directory) {
   const Result<PathFacts> facts = disk.Stat(directory);
   if (!facts.ok() || !facts->is_mount_point) return false;
   const Result<PathFacts> parent = disk.Stat(JoinPath(directory, ".."));
-  return parent.ok() && parent->id.device != facts->id.device;
+  return parent.ok() && parent->volume() != facts->volume();
 }
 
 bool IsBare(Disk& disk, const FoundArchive& archive) {

@@ -404,7 +404,7 @@ Result<bool> Sealer::HasRoom(std::uint64_t more_bytes) const {
   for (const Store* store : stores_.stores()) {
     const std::string folder = site_.DirectoryOf(store->name());
     TF_ASSIGN(const PathFacts facts, site_.disk.Stat(folder));
-    Volume& volume = volumes[facts.id.device];
+    Volume& volume = volumes[facts.volume()];
     volume.used_bytes += store->disk_bytes();
     if (folder == workshop_.records_folder ||
         std::ranges::count(workshop_.table_folders, folder) > 0) {

@@ -1,7 +1,6 @@
 #include "node/config/storage_checks.h"
 
 #include <fcntl.h>
-#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -19,9 +18,10 @@ namespace tallyfold {
 namespace {
 
 bool ShareVolume(const Path& one, const Path& other) {
-  struct stat first{}, second{};
-  return stat(one.c_str(), &first) == 0 && stat(other.c_str(), &second) == 0 &&
-         first.st_dev == second.st_dev;
+  const std::unique_ptr<Disk> disk = NewRealDisk();
+  const Result<PathFacts> first = disk->Stat(one);
+  const Result<PathFacts> second = disk->Stat(other);
+  return first.ok() && second.ok() && first->volume() == second->volume();
 }
 
 // Permissions say nothing of space, inodes or quotas.

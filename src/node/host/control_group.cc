@@ -27,7 +27,8 @@ void Tighten(std::optional<T>& limit, T value) {
 }
 
 void ReadGroup(const Path& group, ControlGroupLimits& limits) {
-  for (const char* name : {"memory.max", "memory.limit_in_bytes"}) {
+  // Above memory.high a process lives, but the kernel slows it until it is of no use.
+  for (const char* name : {"memory.max", "memory.high", "memory.limit_in_bytes"}) {
     for (const std::int64_t bytes : NumbersIn(group / name)) {
       if (bytes < kUnlimitedBytes) Tighten<std::uint64_t>(limits.memory_bytes, bytes);
     }

@@ -35,6 +35,15 @@ TEST_F(ControlGroupTest, TheTightestGroupOnTheWayUpCounts) {
   EXPECT_EQ(Read().processors, 2);
 }
 
+TEST_F(ControlGroupTest, TheLimitAboveWhichTheKernelThrottlesCountsToo) {
+  Write("membership", "0::/unit");
+  Write("unit/memory.max", "2097152");
+  Write("unit/memory.high", "max");
+  EXPECT_EQ(Read().memory_bytes, 2 << 20);
+  Write("unit/memory.high", "1048576");
+  EXPECT_EQ(Read().memory_bytes, 1 << 20);
+}
+
 TEST_F(ControlGroupTest, TheFirstVersionIsReadToo) {
   Write("membership", "4:memory:/unit\n2:cpu,cpuacct:/hidden");
   Write("memory/unit/memory.limit_in_bytes", "9223372036854771712");

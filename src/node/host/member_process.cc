@@ -85,7 +85,7 @@ class MemberProcess {
         options_(options),
         runtime_(runtime),
         started_(runtime.Now()),
-        real_disk_(NewRealDisk()),
+        real_disk_(NewRealDisk(std::bind_front(&Runtime::Log, &runtime))),
         headroom_(setup_.config.memory_bytes, runtime),
         gossip_(*setup_.network.cards, setup_.self, runtime),
         server_(ServerOptionsOf(setup_, headroom_, gossip_), runtime),

@@ -69,7 +69,7 @@ Status CheckControlGroup(std::uint64_t process_bytes) {
   if (!allowed || process_bytes < *allowed + static_cast<std::uint64_t>(getpagesize())) return {};
   return Error(Code::kInvalid,
                "the bound on memory is {}, but the control group allows only {}: lower the bound, "
-               "or raise the group's limit",
+               "or raise the group's limits (MemoryMax and MemoryHigh, under systemd)",
                FormatSize(process_bytes), FormatSize(*allowed));
 }
 

@@ -2,9 +2,12 @@
 
 #include <sys/mman.h>
 
+#include <algorithm>
+#include <cstdint>
+#include <functional>
 #include <memory>
 
-#include "base/allocator.h"
+#include "base/aligned_buffer.h"
 #include "base/check.h"
 #include "base/shortage.h"
 
@@ -13,10 +16,15 @@ namespace {
 
 // Below this, partly used regions and chunks would be too much of the memory.
 constexpr std::size_t kLeastLargeBytes = 12 << 20;
+// Regions begin and end at multiples of this.
+constexpr std::size_t kRegionUnitBytes = 2 << 20;
 
 }  // namespace
 
-ChunkPool::ChunkPool(std::size_t expected_bytes) : large_(expected_bytes >= kLeastLargeBytes) {}
+ChunkPool::ChunkPool(std::size_t expected_bytes, std::size_t page_bytes)
+    : large_(expected_bytes >= kLeastLargeBytes), page_bytes_(page_bytes) {
+  TF_CHECK(kRegionUnitBytes % page_bytes == 0);
+}
 
 ChunkPool::~ChunkPool() {
   for (const std::span<char> region : regions_) munmap(region.data(), region.size());
@@ -25,8 +33,8 @@ ChunkPool::~ChunkPool() {
 // Regions come straight from the kernel. The general allocator would keep them after a rollback,
 // in arenas where the next state might not find them.
 void ChunkPool::AddRegion() {
-  const std::size_t size_bytes = kHugePageBytes * (1 + regions_.size());
-  const std::size_t mapped_bytes = size_bytes + kHugePageBytes;
+  const std::size_t size_bytes = kRegionUnitBytes * (1 + regions_.size());
+  const std::size_t mapped_bytes = size_bytes + kRegionUnitBytes;
   const auto map = [&] {
     return mmap(nullptr, mapped_bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   };
@@ -35,10 +43,11 @@ void ChunkPool::AddRegion() {
   regions_.emplace_back(static_cast<char*>(start), mapped_bytes);
   madvise(start, mapped_bytes, MADV_NOHUGEPAGE);
   std::size_t space_bytes = mapped_bytes;
-  std::align(kHugePageBytes, size_bytes, start, space_bytes);
+  std::align(kRegionUnitBytes, size_bytes, start, space_bytes);
   // The first stays in small pages, so that a small state with much memory stays small. A refusal
-  // costs only speed.
-  if (regions_.size() > 1) madvise(start, size_bytes, MADV_HUGEPAGE);
+  // costs only speed. A huge page that is larger than the slack would pass the bound on memory.
+  if (regions_.size() > 1 && SystemHugePageBytes() <= kSlackBytes)
+    madvise(start, size_bytes, MADV_HUGEPAGE);
   for (std::size_t end = size_bytes; end > 0; end -= kChunkBytes) {
     free_chunks_.push_back(static_cast<char*>(start) + end - kChunkBytes);
   }
@@ -62,7 +71,18 @@ void ChunkPool::ReleaseFree() {
   for (const std::span<char> region : regions_) {
     madvise(region.data(), region.size(), MADV_NOHUGEPAGE);
   }
-  for (char* const chunk : free_chunks_) madvise(chunk, kChunkBytes, MADV_DONTNEED);
+  // It wipes all of any page that a range touches, and a page may hold several chunks.
+  std::ranges::sort(free_chunks_, std::greater());
+  for (auto next = free_chunks_.rbegin(); next != free_chunks_.rend();) {
+    char* const run = *next;
+    std::size_t run_bytes = 0;
+    for (; next != free_chunks_.rend() && *next == run + run_bytes; ++next)
+      run_bytes += kChunkBytes;
+    const auto address = reinterpret_cast<std::uintptr_t>(run);
+    const std::uint64_t first = RoundUp(address, page_bytes_);
+    const std::uint64_t end = RoundDown(address + run_bytes, page_bytes_);
+    if (first < end) madvise(run + (first - address), end - first, MADV_DONTNEED);
+  }
   PurgeFreedPages();
 }
 

@@ -6,6 +6,8 @@
 #include <type_traits>
 #include <vector>
 
+#include "base/allocator.h"
+
 namespace tallyfold::paged {
 
 // Memory for one shard's nodes and cache. Updates are scattered over hundreds of megabytes, which
@@ -16,7 +18,7 @@ class ChunkPool {
   static constexpr std::size_t kChunkBytes = 32 << 10;
 
   // A pool that is expected to stay small just calls the general allocator.
-  explicit ChunkPool(std::size_t expected_bytes);
+  explicit ChunkPool(std::size_t expected_bytes, std::size_t page_bytes = SystemPageBytes());
   ChunkPool(const ChunkPool&) = delete;
   ChunkPool& operator=(const ChunkPool&) = delete;
   ~ChunkPool();
@@ -27,7 +29,7 @@ class ChunkPool {
   char* Allocate(std::size_t size_bytes);
   void Free(char* chunk, std::size_t size_bytes);
 
-  // Gives the memory of the free chunks back to the kernel.
+  // Gives back to the kernel each page that holds only free chunks.
   void ReleaseFree();
 
   // What partly used chunks and pages take up.
@@ -39,6 +41,7 @@ class ChunkPool {
   void AddRegion();
 
   const bool large_;
+  const std::size_t page_bytes_;
   std::vector<char*> free_chunks_;
   std::vector<std::span<char>> regions_;
 };

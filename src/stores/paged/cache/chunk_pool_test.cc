@@ -1,0 +1,44 @@
+#include "stores/paged/cache/chunk_pool.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <cstdint>
+#include <map>
+#include <random>
+
+#include "base/allocator.h"
+
+namespace tallyfold::paged {
+namespace {
+
+constexpr std::size_t kChunkBytes = ChunkPool::kChunkBytes;
+
+// A kernel wipes every page that a release touches. So a chunk must come back as zeros only if all
+// of its page was free, which can be seen on a kernel with smaller pages too.
+TEST(ChunkPool, ReleasesJustThePagesThatAreWhollyFree) {
+  for (std::size_t page_bytes = SystemPageBytes(); page_bytes <= 256 << 10; page_bytes *= 4) {
+    ChunkPool pool(1 << 30, page_bytes);
+    const auto page_of = [&](const char* chunk) {
+      return reinterpret_cast<std::uintptr_t>(chunk) / page_bytes;
+    };
+    std::vector<char*> chunks(192);  // Two regions, with nothing left over.
+    for (char*& chunk : chunks) std::fill_n(chunk = pool.Allocate(kChunkBytes), kChunkBytes, 'x');
+    std::ranges::shuffle(chunks, std::mt19937(page_bytes));
+    const std::span<char*> kept = std::span(chunks).first(40);
+    std::map<std::uintptr_t, bool> is_in_use;
+    for (const char* chunk : kept) is_in_use[page_of(chunk)] = true;
+    for (char* chunk : std::span(chunks).subspan(kept.size())) pool.Free(chunk, kChunkBytes);
+
+    pool.ReleaseFree();
+
+    for (const char* chunk : chunks) {
+      const char expected = is_in_use[page_of(chunk)] ? 'x' : '\0';
+      ASSERT_EQ(std::count(chunk, chunk + kChunkBytes, expected), kChunkBytes) << page_bytes;
+    }
+    for (char* chunk : kept) pool.Free(chunk, kChunkBytes);
+  }
+}
+
+}  // namespace
+}  // namespace tallyfold::paged
