@@ -29,6 +29,8 @@ class Courier {
   enum class Of : std::uint8_t { kClient, kMember };
 
   explicit Courier(Runtime& runtime, Of whom = Of::kClient);
+  // An answer can lead to another question, so the loop must end while look-ups can still start.
+  ~Courier() { loop_.Stop(); }
 
   // It never waits. `done` runs once on the courier's thread, within two seconds of the name
   // server's answer, unless the courier is destroyed first.
@@ -47,7 +49,7 @@ class Courier {
   const Of whom_;
   const TlsContext tls_;
   IoLoop loop_;
-  Lookups lookups_;  // It posts to the loop, so it must end first.
+  Lookups lookups_;  // It posts to the loop, so it is destroyed first.
 };
 
 // For a client that cannot connect to a member: asks it and a few others for newer cards.
