@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/local_path.h"
 #include "base/text.h"
 #include "disk/files.h"
 #include "engine/directory/folders.h"
@@ -76,6 +77,8 @@ std::string Site::DirectoryOf(std::string_view store_name) const {
 
 Status CheckOptions(const EngineOptions& options) {
   if (options.directory.empty()) return Error(Code::kInvalid, "the engine needs a directory");
+  TF_TRY(CheckLocalPath(options.directory));
+  TF_TRY(CheckLocalPath(options.cold_directory));
   if (options.threads == 0) return Error(Code::kInvalid, "the engine needs at least one thread");
   if (options.retained_versions == 0 || options.retained_bytes == 0) {
     return Error(Code::kInvalid, "at least one version must be retained");
@@ -90,6 +93,7 @@ Status CheckOptions(const EngineOptions& options) {
     if (directory.empty() || directory.size() > kPageBytes) {
       return Error(Code::kInvalid, "the directory of {} is empty or too long", name);
     }
+    TF_TRY(CheckLocalPath(directory));
   }
   return {};
 }

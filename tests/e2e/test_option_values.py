@@ -8,13 +8,13 @@ from harness import tallyfold
 from test_payments import PAYMENT
 
 
-def options_with_values(*command):
+def options_with_values(*command, placeholder=r"\S"):
     """Those of a command and all of its subcommands, each after its command's words."""
     options, _, subcommands = tallyfold(*command, "--help").stdout.partition("\nSubcommands:\n")
-    for option in re.findall(r"^  (--[a-z-]+) \S", options, re.MULTILINE):
+    for option in re.findall(rf"^  (--[a-z-]+) {placeholder}", options, re.MULTILINE):
         yield *command, option
     for name in re.findall(r"^  ([a-z-]+) ", subcommands, re.MULTILINE):
-        yield from options_with_values(*command, name)
+        yield from options_with_values(*command, name, placeholder=placeholder)
 
 
 def test_no_option_takes_an_empty_value(tmp_path, monkeypatch):
@@ -24,6 +24,35 @@ def test_no_option_takes_an_empty_value(tmp_path, monkeypatch):
     for *command, option in found:
         for words in ([option, ""], [f"{option}="]):
             assert f"{option}: " in tallyfold(*command, *words, code=harness.INVALID).stderr
+
+
+URL = "s3://ledger/north"
+
+
+def test_no_path_may_be_a_url(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    found = list(options_with_values(placeholder=r"[A-Z]*(?:DIR|FILE|PATH)\b"))
+    assert {("backup", "create", "--to"), ("restore", "--from"), ("get", "--save")} <= set(found)
+    positional = ["backup list", "backup verify", "replay --data d", "submit", "sign", "adopt"]
+    positional += ["verify-proof", "node", "config check", "members propose"]
+    for words in found + [each.split() for each in positional]:
+        assert "looks like a URL" in tallyfold(*words, URL, code=harness.INVALID).stderr, words
+    assert not list(tmp_path.iterdir())
+
+
+@pytest.mark.parametrize("setting", ["data_dir", "cold_path", "paths.events", "volume"])
+def test_nor_may_one_in_a_configuration(tmp_path, setting):
+    file = tmp_path / "node.toml"
+    keys = 'keys = {tls_key = "k", tls_certificate = "c"}\nlisten.grpc = "127.0.0.1:1"'
+    file.write_text(f'name = "v0"\ngenesis = "g"\n{keys}\nstorage.{setting} = "{URL}"\n')
+    for command in (["config", "check"], ["node"]):
+        refusal = tallyfold(*command, file, code=harness.INVALID).stderr
+        assert "line 5" in refusal and "looks like a URL" in refusal
+    assert list(tmp_path.iterdir()) == [file]
+
+
+def test_a_key_may_be_a_url(bank):
+    assert not bank.get("account", URL)["found"]
 
 
 @pytest.mark.parametrize(

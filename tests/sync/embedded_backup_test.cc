@@ -70,6 +70,33 @@ TEST(EmbeddedBackup, RestoresEveryVersionWithoutExecutingIt) {
   });
 }
 
+TEST(EmbeddedBackup, NothingIsWrittenWhereAUrlIsGivenForAFolder) {
+  Simulate(1, [&](Runtime& runtime) {
+    const std::string url = "s3://ledger/north";
+    TestNode node(runtime, 1);
+    ASSERT_OK(BackUpTwice(node));
+    const std::vector<std::string> before = *node.disk().List("/");
+    Backups far = BackupsOn(node);
+    far.directory = url;
+    EngineOptions other = node.options();
+    other.directory = "/other";
+    EXPECT_TRUE(HasCode(CreateBackup(far, node.engine()), Code::kInvalid));
+    EXPECT_TRUE(HasCode(ListBackups(far), Code::kInvalid));
+    EXPECT_TRUE(HasCode(VerifyBackups(far), Code::kInvalid));
+    EXPECT_TRUE(HasCode(RestoreBackup(far, {.engine = other}), Code::kInvalid));
+
+    std::vector<EngineOptions> mistakes(3, other);
+    mistakes[0].directory = url;
+    mistakes[1].cold_directory = url;
+    mistakes[2].store_directories["events"] = url;
+    for (const EngineOptions& options : mistakes) {
+      EXPECT_TRUE(HasCode(Engine::Open(options, node.disk(), runtime), Code::kInvalid));
+      EXPECT_TRUE(HasCode(RestoreBackup(BackupsOn(node), {.engine = options}), Code::kInvalid));
+    }
+    EXPECT_EQ(*node.disk().List("/"), before);
+  });
+}
+
 TEST(EmbeddedBackup, WaitsForAFloorThatIsAboutToMove) {
   Simulate(1, [&](Runtime& runtime) {
     TestNode node(runtime, 1);

@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/local_path.h"
 #include "base/text.h"
 #include "cli/build_name.h"
 #include "node/host/console.h"
@@ -36,6 +37,11 @@ CLI::Option* RequireValue(const CLI::App& app, CLI::Option* option) {
                            app.get_option_no_throw(text.substr(0, text.find('='))) != nullptr;
     return is_option && option->nonpositional() ? "a value is missing before " + text : "";
   });
+}
+
+void RequireLocalIfPath(std::string_view placeholder, CLI::Option& option) {
+  if (!placeholder.ends_with("DIR") && !placeholder.ends_with("FILE")) return;
+  option.check([](const std::string& text) { return std::string(CheckLocalPath(text).message()); });
 }
 
 // After `--name=`, the library would take the next argument as the value.
@@ -81,6 +87,7 @@ Option Option::Between(double least, double most) {
 }
 
 Option Option::Named(const std::string& placeholder) {
+  RequireLocalIfPath(placeholder, *option_);
   return Option(option_->type_name(placeholder));
 }
 
@@ -99,7 +106,9 @@ void Command::Run(Action action) {
 void Command::Footer(const std::string& text) { app_->footer(text); }
 
 Option Command::Add(const std::string& name, std::string& value, const std::string& help) {
-  return Option(RequireValue(*app_, app_->add_option(name, value, help))->default_str(value));
+  CLI::Option* option = RequireValue(*app_, app_->add_option(name, value, help));
+  RequireLocalIfPath(name, *option);
+  return Option(option->default_str(value));
 }
 
 Option Command::Add(const std::string& name, std::vector<std::string>& values,

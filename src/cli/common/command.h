@@ -41,7 +41,8 @@ class Option {
   // A list takes one value each time that it is named.
   Option OneEach();
   Option Between(double least, double most);
-  // What the help calls the value, such as "DIR".
+  // What the help calls the value, such as "DIR". If this, or the name of a positional argument,
+  // ends in DIR or FILE, the value is a path and may not be a URL.
   Option Named(const std::string& placeholder);
 
  private:

@@ -45,7 +45,7 @@ void AddAdoptCommand(Command program) {
       program.Subcommand("adopt", "Give a data directory a store's folder that it was refused");
   auto arguments = std::make_shared<AdoptArguments>();
   command.Add("folder", arguments->folders, "The folders that the refusal names")
-      .Named("")
+      .Named("DIR")
       .Required();
   command
       .Add("--data", arguments->data, "The data directory, if not the one at the path in the stamp")

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/local_path.h"
 #include "base/text.h"
 
 namespace tallyfold {
@@ -104,6 +105,7 @@ Result<Path> ToUnresolvedPath(const toml::node& node, const Path& file) {
   if (text.empty() || text.find('\0') != std::string::npos) {
     return Error(Code::kInvalid, "expected a path");
   }
+  TF_TRY(CheckLocalPath(text));
   return (AbsolutePath(file.parent_path() / ".") / text / "").parent_path();
 }
 

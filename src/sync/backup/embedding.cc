@@ -1,6 +1,8 @@
 // The calls of tallyfold/backup.h, for a program that has its own transactions and certificates.
 
 #include "base/check.h"
+#include "base/local_path.h"
+#include "engine/site.h"
 #include "sync/archive_import.h"
 #include "sync/backup/backup.h"
 #include "sync/bridge.h"
@@ -16,6 +18,7 @@ Result<BackupContext> ContextOf(const Backups& backups) {
     return Error(Code::kInvalid,
                  "backups need a disk, a runtime, a directory and a check of certificates");
   }
+  TF_TRY(CheckLocalPath(backups.directory));
   return BackupContext{
       .disk = backups.disk,
       .runtime = backups.runtime,
@@ -64,6 +67,7 @@ Result<std::vector<BackupSummary>> VerifyBackups(const Backups& backups) {
 
 Result<Restored> RestoreBackup(const Backups& backups, const RestoreOptions& options) {
   TF_ASSIGN(const BackupContext context, ContextOf(backups));
+  TF_TRY(CheckOptions(options.engine));
   return RestoreBackup(context, options);
 }
 
