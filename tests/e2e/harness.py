@@ -193,10 +193,10 @@ class Cluster:
         assert len({node["state_root"] for node in nodes}) == 1, nodes
         return nodes[0]
 
-    def submit(self, blocks, *options):
+    def submit(self, blocks, *options, code=0):
         """Submits lists of transactions, and returns their receipts."""
         patience = ("--timeout", f"{PATIENCE_SECONDS}s")
-        result = self.run("submit", "-", *patience, *options, input=block_lines(blocks))
+        result = self.run("submit", "-", *patience, *options, input=block_lines(blocks), code=code)
         return json_lines(result.stdout)
 
     def get(self, kind, key, *options):

@@ -16,7 +16,7 @@ def effect_elsewhere(own, other, key):
     signing = ("--genesis", own.directory / "genesis.toml", "--key", key)
     signed = tallyfold("sign", *signing, "-", input=mint).stdout
     assert outcomes(json_lines(own.run("submit", "-", input=signed).stdout)) == ["ok", "ok"]
-    receipts = json_lines(other.run("submit", "-", input=signed).stdout)
+    receipts = json_lines(other.run("submit", "-", input=signed, code=None).stdout)
     state = json_lines(other.run("export").stdout)
     return outcomes(receipts), [line for line in state if not {"rules", "time"} & line.keys()]
 

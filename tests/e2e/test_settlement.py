@@ -146,7 +146,7 @@ def test_replay_takes_a_long_asset_only_in_blocks_that_fit_its_memory(tmp_path):
 
 def test_only_an_owner_pays_and_a_rerun_pays_nobody_twice(banks, keys):
     file = [[transfer("A/eur", "B/eur", 10), transfer("A/eur", "A/usd", 1), swap(1, 1)]]
-    assert outcomes(banks.submit(file, "--client", "A/pay")) == ["unsigned"] * 3
+    assert outcomes(banks.submit(file, "--client", "A/pay", code=DENIED)) == ["unsigned"] * 3
     assert outcomes(banks.submit(file)) == ["unauthorized", "unauthorized", "unauthorized0"]
     for client, code in [("A/pay", DENIED), ("F/pay", DENIED), ("pay", INVALID)]:
         refused = banks.run(
@@ -197,7 +197,7 @@ def test_two_banks_cosign_a_swap_with_a_new_key(banks, keys, tmp_path):
     half = sign(
         block_lines([numbered("A/fx", 1, swap(20, 60), swap(20, 30))]), keys["A"], "--cosigner", new
     )
-    assert outcomes(submit(half)) == ["unauthorized", "unsigned", "unsigned"]
+    assert outcomes(submit(half, code=DENIED)) == ["unauthorized", "unsigned", "unsigned"]
     sign(half, keys["B"], code=INVALID)
     whole = sign(half, tmp_path / "b/signing.key")
     cut = json.loads(whole)["txns"]

@@ -1,4 +1,4 @@
-"""`submit` ends well only if all that it signed has run, and can resume a signed file."""
+"""`submit` ends well only if every outcome is final, and can resume a signed file."""
 
 import select
 
@@ -96,7 +96,7 @@ def test_a_signed_file_is_resumed_after_its_start_is_pruned(ledger):
 
 def test_signing_a_file_again_pays_its_plain_lines_once(ledger):
     batch, plain = own("A/pay", 1), open_account("new", 0)
-    late = outcomes(ledger, [cover("A", batch, 1), *batch, plain])
+    late = outcomes(ledger, [cover("A", batch, 1), *batch, plain], code=DENIED)
     assert late == ["expired", "unsigned", "ok"]
     assert outcomes(ledger, [cover("A", batch, 2**62), *batch, plain]) == ["ok"] * 3
 
@@ -138,6 +138,22 @@ def test_a_run_stops_if_going_back_gives_up_its_lines(ledger, tmp_path, cleanup,
 def test_the_files_own_expired_cover_is_an_error_too(ledger):
     batch = own("A/pay", 1)
     assert signed(ledger, "A", [cover("A", batch, 1), *batch], DENIED) == ["expired", "unsigned"]
+
+
+@pytest.mark.parametrize("manner", [(), ("--as-blocks",)])
+def test_a_run_without_keys_ends_well_only_if_every_outcome_is_final(ledger, manner):
+    def sent(lines, code):
+        return outcomes(ledger, lines, *manner, code=code)
+
+    batch = own("A/pay", 1)
+    assert sent(batch, DENIED) == ["unsigned"]
+    assert sent([cover("A", batch, 1), *batch], DENIED) == ["expired", "unsigned"]
+    assert sent([cover("wrong", batch, 2**62), *batch], DENIED) == ["unauthorized", "unsigned"]
+    assert sent([*batch, cover("A", batch, 2**62), *batch], 0) == ["unsigned", "ok", "ok"]
+
+    short = transfer("bob", "A/cash", 500)
+    assert sent(own("free", 2, 1, operation=short), INVALID) == ["out_of_order", "short"]
+    assert sent(own("free", 3, 2, 3, operation=short), 0) == ["out_of_order", "short", "short"]
 
 
 def test_sign_prints_no_line_of_a_file_that_it_refuses(ledger):

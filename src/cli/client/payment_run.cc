@@ -85,9 +85,9 @@ Status PaymentRun::SendBlock(const ByteList& transactions) {
   TF_ASSIGN(const v1::SubmitReply reply, Send(transactions, NewRequestId(), /*as_block=*/true));
   newest_block_at_ = std::chrono::steady_clock::now();
   newest_block_ = Version{reply.version()};
-  for (const v1::Receipt& receipt : reply.receipts()) {
-    TF_ASSIGN(const Receipt checked, FromMessage(receipt));
-    Report(checked, OutcomeName(checked.outcome), /*replayed=*/false);
+  for (int index = 0; index < reply.receipts_size(); ++index) {
+    TF_ASSIGN(const Receipt checked, FromMessage(reply.receipts(index)));
+    Report(transactions[index], checked, /*replayed=*/false);
   }
   return Print();
 }
@@ -238,7 +238,7 @@ Status PaymentRun::Recall(std::string_view transaction) {
   }
   const Result<ProvedLedger::Recorded> use = ledger_.UseOf(sender);
   if (use.ok() && use->transaction == transaction) {
-    Report(use->receipt, OutcomeName(use->receipt.outcome), /*replayed=*/true);
+    Report(transaction, use->receipt, /*replayed=*/true);
     return {};
   }
   if (use.ok()) {
@@ -273,7 +273,7 @@ Status PaymentRun::SendNumbered(const ByteList& lines) {
     const v1::Receipt& receipt = reply.receipts(static_cast<int>(index));
     const Receipt place{Version{receipt.version()}, receipt.index()};
     if (receipt.outcome() == v1::OUTCOME_CONFLICT) {
-      Report(place, "conflict", /*replayed=*/false);
+      AddLine(place, "conflict", /*replayed=*/false);
       const Sender sender = NumberOf(transactions[index]);
       (sender.client == start_.client ? tally_.conflict_under_name
                                       : tally_.conflict_of_own_number) = true;
@@ -295,8 +295,7 @@ Status PaymentRun::SendNumbered(const ByteList& lines) {
     }
     const bool is_earlier =
         is_repeat || had_run[index] || receipt.origin() == v1::Receipt::ORIGIN_OTHER_REQUEST;
-    Report(checked, OutcomeName(checked.outcome), is_earlier && !LeftItsNumber(receipt));
-    NoteUnsigned(transactions[index], checked.outcome);
+    Report(transactions[index], checked, is_earlier && !LeftItsNumber(receipt));
   }
   TF_TRY(conflict);
   return CheckOwnCovers(request, reply);
@@ -411,7 +410,7 @@ void PaymentRun::ReportWithoutOutcome(bool is_own) {
 }
 
 // Versions stay far below 2^53, so these lines need not go through the slower FormatJson.
-void PaymentRun::Report(const Receipt& receipt, std::string_view outcome, bool replayed) {
+void PaymentRun::AddLine(const Receipt& receipt, std::string_view outcome, bool replayed) {
   fmt::format_to(std::back_inserter(lines_), R"({{"version":{},"index":{},"outcome":"{}"{}{}}}{})",
                  Number(receipt.version), receipt.index, outcome,
                  receipt.step ? fmt::format(R"(,"step":{})", *receipt.step) : "",
@@ -420,10 +419,14 @@ void PaymentRun::Report(const Receipt& receipt, std::string_view outcome, bool r
   if (replayed) ++tally_.replayed;
 }
 
-void PaymentRun::NoteUnsigned(std::string_view transaction, Outcome outcome) {
-  std::set<Hash>& left = tally_.left_unsigned;
-  if (outcome == Outcome::kUnsigned) left.insert(Sha256(transaction));
-  if (!left.empty() && UsesSequence(outcome)) left.erase(Sha256(transaction));
+void PaymentRun::Report(std::string_view transaction, const Receipt& receipt, bool replayed) {
+  const Outcome outcome = receipt.outcome;
+  AddLine(receipt, OutcomeName(outcome), replayed);
+  if (UsesSequence(outcome)) {
+    if (!tally_.not_final.empty()) tally_.not_final.erase(Sha256(transaction));
+  } else if (outcome != Outcome::kDuplicate && !IsCover(transaction)) {
+    tally_.not_final[Sha256(transaction)] = outcome;
+  }
 }
 
 Status PaymentRun::Print() {

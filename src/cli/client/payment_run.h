@@ -19,6 +19,7 @@
 #include <chrono>
 #include <cstddef>
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -56,7 +57,8 @@ class PaymentRun {
     std::uint64_t replayed = 0;
     std::uint64_t pruned = 0;      // Replayed, with an outcome that no node holds.
     std::uint64_t unknown = 0;     // Their own numbers are used, and the caller vouches for them.
-    std::set<Hash> left_unsigned;  // Transactions of which no later copy has run.
+    // Those that used no number and so may yet run, unless a later copy of them has.
+    std::map<Hash, Outcome> not_final;
     // Which numbers were found to be used for other transactions.
     bool conflict_under_name = false;     // One that the run gave.
     bool conflict_of_own_number = false;  // One that a line came with.
@@ -87,8 +89,8 @@ class PaymentRun {
   Result<v1::SubmitReply> Send(const ByteList& transactions, RequestId id, bool as_block);
   Status LearnEra();
   void ReportWithoutOutcome(bool is_own);
-  void Report(const Receipt& receipt, std::string_view outcome, bool replayed);
-  void NoteUnsigned(std::string_view transaction, Outcome outcome);
+  void Report(std::string_view transaction, const Receipt& receipt, bool replayed);
+  void AddLine(const Receipt& receipt, std::string_view outcome, bool replayed);
   Status Print();
   Status JudgeHistory(const Status& proof, bool needs_proof = false);
 

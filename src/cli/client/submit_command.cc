@@ -7,6 +7,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <ranges>
 
 #include "base/check.h"
 #include "base/text.h"
@@ -194,6 +195,22 @@ Exit AfterRefusal(const Status& refusal) {
   return Status(Code::kUnavailable, refusal.message());
 }
 
+// A run ends well only if each line's outcome is final. An error of its own comes first.
+Status RequireFinal(const Status& status, const PaymentRun::Tally& tally) {
+  if (tally.not_final.empty()) return status;
+  const auto outcomes = std::views::values(tally.not_final);
+  const bool any_unsigned = std::ranges::count(outcomes, Outcome::kUnsigned) > 0;
+  const std::string message = fmt::format(
+      "{} transactions have not run, and can yet run while their numbers are free. {}",
+      tally.not_final.size(),
+      any_unsigned ? "A line is unsigned if its client is owned and it has no good cover. --sign "
+                     "covers none that is out of order, and replaces no cover"
+                   : "A line is out of order if the number before its own is unused");
+  if (status.ok()) return {any_unsigned ? Code::kDenied : Code::kInvalid, message};
+  PrintNote(message + ".");
+  return status;
+}
+
 Exit SubmitBlocks(BlockSpool& spool, const ClientOptions& nodes, ProvedLedger& ledger,
                   const BlockLimit& limit) {
   TF_TRY(spool.ForEach([&](const ByteList& block, std::size_t line_number) {
@@ -201,9 +218,10 @@ Exit SubmitBlocks(BlockSpool& spool, const ClientOptions& nodes, ProvedLedger& l
   }));
   TF_ASSIGN(const ProvedLedger::Sequences newest, ledger.LastSequences({}));
   PaymentRun run(nodes, ledger, limit, {.version = newest.version});
-  const Status status = spool.ForEach([&](const ByteList& block, std::size_t line_number) {
+  Status status = spool.ForEach([&](const ByteList& block, std::size_t line_number) {
     return run.SendBlock(block).During(fmt::format("line {}", line_number));
   });
+  status = RequireFinal(status, run.tally());
   return run.tally().refused ? AfterRefusal(status) : status;
 }
 
@@ -257,17 +275,7 @@ Exit SubmitNumbered(const SubmitArguments& arguments, BlockSpool& spool, const C
         "Their lines say null.",
         tally.pruned));
   }
-  if (!tally.left_unsigned.empty()) {
-    PrintNote(
-        fmt::format("{} transactions did not run, since their client is owned and they had no good "
-                    "cover. While their numbers are free, a signed copy can yet run.",
-                    tally.left_unsigned.size()));
-  }
-  if (status.ok() && !tally.left_unsigned.empty() && !start.signers.empty()) {
-    return Error(
-        Code::kDenied,
-        "some lines are unsigned: --sign covers none that is out of order, and replaces no cover");
-  }
+  status = RequireFinal(status, tally);
   if (status.ok() && tally.printed == 0) PrintNote("The file holds no transactions.");
   if (tally.refused && status.code() != Code::kUnavailable) return AfterRefusal(status);
   if (status.code() == Code::kUnavailable) {
