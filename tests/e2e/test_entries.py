@@ -185,3 +185,24 @@ def test_a_page_of_groups_is_limited_by_its_entries(make_cluster):
     assert page.ByteSize() < 2 << 20 and len(page.entries) % 256 == 0
     with Client(cluster.directory, verify=False) as client:
         assert [entry.balance for entry in client.entries("b")] == list(range(25_600, -1, -1))
+
+
+@pytest.mark.parametrize("kind", [(), ("--entries",)])
+def test_a_bounded_statement_is_whole_and_a_cut_one_says_so(make_cluster, kind):
+    cluster = make_cluster("--rules", 1, validators=1)
+    cluster.submit([[open_account("a", 500), open_account("b", 0)]])
+    paid = cluster.submit([[transfer("a", "b", 1)]] * 104, "--as-blocks")
+    first, last = paid[0]["version"], paid[-1]["version"]
+
+    def listed(*options):
+        done = cluster.run("statement", *kind, *options, "account", "b")
+        return len(done.stdout.splitlines()), "cut at its limit" in done.stderr
+
+    assert listed() == listed("--json") == (100, True)
+    assert listed("--json", "--since", first) == (104, False)
+    for bound in [("--since", 0), ("--version", last), ("--from-time", 0), ("--to-time", 2**62)]:
+        assert listed("--json", *bound) == (105, False), bound
+    assert listed("--limit", 105) == (105, False)
+    newest_two = ("--since", paid[-2]["version"])
+    assert listed(*newest_two, "--limit", 1) == (1, True)
+    assert listed(*newest_two, "--limit", 2) == (2, False)

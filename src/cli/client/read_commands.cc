@@ -23,6 +23,8 @@ namespace {
 
 using Ledger = v1::Ledger::Stub;
 
+constexpr std::uint64_t kLinesWithoutBounds = 100;
+
 struct ReadArguments {
   TargetArguments target;
   std::optional<std::uint64_t> version;
@@ -36,10 +38,16 @@ struct ReadArguments {
   std::string to;
   std::string from_time;  // These two bound a statement.
   std::string to_time;
-  std::uint64_t number = 0;  // A statement's limit, a transaction's index or a sequence.
-  std::uint64_t since = 0;   // A statement's oldest version.
+  std::optional<std::uint64_t> since;  // A statement's oldest version.
+  std::optional<std::uint64_t> limit;
+  std::uint64_t number = 0;  // A transaction's index or a sequence.
 
   bool proves() const { return prove || !save.empty(); }
+  std::uint64_t most_lines() const {
+    const bool has_bound = version || since || !from_time.empty() || !to_time.empty();
+    const std::uint64_t lines = limit.value_or(has_bound ? 0 : kLinesWithoutBounds);
+    return lines == 0 ? UINT64_MAX : lines;
+  }
 };
 
 Result<v1::Key> KeyOf(const ReadArguments& arguments) {
@@ -118,6 +126,14 @@ Status SayHowFarBack(const Status& status, std::optional<std::uint64_t> covered,
       fmt::format("the statement goes back only to version {}, {}", *covered, more));
 }
 
+// It goes to standard error, since programs take every line of JSON for a line of the statement.
+Status SayLimitIsReached(const ReadArguments& arguments) {
+  PrintNote(fmt::format(
+      "The statement is cut at its limit of {} lines. Give --limit 0 to list any older ones.",
+      arguments.most_lines()));
+  return {};
+}
+
 Status ListEntries(const ReadArguments& arguments, const Period& period, EntriesAudit audit,
                    Client& client, Provers& provers) {
   std::vector<v1::AccountEntry> entries;
@@ -125,20 +141,24 @@ Status ListEntries(const ReadArguments& arguments, const Period& period, Entries
     TF_ASSIGN(entries, audit.Take(provers.Of(client.current_node()), page));
     return {};
   };
-  std::uint64_t left = arguments.number == 0 ? UINT64_MAX : arguments.number;
-  while (left > 0 && !audit.ended()) {
-    const Status status = client.Call(&Ledger::GetEntries, audit.NextRequest(left), check).status();
+  for (std::uint64_t left = arguments.most_lines(); !audit.ended();) {
+    if (left == 0) return SayLimitIsReached(arguments);
+    // One more shows whether the limit leaves any out.
+    const v1::GetEntriesRequest request = audit.NextRequest(left == UINT64_MAX ? left : left + 1);
+    const Status status = client.Call(&Ledger::GetEntries, request, check).status();
     TF_TRY(SayHowFarBack(status, audit.covered(), audit.covered_index()));
-    if (entries.size() > left) entries.resize(left);
     Result<bool> goes_on = true;
     const auto is_listed = [&](const v1::AccountEntry& entry) {
       goes_on = period.Lists(Version{entry.version()}, entry.time());
       return goes_on.ok() && *goes_on;
     };
     entries.erase(std::ranges::find_if_not(entries, is_listed), entries.end());
+    const bool is_cut = entries.size() > left || (entries.size() == left && !goes_on.ok());
+    if (is_cut) entries.resize(left);
     left -= entries.size();
     PrintAccountEntries(entries, {.json = arguments.json});
     TF_TRY(CheckOutput());
+    if (is_cut) return SayLimitIsReached(arguments);
     if (!goes_on.ok() || !*goes_on) return goes_on.status();
   }
   return {};
@@ -248,7 +268,7 @@ Status ListStatement(const ReadArguments& arguments, const Target& target, const
     return {};
   };
   std::optional<std::uint64_t> covered;  // Every change from this version up has been printed.
-  for (std::uint64_t left = arguments.number == 0 ? UINT64_MAX : arguments.number; left > 0;) {
+  for (std::uint64_t left = arguments.most_lines(); left > 0;) {
     request.set_limit(
         static_cast<std::uint32_t>(std::min<std::uint64_t>(left, kProvedPageChanges)));
     const auto page = client.Call(&Ledger::GetStatement, request, check);
@@ -263,12 +283,12 @@ Status ListStatement(const ReadArguments& arguments, const Target& target, const
     }
     TF_TRY(CheckOutput());
     covered = Number(proved.first);
-    if (proved.first <= period.since) break;
+    if (proved.first <= period.since) return {};
     // Where one node's history ends, the client goes on to any that keeps more.
     request.set_version(*covered - 1);
     newest_hash = proved.parent;
   }
-  return {};
+  return SayLimitIsReached(arguments);
 }
 
 Status AwaitLedgerTime(const Target& target, std::uint64_t time) {
@@ -289,7 +309,7 @@ Status Statement(const ReadArguments& arguments) {
   Period period;
   std::optional<Hash> newest_hash;  // Of the header at the period's newest version.
   const auto find_period = [&]() -> Status {
-    period = {Version{arguments.since}, Version{arguments.version.value_or(0)}, times.from,
+    period = {Version{arguments.since.value_or(0)}, Version{arguments.version.value_or(0)}, times.from,
               times.to};
     if (!arguments.version) {
       TF_ASSIGN(const ProvedLedger::Sequences newest,
@@ -413,9 +433,9 @@ void AddReadCommands(Command program) {
   Command statement = program.Subcommand("statement", "List a key's changes, newest first");
   arguments = Declare(statement, Statement);
   AddKey(statement, *arguments);
-  arguments->number = 100;
   statement.AddFlag("--entries", arguments->entries, "List each debit and credit of an account");
-  statement.Add("--limit", arguments->number, "How many to list, or 0 for all");
+  statement.Add("--limit", arguments->limit,
+ "How many to list, or 0 for all (all with a bound by version or time, or else 100)");
   statement.Add("--since", arguments->since, "The oldest version to list");
   statement.Add("--from-time", arguments->from_time, "The earliest ledger time to list")
       .Named("TIME");
