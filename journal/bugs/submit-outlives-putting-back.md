@@ -1,5 +1,7 @@
 # `submit` goes on after every machine is put back
 
+**Superseded in part** by [ending in doubt without a proof](submit-trusted-uptimes.md), which removed the checks of numbers and uptimes.
+
 **Found by** an independent model tester of the fixes to the clients.
 
 **How it showed.** The machines were put back between two requests of one run. It exited 0, though its first 5,000 payments were gone.

@@ -4,11 +4,13 @@ import re
 import select
 import shutil
 import threading
+import time
 from contextlib import closing
 
 import pytest
 from client_drivers import Go, Python
 from harness import (
+    EXISTS,
     PATIENCE_SECONDS,
     UNAVAILABLE,
     block_lines,
@@ -18,7 +20,6 @@ from harness import (
     transfer,
     wait_for,
 )
-from known_issues import known_issue, promised
 from relay import Relay
 from tallyfold import Identity, Network
 from test_access import edit
@@ -92,30 +93,37 @@ def test_so_does_one_whose_last_request_was_under_way(make_cluster, tmp_path, ve
     assert len(json_lines(done.stdout)) == 2 and "given up some of the" in done.stderr
 
 
-@pytest.mark.parametrize("absent", [0, 1])
-def test_a_run_that_retention_overtakes_goes_on_and_says_what_is_unproved(begin, absent):
-    cluster, run = begin("--retain", 4, followers=absent)
-    if absent:
-        cluster.stop("f0")
-    cluster.submit([[]] * 30, "--as-blocks")
-    wait_for(lambda: floor_of(cluster, "v0") > 4, "the first block to be pruned")
-    lines, errors = run.communicate(timeout=PATIENCE_SECONDS)
-    assert (run.returncode, len(json_lines(lines))) == (0, 5001)
-    assert errors.count("nothing can show whether the ledger went back") == 1
-
-
 def prune(cluster, *names):
     cluster.submit([[]] * 30, "--as-blocks")
     wait_for(lambda: all(floor_of(cluster, name) > 4 for name in names), "pruning")
 
 
-def test_so_does_one_during_which_a_validator_restarts(begin):
-    cluster, run = begin("--retain", 4, validators=4)
-    cluster.stop("v0")
-    cluster.up()
-    prune(cluster, "v0", "v1", "v2", "v3")
+@pytest.mark.parametrize("absent", [0, 1])
+def test_a_run_that_retention_overtakes_ends_in_doubt_and_sends_no_more(begin, absent):
+    cluster, run = begin("--retain", 4, followers=absent)
+    if absent:
+        cluster.stop("f0")
+    prune(cluster, "v0")
+    time.sleep(0.5)  # After so long a pause, the run looks before it sends.
     lines, errors = run.communicate(timeout=PATIENCE_SECONDS)
-    assert (run.returncode, len(json_lines(lines))) == (0, 5001), errors
+    assert (run.returncode, len(json_lines(lines))) == (UNAVAILABLE, 5000)
+    assert "no node still holds the proof" in errors and cluster.balance("last") is None
+
+
+def test_the_same_command_finishes_such_a_run_if_it_is_numbered(begin, tmp_path):
+    cluster, run = begin("--retain", 4, manner=())
+    prune(cluster, "v0")
+    run.communicate(timeout=PATIENCE_SECONDS)
+    assert run.returncode == UNAVAILABLE
+    again = cluster.run("submit", tmp_path / "file", code=None)
+    assert again.returncode in (0, EXISTS) and len(json_lines(again.stdout)) == 5001
+    assert (cluster.balance("bob"), cluster.balance("last")) == (5000, 0)
+
+
+def test_empty_blocks_carry_the_proof_past_retention(make_cluster):
+    cluster = make_cluster("--retain", 4, validators=1)
+    blocks = [[open_account("first", 0)], *[[]] * 200, [open_account("last", 0)]]
+    assert len(cluster.submit(blocks, "--as-blocks")) == 2
 
 
 def test_a_hung_validator_does_not_hold_up_a_run_that_pruning_has_overtaken(begin, cleanup):
@@ -123,25 +131,19 @@ def test_a_hung_validator_does_not_hold_up_a_run_that_pruning_has_overtaken(begi
     prune(cluster, "v0", "v1", "v2", "v3")
     cluster.pause("v0")
     cleanup.callback(cluster.resume, "v0")
-    lines, errors = run.communicate(timeout=25)  # One try of a node may take longer.
-    assert (run.returncode, len(json_lines(lines))) == (0, 5001), errors
+    errors = run.communicate(timeout=25)[1]  # One try of a node may take longer.
+    assert run.returncode == UNAVAILABLE and "no node still holds the proof" in errors
 
 
-@pytest.mark.parametrize(
-    ("manner", "sign"),
-    [(["--as-blocks"], "too few validators have run"), (["--client", "c"], "is no longer used")],
-)
-def test_a_run_stops_though_the_versions_of_its_lost_lines_are_pruned(
-    begin, tmp_path, manner, sign
-):
+@pytest.mark.parametrize("manner", [["--as-blocks"], ["--client", "c"]])
+def test_a_run_stops_though_the_versions_of_its_lost_lines_are_pruned(begin, tmp_path, manner):
     cluster, run = begin("--retain", 4, manner=manner)
     put_back(cluster, tmp_path / "image", 30)
     wait_for(lambda: floor_of(cluster, "v0") > 4, "those versions to be pruned")
     errors = run.communicate(timeout=PATIENCE_SECONDS)[1]
-    assert run.returncode == UNAVAILABLE and "given up some of the" in errors and sign in errors
+    assert run.returncode == UNAVAILABLE and "given up some of the" in errors
 
 
-@known_issue("`submit` can miss a putting back of machines with their memory")
 def test_so_does_one_whose_validator_is_put_back_running(
     make_cluster, adopt, base_port, tmp_path, cleanup
 ):
@@ -172,9 +174,7 @@ def test_so_does_one_whose_validator_is_put_back_running(
 
     relay.turn_to(Network.load(image).endpoints[0], network.identity)
     run.communicate(timeout=PATIENCE_SECONDS)
-    assert copy.balance("bob") == 0 and run.returncode in (0, UNAVAILABLE)
-    with promised():
-        assert run.returncode == UNAVAILABLE
+    assert copy.balance("bob") == 0 and run.returncode == UNAVAILABLE
 
 
 @pytest.mark.parametrize(("kind", "name"), [(Python, None), (Python, "chosen"), (Go, "chosen")])

@@ -362,7 +362,7 @@ Result<v1::SubmitReply> PaymentRun::Send(const ByteList& transactions, RequestId
     // Machines that are put back begin no era, but that takes a while.
     const bool era_has_ended = *era_ > ledger_.shown_in_era();
     if (era_has_ended || std::chrono::steady_clock::now() > history_seen_at_ + kShortestRestart) {
-      TF_TRY(JudgeHistory(ledger_.CheckShownAreKept(era_has_ended), /*needs_proof=*/era_has_ended));
+      TF_TRY(JudgeHistory(ledger_.CheckShownAreKept(era_has_ended)));
       history_seen_at_ = std::chrono::steady_clock::now();
     }
     request.set_era(*era_);
@@ -430,7 +430,7 @@ void PaymentRun::Report(std::string_view transaction, const Receipt& receipt, bo
 }
 
 Status PaymentRun::Print() {
-  if (lines_.empty()) return {};
+  if (lines_.empty()) return JudgeHistory(ledger_.CheckShownAreOfOneHistory());
   history_seen_at_ = std::chrono::steady_clock::now();
   lines_.pop_back();
   PrintLine(std::exchange(lines_, {}));
@@ -441,20 +441,14 @@ Status PaymentRun::Print() {
   return JudgeHistory(ledger_.CheckShownAreOfOneHistory());
 }
 
-Status PaymentRun::JudgeHistory(const Status& proof, bool needs_proof) {
+Status PaymentRun::JudgeHistory(const Status& proof) const {
   if (proof.ok()) return {};
-  if (needs_proof || proof.code() != Code::kPruned) {
-    return Error(Code::kUnavailable,
-                 "the ledger may have gone back, and given up some of the {} lines above: {}",
-                 tally_.printed, proof.message());
-  }
-  if (!std::exchange(has_noted_pruning_, true)) {
-    PrintNote(
-        "The nodes have pruned the versions of earlier lines. Each line was proved, but nothing "
-        "can show whether the ledger went back between them, except the validators' word that "
-        "they have run throughout.");
-  }
-  return {};
+  return Error(
+      Code::kUnavailable,
+      "the ledger may have gone back, and given up some of the {} lines above: {}{}",
+      tally_.printed,
+      proof.code() == Code::kPruned ? "no node still holds the proof that it has not: " : "",
+      proof.message());
 }
 
 }  // namespace tallyfold

@@ -8,8 +8,7 @@
 // - Nor after a line whose own number is used and pruned, which may be a conflict, unless the
 //   caller says that an earlier run got past it.
 // - Nothing is sent after a line could not be printed, or the ledger has given one up.
-// - All lines are proved to be of one history. If no node holds the proof, the validators must say
-//   that they have run throughout, and a note says so.
+// - All lines are proved to be of one history. If no node holds that proof, the run ends in doubt.
 // - A cover of the file's goes with its whole batch, even if that has run, unless it is pruned or
 //   vouched for.
 // - A cover that the run makes has no line. None is made for a client that the keys cannot sign
@@ -55,8 +54,8 @@ class PaymentRun {
   struct Tally {
     std::uint64_t printed = 0;
     std::uint64_t replayed = 0;
-    std::uint64_t pruned = 0;      // Replayed, with an outcome that no node holds.
-    std::uint64_t unknown = 0;     // Their own numbers are used, and the caller vouches for them.
+    std::uint64_t pruned = 0;   // Replayed, with an outcome that no node holds.
+    std::uint64_t unknown = 0;  // Their own numbers are used, and the caller vouches for them.
     // Those that used no number and so may yet run, unless a later copy of them has.
     std::map<Hash, Outcome> not_final;
     // Which numbers were found to be used for other transactions.
@@ -92,7 +91,7 @@ class PaymentRun {
   void Report(std::string_view transaction, const Receipt& receipt, bool replayed);
   void AddLine(const Receipt& receipt, std::string_view outcome, bool replayed);
   Status Print();
-  Status JudgeHistory(const Status& proof, bool needs_proof = false);
+  Status JudgeHistory(const Status& proof) const;
 
   Client client_;
   ProvedLedger& ledger_;
@@ -108,7 +107,6 @@ class PaymentRun {
   std::uint64_t batch_left_ = 0;  // How many are still to come under the file's last cover.
   std::string lines_;             // Reported, and not yet printed.
   std::chrono::steady_clock::time_point history_seen_at_;
-  bool has_noted_pruning_ = false;
   Tally tally_;
 
   std::set<std::string, std::less<>> signable_;  // Prefixes whose owners the keys have met.

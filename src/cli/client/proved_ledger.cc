@@ -1,7 +1,6 @@
 #include "cli/client/proved_ledger.h"
 
 #include <algorithm>
-#include <atomic>
 #include <mutex>
 #include <ranges>
 #include <set>
@@ -10,8 +9,6 @@
 
 #include "base/check.h"
 #include "base/text.h"
-#include "base/wall_clock.h"
-#include "base/worker_pool.h"
 #include "merkle/ledger_leaves.h"
 #include "protocol/era.h"
 #include "rpc/messages.h"
@@ -181,6 +178,7 @@ Result<ProvedLedger::Recorded> ProvedLedger::UseOf(const Sender& sender) {
     TF_ASSIGN(const Recorded recorded, InPage(offset));
     if (!Uses(recorded, sender)) continue;
     cursor_ = offset + 1;
+    NotePageAsShown();
     return recorded;
   }
 
@@ -203,6 +201,7 @@ Result<ProvedLedger::Recorded> ProvedLedger::UseOf(const Sender& sender) {
   }
   TF_TRY(status);
   cursor_ = found.receipt.index - page_request_.first_index() + 1;
+  NotePageAsShown();
   return found;
 }
 
@@ -312,15 +311,34 @@ Status ProvedLedger::CheckLeadsTo(const Header& older, const Header& newer, Clie
   return leads ? Status() : OtherHistory(older.version);
 }
 
-Status ProvedLedger::CheckShownAreOfOneHistory() {
-  if (!newly_shown_) return {};
-  const std::optional<Shown> earlier = std::exchange(shown_, std::exchange(newly_shown_, {}));
-  if (!earlier) return {};
-  if (shown_->used.empty()) shown_->used = earlier->used;
-  Header older = earlier->header;
-  if (older.version > shown_->header.version) std::swap(older, shown_->header);
+void ProvedLedger::NotePageAsShown() {
+  if (newly_shown_.empty() || newly_shown_.back().certified != page_version_.certified) {
+    newly_shown_.push_back(page_version_);
+  } else if (newly_shown_.back().header.version < page_version_.header.version) {
+    newly_shown_.back() = page_version_;
+  }
+}
+
+Status ProvedLedger::Join(const Shown& other) {
+  if (!shown_) shown_ = other;
   links_.MoveTo(leaves_.current());
-  return JudgeLink(*earlier, CheckLeadsToIfHeld(older, shown_->header, leaves_.current_node()));
+  const auto older = [](const Header& a, const Header& b) { return a.version < b.version; };
+  const auto link = [&](const Header& one, const Header& another) {
+    const auto [low, high] = std::minmax(one, another, older);
+    return CheckLeadsToIfHeld(low, high, leaves_.current_node());
+  };
+  Status linked = link(shown_->header, other.header);
+  if (linked.code() == Code::kPruned) linked = link(shown_->certified, other.certified);
+  TF_TRY(linked);
+  const std::uint64_t era = std::max(shown_->era, other.era);
+  if (!older(other.header, shown_->header)) shown_ = other;
+  shown_->era = era;
+  return {};
+}
+
+Status ProvedLedger::CheckShownAreOfOneHistory() {
+  for (const Shown& each : std::exchange(newly_shown_, {})) TF_TRY(Join(each));
+  return {};
 }
 
 Status ProvedLedger::CheckShownAreKept(bool era_has_ended) {
@@ -330,61 +348,15 @@ Status ProvedLedger::CheckShownAreKept(bool era_has_ended) {
   // Within an era, that may be one node's stale word. The next reply will tell.
   if (!era_has_ended && fresh.version < shown_->header.version) return {};
   if (!fresh.header) return OtherHistory(fresh.version);
-  if (era_has_ended) return CheckLeadsTo(shown_->header, *fresh.header);
   const Client& asked = denied_by_trusted_ ? entries_ : sequences_;
-  return JudgeLink(*shown_,
-                   CheckLeadsToIfHeld(shown_->header, *fresh.header, asked.current_node()));
-}
-
-Status ProvedLedger::JudgeLink(const Shown& earlier, Status proof) {
-  if (proof.code() != Code::kPruned) return proof;
-  for (const auto& [client, sequence] : earlier.used) {
-    const std::string_view name = client;
-    TF_TRY(JudgeNewest({&name, 1}, [&](const Sequences& fresh) {
-      if (fresh.last.front() >= sequence) return Status();
-      return Error(Code::kMismatch, "sequence {} of {} is no longer used", sequence, Quote(name));
-    }));
-  }
-  // Whole blocks may have no numbers, and another history may have used the same ones.
-  if (ValidatorsRanSince(earlier)) return proof;
-  return Error(Code::kUnavailable,
-               "version {} is pruned, and too few validators have run since it was read to say "
-               "that they were not put back",
-               Number(earlier.header.version));
-}
-
-// Putting a machine back ends its process, and every quorum includes one of any third.
-bool ProvedLedger::ValidatorsRanSince(const Shown& earlier) const {
-  using Seconds = std::chrono::duration<double>;
-  std::atomic<bool> any_answered = false;
-  ClientOptions asking = asking_once_;
-  const auto ran_on = [&](const Endpoint& node) {
-    const Result<v1::NodeStatus> status =
-        Client(asking.Only(node)).Call(&Ledger::GetStatus, v1::GetStatusRequest());
-    if (!status.ok()) return false;
-    any_answered = true;
-    const Seconds passed = std::max<Seconds>(
-        std::chrono::steady_clock::now() - earlier.asked_at,
-        std::chrono::milliseconds(WallClockMs()) - std::chrono::milliseconds(earlier.asked_at_ms));
-    return Seconds(status->process().uptime_seconds()) >= passed &&
-           status->state() == StateName(ReplicaState::kServing);
+  const auto leads_to_fresh = [&](const Header& header) {
+    return era_has_ended ? CheckLeadsTo(header, *fresh.header)
+                         : CheckLeadsToIfHeld(header, *fresh.header, asked.current_node());
   };
-  std::vector<Member> validators = book_->CurrentRoll().present;
-  std::erase_if(validators, [](const Member& member) { return member.role != Role::kValidator; });
-  const std::size_t needed = std::max<std::size_t>((validators.size() + 2) / 3, 1);
-  const std::unique_ptr<Runtime> runtime = NewRealRuntime();
-  WorkerPool workers(*runtime, "uptimes", needed);
-  // Slow validators are waited for only if the prompt ones are too few.
-  for (const Duration timeout : {Duration(std::chrono::seconds(1)), asking_once_.attempt_timeout}) {
-    asking.attempt_timeout = timeout;
-    std::atomic<std::size_t> found = 0;
-    workers.ForEach(validators.size(), [&](std::size_t index) {
-      if (found < needed && ran_on(validators[index].endpoint)) ++found;
-    });
-    if (found >= needed) return true;
-  }
-  // A client that no validator answers has only the word of its own nodes.
-  return !any_answered && std::ranges::any_of(asking_once_.nodes, ran_on);
+  const Status kept = leads_to_fresh(shown_->header);
+  const bool tries_later =
+      kept.code() == Code::kPruned && shown_->certified.version <= fresh.version;
+  return tries_later ? leads_to_fresh(shown_->certified) : kept;
 }
 
 Status ProvedLedger::CheckBlockReply(const ByteList& transactions, Version after,
@@ -397,8 +369,12 @@ Status ProvedLedger::CheckBlockReply(const ByteList& transactions, Version after
                      reply.receipts(0).index() == 0 && RunLength(reply, 0) == count);
   if (in_place && version > after) {
     TF_TRY(Fetch(version, 0, static_cast<std::uint32_t>(count)));
-    if (page_.transaction_count == count)
-      return CheckRecords(transactions, /*as_block=*/true, reply);
+    if (page_.transaction_count == count) {
+      TF_TRY(CheckRecords(transactions, /*as_block=*/true, reply));
+      // An empty block has no line, but carries the proof of the earlier ones along.
+      if (count > 0 || shown_) NotePageAsShown();
+      return {};
+    }
   }
   return Error(Code::kCorrupt, "version {} is not the block that was sent", reply.version());
 }
@@ -406,6 +382,15 @@ Status ProvedLedger::CheckBlockReply(const ByteList& transactions, Version after
 Status ProvedLedger::CheckNumberedReply(const ByteList& transactions, UsedNumbers& used,
                                         const v1::SubmitReply& reply, std::size_t node) {
   TurnTo(node, transactions);
+  // What was fetched for a reply that fails its check is shown to nobody.
+  std::vector<Shown> before = newly_shown_;
+  Status status = CheckNumberedReceipts(transactions, used, reply);
+  if (!status.ok()) newly_shown_ = std::move(before);
+  return status;
+}
+
+Status ProvedLedger::CheckNumberedReceipts(const ByteList& transactions, UsedNumbers& used,
+                                           const v1::SubmitReply& reply) {
   TF_TRY(CheckRecords(transactions, /*as_block=*/false, reply));
   UsedNumbers shown;
   Version newest = acknowledged_;
@@ -475,6 +460,7 @@ Status ProvedLedger::CheckRecords(const ByteList& transactions, bool as_block,
             (is_conflict ? v1::OUTCOME_DUPLICATE : claimed.outcome())) {
       return FalseReceipt(claimed);
     }
+    if (!as_block) NotePageAsShown();
   }
   return {};
 }
@@ -528,25 +514,13 @@ Status ProvedLedger::Fetch(Version version, std::uint32_t first_index, std::uint
     TF_ASSIGN(proved, verifier_.Check(page_request_, reply));
     return {};
   };
-  Shown shown{.asked_at = std::chrono::steady_clock::now(), .asked_at_ms = WallClockMs()};
   // Moving the reply leaves its strings where they are, and `proved` points into them.
   TF_ASSIGN(page_reply_, leaves_.Call(&Ledger::GetLeaves, page_request_, check));
   page_ = std::move(proved);
-  const std::uint64_t era = EraOf(Term{page_reply_.confirmation().certificate().term()});
-  if (!newly_shown_ ||
-      std::pair(era, version) >= std::pair(newly_shown_->era, newly_shown_->header.version)) {
-    shown.era = era;
-    TF_ASSIGN(shown.header, FromMessage(page_reply_.confirmation().header()));
-    if (newly_shown_) shown.used = newly_shown_->used;
-    for (std::size_t offset = page_.records.size(); offset-- > 0;) {
-      TF_ASSIGN(const Recorded recorded, InPage(offset));
-      const std::optional<Sender> sender = SenderOf(recorded.transaction);
-      if (!sender || !UsesSequence(recorded.receipt.outcome)) continue;
-      shown.used = {{std::string(sender->client), sender->sequence}};
-      break;
-    }
-    newly_shown_ = std::move(shown);
-  }
+  const v1::Confirmation& confirmation = page_reply_.confirmation();
+  page_version_.era = EraOf(Term{confirmation.certificate().term()});
+  TF_ASSIGN(page_version_.header, FromMessage(confirmation.header()));
+  TF_ASSIGN(page_version_.certified, FromMessage(confirmation.certificate().header()));
   return {};
 }
 

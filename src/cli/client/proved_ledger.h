@@ -1,6 +1,5 @@
 #pragma once
 
-#include <chrono>
 #include <cstdint>
 #include <functional>
 #include <map>
@@ -68,10 +67,9 @@ class ProvedLedger {
   Result<bool> Writes(const Header& header, const v1::Key& key, std::uint32_t end = UINT32_MAX);
   // kMismatch unless the two are of one history.
   Status CheckLeadsTo(const Header& older, const Header& newer);
-  // These two are kMismatch if the ledger has given up a transaction that this has shown. If the
-  // proof is pruned they are kPruned, provided that the validators say that they have run ever
-  // since, and otherwise kUnavailable. The first compares those since its last call with the
-  // earlier ones, and the second compares those with a fresh read.
+  // These two are kMismatch if the ledger has given up a transaction that this has shown, and
+  // kPruned if no node can prove that it has not. The first compares those since its last call with
+  // each other and with the earlier ones. The second compares those with a fresh read.
   Status CheckShownAreOfOneHistory();
   Status CheckShownAreKept(bool era_has_ended);
   std::uint64_t shown_in_era() const { return shown_ ? shown_->era : UINT64_MAX; }
@@ -87,14 +85,11 @@ class ProvedLedger {
                             const v1::SubmitReply& reply, std::size_t node);
 
  private:
+  // The newest of some versions that are of one history.
   struct Shown {
     std::uint64_t era = 0;
     Header header;
-    // Just before it was asked for. One clock stops while the machine sleeps, and the other can be
-    // set back.
-    std::chrono::steady_clock::time_point asked_at;
-    std::uint64_t asked_at_ms = 0;
-    UsedNumbers used;  // One number that is known to be used by then, if there is any.
+    Header certified;  // The same or a later one of that history, which is pruned later.
   };
 
   // Fetches `count` from there on, unless the page holds that place.
@@ -103,9 +98,11 @@ class ProvedLedger {
   // It does not wait for a node that is away, if `prover`, which gave `newer`, has pruned the
   // proof.
   Status CheckLeadsToIfHeld(const Header& older, const Header& newer, const Endpoint& prover);
-  // Passes on what is proved about `earlier`, and looks further if that proof is pruned.
-  Status JudgeLink(const Shown& earlier, Status proof);
-  bool ValidatorsRanSince(const Shown& earlier) const;
+  // Makes `shown_` stand for this too, if they are of one history.
+  Status Join(const Shown& other);
+  void NotePageAsShown();
+  Status CheckNumberedReceipts(const ByteList& transactions, UsedNumbers& used,
+                               const v1::SubmitReply& reply);
   Result<Recorded> InPage(std::size_t offset) const;
   Status Fetch(Version version, std::uint32_t first_index, std::uint32_t count);
   Result<Sequences> ReadInParts(std::span<const std::string_view> clients, bool seconded);
@@ -131,14 +128,14 @@ class ProvedLedger {
   bool denied_by_trusted_ = false;
   bool spares_opening_ = false;
   std::size_t clients_per_read_ = 256;
-  Version acknowledged_{};  // The newest that a checked reply has named.
-  // The newest versions whose transactions were fetched before the last comparison, and since.
-  std::optional<Shown> shown_;
-  std::optional<Shown> newly_shown_;
+  Version acknowledged_{};          // The newest that a checked reply has named.
+  std::optional<Shown> shown_;      // Before the last comparison.
+  std::vector<Shown> newly_shown_;  // Since then, with one for each certificate.
 
   v1::GetLeavesRequest page_request_;
   v1::GetLeavesReply page_reply_;
   Verifier::Leaves page_;
+  Shown page_version_;
   std::size_t cursor_ = 0;  // In the page: just after the use that was found last.
 };
 

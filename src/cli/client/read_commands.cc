@@ -309,8 +309,8 @@ Status Statement(const ReadArguments& arguments) {
   Period period;
   std::optional<Hash> newest_hash;  // Of the header at the period's newest version.
   const auto find_period = [&]() -> Status {
-    period = {Version{arguments.since.value_or(0)}, Version{arguments.version.value_or(0)}, times.from,
-              times.to};
+    period = {Version{arguments.since.value_or(0)}, Version{arguments.version.value_or(0)},
+              times.from, times.to};
     if (!arguments.version) {
       TF_ASSIGN(const ProvedLedger::Sequences newest,
                 ProvedLedger(genesis, target.client, target.TrustedNodes()).LastSequences({}));
@@ -434,8 +434,9 @@ void AddReadCommands(Command program) {
   arguments = Declare(statement, Statement);
   AddKey(statement, *arguments);
   statement.AddFlag("--entries", arguments->entries, "List each debit and credit of an account");
-  statement.Add("--limit", arguments->limit,
- "How many to list, or 0 for all (all with a bound by version or time, or else 100)");
+  statement.Add(
+      "--limit", arguments->limit,
+      "How many to list, or 0 for all (all with a bound by version or time, or else 100)");
   statement.Add("--since", arguments->since, "The oldest version to list");
   statement.Add("--from-time", arguments->from_time, "The earliest ledger time to list")
       .Named("TIME");

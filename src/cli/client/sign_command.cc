@@ -106,7 +106,9 @@ void AddSignCommand(Command program) {
   Command command =
       program.Subcommand("sign", "Sign or cosign a file of transactions, with no node");
   const auto arguments = std::make_shared<SignArguments>();
-  command.Add("file", arguments->file, "JSON Lines, or - for standard input").Named("FILE").Required();
+  command.Add("file", arguments->file, "JSON Lines, or - for standard input")
+      .Named("FILE")
+      .Required();
   command.Add("--genesis", arguments->genesis, "The ledger's genesis.toml")
       .Named("FILE")
       .Required();

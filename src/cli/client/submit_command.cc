@@ -363,7 +363,9 @@ Exit Submit(const SubmitArguments& arguments) {
 void AddSubmitCommand(Command program) {
   Command command = program.Subcommand("submit", "Send a file of transactions to a cluster");
   const auto arguments = std::make_shared<SubmitArguments>();
-  command.Add("file", arguments->file, "JSON Lines, or - for standard input").Named("FILE").Required();
+  command.Add("file", arguments->file, "JSON Lines, or - for standard input")
+      .Named("FILE")
+      .Required();
   AddTargetOptions(command, arguments->target);
   command.Add("--client", arguments->client, "Number them under this name, not under their hash")
       .Named("NAME");
