@@ -46,6 +46,8 @@ class Stage:
     priority: Priority = Priority.NORMAL
     # The commands get this share of the cores as $JOBS, rounded to one or more.
     share: float = 1
+    # It repeats a part of other stages, so it runs only if it is named.
+    on_request: bool = False
 
     @property
     def log(self) -> Path:
@@ -83,7 +85,9 @@ def select(stages: dict[str, Stage], names: Sequence[str]) -> list[Stage]:
         for needed in stages[name].needs:
             want(needed)
 
-    for name in names or stages:
+    if not names:
+        return [stage for stage in stages.values() if not stage.on_request]
+    for name in names:
         matches = [each for each in stages if f"{each}-".startswith(f"{name}-")]
         if not matches:
             sys.exit(f"There is no stage {name}. The stages are: {' '.join(stages)}")

@@ -60,6 +60,15 @@ def test_a_name_selects_its_stages_and_what_they_need(run):
     assert code == 1 and not results and "There is no stage an." in output
 
 
+def test_a_stage_on_request_runs_only_if_it_is_named(run):
+    table = """
+        usual = {run = ["true"]}
+        extra = {run = ["true"], on_request = true}
+    """
+    assert run(table)[:2] == (0, {"usual": "passed"})
+    assert run(table, "extra")[:2] == (0, {"extra": "passed"})
+
+
 def test_stages_run_side_by_side_and_the_quiet_one_last(run, tmp_path):
     os.mkfifo(tmp_path / "meeting")
     table = """
