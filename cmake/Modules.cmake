@@ -14,7 +14,7 @@ function(tallyfold_module name)
 endfunction()
 
 # ctest begins with these, so that none is left running alone at the end.
-string(JOIN ":" tallyfold_long_tests "*NeverHasTimeForAPass*" "*Restarts.*" "*ReachesTheRarePaths"
+string(JOIN ":" tallyfold_long_tests "*Restarts.*" "*ReachesTheRarePaths"
        "*RepairSweep.*" "*FillerSweep.*" "*PruningSweep.*" "*Soak.*" "*Thread*"
        "*SealingSweep.*" "*MendingSweep.*" "PeerTransportTest.*")
 

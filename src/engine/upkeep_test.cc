@@ -240,7 +240,9 @@ TEST_P(ScrubInShortLives, ReachesTheStoreThoughItNeverHasTimeForAPass) {
       ASSERT_LT(lives, 1000);
       if (rig.is_open()) rig.Stop();
       ASSERT_OK(rig.Open());
-      rig.runtime().Sleep(std::chrono::seconds(16 * 1024 + 65));
+      rig.runtime().Sleep(std::chrono::seconds(60));
+      rig.runtime().Skip(std::chrono::seconds(16 * 1024 - 120));
+      rig.runtime().Sleep(std::chrono::seconds(60 + 65));
     }
   });
 }

@@ -64,6 +64,8 @@ class Simulation final : public SimRuntime {
     running_->fiber->Suspend();
   }
 
+  void Skip(Duration duration) override { MoveClockTo(now_ + duration); }
+
   std::uint64_t fingerprint() const override { return fingerprint_; }
 
  private:
@@ -146,9 +148,13 @@ class Simulation final : public SimRuntime {
 
   void PassTime() {
     if (timers_.empty()) Abort("deadlock");
-    now_ = timers_.begin()->first;
+    MoveClockTo(timers_.begin()->first);
+  }
+
+  void MoveClockTo(Time time) {
+    now_ = time;
     if (now_ - kStart > options_.time_limit) Abort("the time limit has passed");
-    while (!timers_.empty() && timers_.begin()->first == now_) Wake(*timers_.begin()->second);
+    while (!timers_.empty() && timers_.begin()->first <= now_) Wake(*timers_.begin()->second);
   }
 
   [[noreturn]] void Abort(std::string_view reason) const {

@@ -29,6 +29,9 @@ class SimRuntime : public Runtime {
 
   // Lets other fibers run without letting time pass.
   virtual void Yield() = 0;
+  // Moves the clock on while no fiber runs, as if the process had been paused. A long wait then
+  // costs none of the work that fibers would do at intervals.
+  virtual void Skip(Duration duration) = 0;
   // A digest of every scheduling decision so far, for checking that a seed replays.
   virtual std::uint64_t fingerprint() const = 0;
 };

@@ -24,6 +24,25 @@ std::vector<std::size_t> FinishingOrder(std::uint64_t seed) {
   return order;
 }
 
+TEST(SimRuntimeTest, ASkipWakesOnlyThoseWhoseTimeHasCome) {
+  const auto runtime = SimRuntime::Create({});
+  const Time began = runtime->Now();
+  std::vector<Duration> woken;
+  runtime->Run([&] {
+    const auto sleeper = [&](Duration duration) {
+      return runtime->Spawn("sleeper", [&, duration] {
+        runtime->Sleep(duration);
+        woken.push_back(runtime->Now() - began);
+      });
+    };
+    const auto early = sleeper(5s);
+    const auto late = sleeper(100s);
+    runtime->Sleep(1s);
+    runtime->Skip(59s);
+  });
+  EXPECT_EQ(woken, (std::vector<Duration>{60s, 100s}));
+}
+
 TEST(SimRuntimeTest, OneSeedReplaysAndOthersDiffer) {
   std::set<std::vector<std::size_t>> orders;
   for (std::uint64_t seed = 0; seed < 10; ++seed) {
