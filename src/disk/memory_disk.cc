@@ -168,7 +168,8 @@ class MemoryDisk final : public Disk {
     if (!inodes_.contains(from)) return Missing(from);
     TF_TRY(Lookup(ParentOf(to), true).status());
     if (!Descendants(to).empty()) return Error(Code::kIo, "{} is not empty", to);
-    std::vector<std::string> moved = Descendants(from);
+    const std::vector<std::string_view> below = Descendants(from);
+    std::vector<std::string> moved(below.begin(), below.end());
     moved.push_back(from);
     for (const std::string& path : moved) {
       std::shared_ptr<Inode> inode = inodes_.extract(path).mapped();
@@ -194,9 +195,9 @@ class MemoryDisk final : public Disk {
     TF_TRY(Lookup(path, true).status());
     std::vector<std::string> names;
     const std::size_t skipped = JoinPath(path, "").size();
-    for (const std::string& descendant : Descendants(path)) {
+    for (const std::string_view descendant : Descendants(path)) {
       if (descendant.find('/', skipped) == std::string::npos) {
-        names.push_back(descendant.substr(skipped));
+        names.emplace_back(descendant.substr(skipped));
       }
     }
     return names;
@@ -253,12 +254,13 @@ class MemoryDisk final : public Disk {
     return {};
   }
 
-  std::vector<std::string> Descendants(const std::string& path) const {
+  // The result views the keys of inodes_.
+  std::vector<std::string_view> Descendants(const std::string& path) const {
     const std::string prefix = JoinPath(path, "");
-    std::vector<std::string> paths;
+    std::vector<std::string_view> paths;
     auto entry = inodes_.upper_bound(prefix);
     for (; entry != inodes_.end() && entry->first.starts_with(prefix); ++entry) {
-      paths.push_back(entry->first);
+      paths.emplace_back(entry->first);
     }
     return paths;
   }

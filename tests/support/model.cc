@@ -1,8 +1,11 @@
 #include "support/model.h"
 
-#include <openssl/evp.h>
+// The newer interface allocates twice for each hash, which costs more than the hash does.
+#define OPENSSL_SUPPRESS_DEPRECATED
+#include <openssl/sha.h>
 
 #include <algorithm>
+#include <initializer_list>
 #include <iterator>
 #include <span>
 
@@ -12,8 +15,19 @@
 namespace tallyfold {
 namespace {
 
+Hash HashJoined(std::initializer_list<std::string_view> parts) {
+  SHA256_CTX context;
+  TF_CHECK(SHA256_Init(&context));
+  for (const std::string_view part : parts) {
+    TF_CHECK(SHA256_Update(&context, part.data(), part.size()));
+  }
+  Hash hash;
+  TF_CHECK(SHA256_Final(hash.bytes.data(), &context));
+  return hash;
+}
+
 Hash Tagged(char tag, const Hash& left, const Hash& right) {
-  return ModelSha256(tag + std::string(left.view()) + std::string(right.view()));
+  return HashJoined({{&tag, 1}, left.view(), right.view()});
 }
 
 Hash LogLeafHash(const std::string& leaf) { return ModelSha256('\0' + leaf); }
@@ -31,23 +45,24 @@ struct Leaf {
   const std::string* key;
   const std::string* value;
 };
-using Leaves = std::vector<Leaf>;
+using Leaves = std::span<const Leaf>;  // In the order of their hashes.
 
-Leaves SortedLeaves(const KeyValues& state) {
-  Leaves leaves;
+std::vector<Leaf> SortedLeaves(const KeyValues& state) {
+  std::vector<Leaf> leaves;
+  leaves.reserve(state.size());
   for (const auto& [key, value] : state) leaves.push_back({ModelSha256(key), &key, &value});
   std::ranges::sort(leaves, {}, [](const Leaf& leaf) { return leaf.key_hash.bytes; });
   return leaves;
 }
 
-Leaves WithBit(const Leaves& leaves, std::size_t depth, bool bit) {
-  Leaves side;
-  std::ranges::copy_if(leaves, std::back_inserter(side),
-                       [&](const Leaf& leaf) { return leaf.key_hash.Bit(depth) == bit; });
-  return side;
+// The leaves agree in every bit before `depth`.
+Leaves WithBit(Leaves leaves, std::size_t depth, bool bit) {
+  const auto ones = std::ranges::partition_point(
+      leaves, [&](const Leaf& leaf) { return !leaf.key_hash.Bit(depth); });
+  return bit ? Leaves(ones, leaves.end()) : Leaves(leaves.begin(), ones);
 }
 
-Hash TreeRoot(const Leaves& leaves, std::size_t depth) {
+Hash TreeRoot(Leaves leaves, std::size_t depth) {
   if (leaves.empty()) return {};
   if (leaves.size() == 1) return Tagged(0, leaves[0].key_hash, ModelSha256(*leaves[0].value));
   return Tagged(1, TreeRoot(WithBit(leaves, depth, false), depth + 1),
@@ -80,13 +95,7 @@ std::map<std::string_view, std::optional<std::string_view>> LastWrites(const Byt
 
 }  // namespace
 
-Hash ModelSha256(std::string_view bytes) {
-  // Fetching the algorithm once makes each call three times as fast.
-  static const EVP_MD* const kAlgorithm = EVP_MD_fetch(nullptr, "SHA256", nullptr);
-  Hash hash;
-  TF_CHECK(EVP_Digest(bytes.data(), bytes.size(), hash.bytes.data(), nullptr, kAlgorithm, nullptr));
-  return hash;
-}
+Hash ModelSha256(std::string_view bytes) { return HashJoined({bytes}); }
 
 Hash ModelStateRoot(const KeyValues& state) { return TreeRoot(SortedLeaves(state), 0); }
 
@@ -199,7 +208,7 @@ const std::map<Version, Value>& Model::Writes(std::string_view key) const {
 
 StateProof Model::Prove(Version version, std::string_view key) const {
   const KeyValues state = StateAt(version);
-  const Leaves leaves = SortedLeaves(state);
+  const std::vector<Leaf> leaves = SortedLeaves(state);
   const Hash key_hash = ModelSha256(key);
   const auto next = std::ranges::lower_bound(leaves, key_hash, {}, &Leaf::key_hash);
   if (next != leaves.end() && next->key_hash == key_hash) return {.leaf = ProveLeaf(leaves, *next)};
@@ -211,7 +220,8 @@ StateProof Model::Prove(Version version, std::string_view key) const {
 
 Chunk Model::Export(Version version, const Prefix& prefix) const {
   const KeyValues state = StateAt(version);
-  Leaves leaves = SortedLeaves(state);
+  const std::vector<Leaf> all = SortedLeaves(state);
+  Leaves leaves = all;
   Chunk chunk{.prefix = prefix,
               .entries = ModelEntries(state, prefix),
               .siblings = Descend(leaves, prefix.bits, prefix.length)};

@@ -14,6 +14,8 @@
 namespace tallyfold::paged {
 namespace {
 
+constexpr std::string_view kTreeWord = "tree";
+
 constexpr std::size_t kLargestReadBytes = 256 << 10;
 
 std::string NameOf(std::string_view stem, std::uint64_t number) {
@@ -31,7 +33,7 @@ std::optional<std::uint64_t> NumberIn(std::string_view name, std::string_view st
 
 }  // namespace
 
-std::string CheckpointStem(std::size_t shard) { return fmt::format("tree_{:02}_", shard); }
+std::string CheckpointStem(std::size_t shard) { return fmt::format("{}_{:02}_", kTreeWord, shard); }
 
 FileFamily::FileFamily(Disk& disk, std::string directory, std::string stem, std::string_view owner)
     : disk_(&disk),
@@ -170,7 +172,7 @@ Status MissingIsCorrupt(const Status& status) {
 namespace tallyfold {
 
 bool IsPagedStateFileName(std::string_view name) {
-  for (std::size_t shard = 0; shard < kShardCount; ++shard) {
+  for (std::size_t shard = 0; shard < kShardCount && name.starts_with(paged::kTreeWord); ++shard) {
     if (paged::NumberIn(name, paged::CheckpointStem(shard))) return true;
   }
   return paged::NumberIn(name, paged::kBaseStem) || paged::NumberIn(name, paged::kBaseIndexStem) ||
