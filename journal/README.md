@@ -105,6 +105,7 @@ each design decision, with the options that lost and their figures. Both record 
 - [Whose payment it was](decisions/whose-payment.md)
 - [Proving that a payment did not run](decisions/proving-that-a-payment-did-not-run.md)
 - [A ledger is known by its id](decisions/a-ledger-is-its-id.md)
+- [A hold that may be an orphan is not used](decisions/orphan-holds.md)
 - [What a client may conclude from one node's word](decisions/one-nodes-word.md)
 
 ## Memory and overload

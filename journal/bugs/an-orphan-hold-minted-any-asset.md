@@ -1,5 +1,7 @@
 # A hold without accounts minted any asset
 
+**Superseded** from the second fix on, by [a simpler rule](../decisions/orphan-holds.md). The tests that those parts name are gone.
+
 **Found by** an independent model tester of the settlement rules.
 
 **How it showed.** An opening file listed a hold, but not its accounts. Their owner opened both in someone else's asset and voided the hold, and that asset's supply grew by the amount.

@@ -1,5 +1,7 @@
 # Two ledgers with one id accepted each other's signed payments
 
+**Superseded** in part by [the later fix](the-default-id-was-shared-by-ledgers-with-owners.md), which accepts the break that is described here.
+
 **Found by** an independent model tester of the settlement rules, by reading.
 
 **How it showed.** A batch that was signed for one ledger ran in another, if both had the same id and owner, and the client's number was next in both.
@@ -13,4 +15,4 @@ So would `examples/settlement.jsonl`, and any program that computes such a clust
 
 A second secret beside the id, which only the supplied signers would use, was thought through and not built. Execution would depend on it, so it would change the documented roots, or else let two nodes with one state disagree. Covers for the plain id would still pass everywhere.
 
-**Test.** `tests/e2e/test_ledger_ids.py`, where the one for `cluster up` is expected to fail.
+**Test.** `tests/e2e/test_ledger_ids.py`.

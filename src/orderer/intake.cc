@@ -55,6 +55,8 @@ void Intake::OnOffer(NodeId from, wire::Offer offer) {
     bytes_ += SizeOf(*changes_.back());
     return;
   }
+  if (const Status usable = context_.options.orphans.CheckUnused(offer.transactions); !usable.ok())
+    return Refuse(waiter, {.refusal = usable.message()});
   // Whatever its sender says, what can expire never runs by an old time.
   offer.keeps_time = offer.keeps_time || !CheckWithoutRules(offer.transactions).ok();
   // The sender may have admitted it before a change switched the rules on.
@@ -65,37 +67,6 @@ void Intake::OnOffer(NodeId from, wire::Offer offer) {
       std::make_shared<Original>(Original{std::move(offer), {waiter}, cost.memory_bytes}));
   bytes_ += SizeOf(*queue_.back());
   originals_.Add(queue_.back());
-  if (auto holds = HoldInquiry::For(context_, queue_.back()->offer.transactions)) {
-    const std::uint64_t nonce = holds->nonce();
-    queue_.back()->awaits_inquiry = true;
-    inquiries_.emplace(nonce, Inquiry{*std::move(holds), queue_.back()});
-  }
-}
-
-void Intake::OnHoldsJudged(NodeId from, const wire::HoldsJudged& answer) {
-  const auto found = inquiries_.find(answer.nonce);
-  if (found != inquiries_.end()) found->second.holds.OnAnswer(from, answer);
-}
-
-void Intake::DriveInquiries(Time now) {
-  for (auto each = inquiries_.begin(); each != inquiries_.end();) {
-    auto& [holds, original] = each->second;
-    const std::optional<Status> verdict = holds.Drive(now);
-    original->awaits_inquiry = !verdict;
-    if (verdict && !verdict->ok()) Withdraw(original, *verdict);
-    each = verdict ? inquiries_.erase(each) : std::next(each);
-  }
-}
-
-void Intake::Withdraw(const std::shared_ptr<Original>& original, const Status& why) {
-  std::erase(queue_, original);
-  transactions_ -= original->offer.transactions.size();
-  bytes_ -= SizeOf(*original);
-  has_made_room_ = true;
-  originals_.Remove(*original);
-  for (const Original::Waiter& waiter : original->waiters) {
-    Refuse(waiter, {.refusal = why.message(), .may_pass = why.code() == Code::kOverloaded});
-  }
 }
 
 void Intake::OnRecall(NodeId from, const wire::Recall& recall) {
@@ -134,7 +105,7 @@ Intake::NewBlock Intake::Cut(const wire::BlockId& parent) {
   const std::size_t ticks = transactions.size();
   std::uint64_t cost_bytes = 0;
   const auto next_fits = [&] {
-    return !whole && CanCut() && !front().whole_block_after && (ticks > 0 || !front().keeps_time) &&
+    return !whole && !empty() && !front().whole_block_after && (ticks > 0 || !front().keeps_time) &&
            transactions.size() - ticks + front().transactions.size() <=
                context_.options.block_transactions &&
            ListBytes(transactions) + ListBytes(front().transactions) <=
@@ -200,7 +171,6 @@ Intake::NewBlock Intake::CutChange(const wire::BlockId& parent) {
 
 void Intake::EndEpoch() {
   epoch_ends_ = true;
-  inquiries_.clear();
   for (auto* const waiting : {&queue_, &changes_}) {
     for (const std::shared_ptr<Original>& original : std::exchange(*waiting, {})) {
       originals_.Remove(*original);

@@ -11,7 +11,6 @@
 #include <utility>
 #include <vector>
 
-#include "orderer/hold_inquiry.h"
 #include "orderer/originals.h"
 #include "orderer/stub_context.h"
 
@@ -24,16 +23,12 @@ class Intake {
 
   // Takes only the next offer of its stream, and only while there is room. The replica sends the
   // others again when it has recalled. An offer that is over the network's limit is refused, and so
-  // is one of an earlier era, which its sender may have given up.
+  // is one of an earlier era, which its sender may have given up, or one that may use an orphan
+  // hold.
   void OnOffer(NodeId from, wire::Offer offer);
   void OnRecall(NodeId from, const wire::Recall& recall);
 
-  // An offer that may end an orphan hold keeps its place in the queue until that is decided.
-  void OnHoldsJudged(NodeId from, const wire::HoldsJudged& answer);
-  void DriveInquiries(Time now);
-
   bool empty() const { return queue_.empty(); }
-  bool CanCut() const { return !empty() && !queue_.front()->awaits_inquiry; }
   std::size_t transactions() const { return transactions_; }
   const wire::Offer& front() const { return queue_.front()->offer; }
   std::uint64_t front_cost_bytes() const { return empty() ? 0 : queue_.front()->cost_bytes; }
@@ -81,17 +76,11 @@ class Intake {
     Version told{};                    // The last acknowledgement that it was sent.
   };
 
-  struct Inquiry {
-    HoldInquiry holds;
-    std::shared_ptr<Original> original;
-  };
-
   // Null for another term's stream, or one that has been forgotten.
   Stream* StreamOf(NodeId from, const wire::Stream& named);
   bool MayInvite(const Stream& stream);
   void AddTick(ByteList& transactions);
   NewBlock CutTick(const wire::BlockId& parent);
-  void Withdraw(const std::shared_ptr<Original>& original, const Status& why);
   void Refuse(const Original::Waiter& waiter, Placement why);
   std::shared_ptr<Original> Pop();
   void Place(Original& original, const wire::BlockId& block, bool is_new);
@@ -106,7 +95,6 @@ class Intake {
   Originals originals_;
   std::deque<std::shared_ptr<Original>> queue_;
   std::deque<std::shared_ptr<Original>> changes_;
-  std::map<std::uint64_t, Inquiry> inquiries_;  // By nonce.
   bool epoch_ends_ = false;
   std::deque<std::shared_ptr<Original>> remembered_;          // Those that are in blocks, in order.
   std::multimap<Time, std::shared_ptr<Original>> lingering_;  // By when each is forgotten.

@@ -160,8 +160,6 @@ class ThreadedOrderer final : public Orderer {
     } else if (const auto* mustered = std::get_if<wire::Mustered>(&message)) {
       if (context_.seats.Refuse(from, mustered->seat, context_.messenger)) return;
       sequencer_->OnMustered(from, *mustered);
-    } else if (const auto* judged = std::get_if<wire::HoldsJudged>(&message)) {
-      sequencer_->OnHoldsJudged(from, *judged);
     } else if (const auto* tick = std::get_if<wire::WantTick>(&message)) {
       sequencer_->OnWantTick(*tick);
     }

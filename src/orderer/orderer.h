@@ -41,7 +41,7 @@ struct OrdererOptions {
   // For checking votes.
   std::size_t threads = 4;
   EpochHost epochs;
-  OpeningOrphans orphans;
+  OrphanHolds orphans;
 };
 
 struct OrdererStatus {

@@ -35,7 +35,6 @@ struct Original {
   std::uint64_t cost_bytes = 0;
   std::optional<wire::BlockId> block;  // Once it has been placed.
   std::uint32_t first_index = 0;
-  bool awaits_inquiry = false;
 
   // The client, and the number of its last transaction.
   using Key = std::pair<std::string, std::uint64_t>;

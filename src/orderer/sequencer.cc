@@ -245,7 +245,6 @@ Time Sequencer::Drive(Time now) {
   }
   if (!inherited_.empty()) OrderInherited(now);
   if (inherited_.empty() && intake_.has_change()) DriveChange(now);
-  intake_.DriveInquiries(now);
   if (inherited_.empty()) CutBlocks(now);
   intake_.Report(acknowledged_);
   intake_.ForgetThrough(Answered(now), now);
@@ -264,7 +263,7 @@ Time Sequencer::Drive(Time now) {
   status.acknowledged = acknowledged_;
   status.queued_transactions = intake_.transactions();
 
-  const bool waits_to_cut = inherited_.empty() && intake_.CanCut() && WindowHasRoom(now);
+  const bool waits_to_cut = inherited_.empty() && !intake_.empty() && WindowHasRoom(now);
   return std::min({heartbeat_at_, review_at_, waits_to_cut ? NextCut() : Time::max()});
 }
 
@@ -338,7 +337,7 @@ void Sequencer::OrderInherited(Time now) {
 }
 
 void Sequencer::CutBlocks(Time now) {
-  while (intake_.CanCut() && WindowHasRoom(now) && (now >= NextCut() || intake_.HasFullBlock())) {
+  while (!intake_.empty() && WindowHasRoom(now) && (now >= NextCut() || intake_.HasFullBlock())) {
     if (AnswerRepeatedBlock()) continue;
     Order(intake_.Cut(head_), now);
     cut_at_ = now + BlockInterval();

@@ -53,9 +53,6 @@ class Sequencer {
   void OnWant(NodeId from, const wire::Want& want);
   void OnTrace(NodeId from, const wire::Trace& trace);
   void OnMustered(NodeId from, const wire::Mustered& answer);
-  void OnHoldsJudged(NodeId from, const wire::HoldsJudged& answer) {
-    intake_.OnHoldsJudged(from, answer);
-  }
   void OnWantTick(const wire::WantTick& want);
 
   // Returns when it next needs to run.

@@ -2,6 +2,7 @@
 
 #include "orderer/sequencer.h"
 #include "protocol/era.h"
+#include "settlement/ledger_id.h"
 
 namespace tallyfold::orderer {
 
@@ -35,8 +36,9 @@ void Sequencer::DriveChange(Time now) {
   };
   if (!muster_) {
     const Result<SignedChange> change = DecodeChange(intake_.change());
-    const Status valid =
-        change.ok() ? CheckChange(context_.view->chain().newest(), *change) : change.status();
+    const ValidatorSet& present = context_.view->chain().newest();
+    Status valid = change.ok() ? CheckChange(present, *change) : change.status();
+    if (valid.ok()) valid = CheckIdSuitsOwners(present, change->record);
     if (!valid.ok()) return refuse(valid);
     muster_.emplace(context_, change->record, acknowledged_, now);
   }

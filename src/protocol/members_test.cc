@@ -12,6 +12,7 @@
 #include "protocol/cover_signing.h"
 #include "protocol/handover_store.h"
 #include "settlement/block_run.h"
+#include "settlement/ledger_id.h"
 #include "settlement/ledger_view.h"
 #include "settlement/state_keys.h"
 #include "support/expect.h"
@@ -54,7 +55,7 @@ class MembersTest : public testing::Test {
  protected:
   MembersTest() {
     Reopen();
-    EXPECT_OK(engine_->Initialize(GenesisOf({{"m/ledger", std::string(kDefaultLedgerId)}})));
+    EXPECT_OK(engine_->Initialize(GenesisOf({{"m/ledger", std::string(kSharedLedgerId)}})));
   }
 
   void Reopen() {
@@ -99,7 +100,7 @@ class MembersTest : public testing::Test {
 
   const std::unique_ptr<Runtime> runtime_ = NewRealRuntime();
   const std::unique_ptr<Disk> disk_ = NewMemoryDisk();
-  const ValidatorSet founders_ = FoundingSet(Sha256(kDefaultLedgerId), ListOf("abcd"));
+  const ValidatorSet founders_ = FoundingSet(Sha256(kSharedLedgerId), ListOf("abcd"));
   const Rules owned_{1, PrefixOwner{1, {OwnerKeyOf(KeyOf('R'))}}};
   const std::string mint_ = EncodeTransaction({OpenAccount{"A/x", 5}});
   MemberChain chain_{founders_};

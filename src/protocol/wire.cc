@@ -36,7 +36,7 @@ void Fields(auto& /*f*/, Is<Subscribe> auto& /*m*/) {}
 void Fields(auto& f, Is<Stream> auto& m) { f(m.term, m.id, m.first_unplaced); }
 void Fields(auto& f, Is<Offer> auto& m) { f(m.stream, m.number, m.whole_block_after, m.transactions, m.request, m.era, m.keeps_time); }
 void Fields(auto& f, Is<Recall> auto& m) { f(m.stream, m.offered_below); }
-void Fields(auto& f, Is<Placements::Placement> auto& m) { f(m.number, m.block, m.first_index, m.shared, m.over_limit, m.era_ended, m.deferred, m.denied, m.refusal, m.may_pass); }
+void Fields(auto& f, Is<Placements::Placement> auto& m) { f(m.number, m.block, m.first_index, m.shared, m.over_limit, m.era_ended, m.deferred, m.denied, m.refusal); }
 void Fields(auto& f, Is<Appeal> auto& m) { f(m.term); }
 void Fields(auto& f, Is<VersionRange> auto& m) { f(m.first, m.last); }
 void Fields(auto& f, Is<Holding> auto& m) { f(m.versions, m.custody, m.serving, m.older, m.saw_given_up, m.awaits_repair); }
@@ -53,9 +53,6 @@ void Fields(auto& f, Is<Muster> auto& m) { f(m.nonce, m.badge); }
 void Fields(auto& f, Is<Mustered> auto& m) { f(m.nonce, m.serves, m.can_vote, m.rules, m.seat, m.pin_failing); }
 void Fields(auto& f, Is<Closing> auto& m) { f(m.closing); }
 void Fields(auto& f, Is<Handovers> auto& m) { f(m.handovers); }
-void Fields(auto& f, Is<JudgeHolds::Hold> auto& m) { f(m.key, m.opened_as); }
-void Fields(auto& f, Is<JudgeHolds> auto& m) { f(m.nonce, m.holds); }
-void Fields(auto& f, Is<HoldsJudged> auto& m) { f(m.nonce, m.fundings); }
 void Fields(auto& f, Is<WantTick> auto& m) { f(m.after_ms); }
 // clang-format on
 void Fields(auto& f, Is<Answer> auto& m) {

@@ -22,7 +22,6 @@
 //   validator, stub -> same  Seated      which process now speaks for a validator (A12)
 //   validator -> stub        Unlisted    in place of any answer, to a stub that it does not list
 //   stub -> replica          Muster      answered by Mustered: whether it could validate (M2.1)
-//   stub -> validator        JudgeHolds  answered by HoldsJudged: whether any is an orphan
 //   replica -> stub          WantTick    a reader waits for ledger time. A validator passes it on
 //   validator -> any of them Closing     it has closed the epoch (M3)
 //   anyone -> anyone         Handovers   those that the receiver lacks, or none, to ask for them
@@ -46,12 +45,11 @@
 #include "protocol/members.h"
 #include "protocol/origins.h"
 #include "settlement/block.h"
-#include "settlement/orphan_holds.h"
 
 namespace tallyfold::wire {
 
 // It rises with any release that changes a message's fields or meaning.
-inline constexpr std::uint8_t kProtocol = 7;
+inline constexpr std::uint8_t kProtocol = 8;
 
 // A transport must carry messages of this size, which the largest legal block stays under.
 inline constexpr std::size_t kMaxMessageBytes = std::size_t{256} << 20;
@@ -286,7 +284,6 @@ struct Placements {
     bool deferred = false;    // The epoch is ending, so it must be offered in the next.
     bool denied = false;      // The stub does not let this member pass on submissions.
     std::string refusal;      // If it is refused for a change or a hold, why.
-    bool may_pass = false;    // That refusal is only for now.
   };
   Term term{};
   std::uint64_t stream_id = 0;
@@ -390,28 +387,14 @@ struct Handovers {
   std::vector<Handover> handovers;
 };
 
-struct JudgeHolds {
-  struct Hold {
-    std::string key;
-    Value opened_as;  // The orphan of that name, if the stub has read the opening file.
-  };
-  std::uint64_t nonce = 0;
-  std::vector<Hold> holds;
-};
-
-struct HoldsJudged {
-  std::uint64_t nonce = 0;
-  std::vector<Funding> fundings;
-};
-
 struct WantTick {
   std::uint64_t after_ms = 0;
 };
 
-using Message = std::variant<Bulletin, Ballot, Ask, Answer, Claim, Grant, Want, Supply, Subscribe,
-                             Offer, Recall, Placements, Appeal, Inventory, Trace, Traced, Probe,
-                             Echo, Pace, Seated, Unlisted, Shard, Knock, Muster, Mustered, Closing,
-                             Handovers, JudgeHolds, HoldsJudged, WantTick>;
+using Message =
+    std::variant<Bulletin, Ballot, Ask, Answer, Claim, Grant, Want, Supply, Subscribe, Offer,
+                 Recall, Placements, Appeal, Inventory, Trace, Traced, Probe, Echo, Pace, Seated,
+                 Unlisted, Shard, Knock, Muster, Mustered, Closing, Handovers, WantTick>;
 using Bytes = std::shared_ptr<const std::string>;
 
 // For every message but a bulletin.

@@ -70,8 +70,6 @@ TEST_F(Wire, EveryMessageDecodesToItselfAndNoPartOfOneDoes) {
       Unlisted{},
       Shard{{Term{2}, 9, 6, 10}, {}, 4, {Hash{}}, "shard"},
       Knock{},
-      JudgeHolds{5, {{"key", "value"}, {"other", std::nullopt}}},
-      HoldsJudged{5, {Funding::kOrphan, Funding::kFunded}},
       WantTick{9},
       Muster{5, badge},
       Mustered{5, Version{3}, true, 1, Seat{4, BootId{7}}},

@@ -46,7 +46,6 @@ void Protocol::Stop() {
   voter_.Stop();
   seat_probe_.Stop();
   submitter_.Stop();
-  holds_.Stop();
   fetcher_.reset();
 }
 
@@ -87,9 +86,6 @@ void Protocol::OnMessage(NodeId from, const wire::Message& message, const wire::
     if (context_.genesis.IsValidator(from)) OnClosing(closing->closing);
   } else if (const auto* muster = std::get_if<wire::Muster>(&message)) {
     OnMuster(from, *muster);
-  } else if (const auto* question = std::get_if<wire::JudgeHolds>(&message)) {
-    if (committer_.attached() && !lifecycle_.halt())
-      holds_.OnQuestion(from, *question, *storage_.engine());
   } else if (const auto* tick = std::get_if<wire::WantTick>(&message)) {
     if (context_.is_validator()) AskForTick(*tick);
   }

@@ -6,7 +6,6 @@
 
 #include "protocol/repair_budget.h"
 #include "replica/clients/fresh_reads.h"
-#include "replica/clients/hold_witness.h"
 #include "replica/clients/pinned_point.h"
 #include "replica/clients/submitter.h"
 #include "replica/commit/ancestor_check.h"
@@ -88,7 +87,6 @@ class Protocol {
   DeadEndWatch dead_end_watch_{context_, census_, committer_};
   Submitter submitter_;
   FreshReads reads_;
-  HoldWitness holds_{context_};
   PinnedPoint pinned_{context_};
   // These two are as of the last Drive.
   bool gives_up_ = false;

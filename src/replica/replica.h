@@ -23,7 +23,6 @@
 #include "replica/custody/drop_request.h"
 #include "replica/lifecycle/resync_request.h"
 #include "settlement/ledger_view.h"
-#include "settlement/orphan_holds.h"
 #include "tallyfold/engine.h"
 
 namespace tallyfold {
@@ -42,7 +41,6 @@ struct ReplicaOptions {
   // The replica sets `ledger`, `validators` and `await_repair`. It keeps its vote log and its halt
   // record in `directory` too, and its own queues within a share of `memory_bytes`.
   EngineOptions engine;
-  OpeningOrphans orphans;
   // If set, a directory of this node's own, outside that one, for a halt that it will not take.
   std::string second_halt_directory;
   // If set, says whether the volumes are there. Any thread may call it, before the stores are

@@ -11,6 +11,7 @@
 #include "rpc/messages.h"
 #include "settlement/block_file.h"
 #include "settlement/execution.h"
+#include "settlement/ledger_id.h"
 #include "settlement/state_keys.h"
 #include "support/expect.h"
 #include "support/model.h"
@@ -95,10 +96,10 @@ class SettlementExample : public testing::Test {
   std::vector<Line> lines_;
   const std::unique_ptr<Runtime> runtime_ = NewRealRuntime();
   WorkerPool workers_{*runtime_, "test", 2};
-  const Hash ledger_ = Sha256(kDefaultLedgerId);
+  const Hash ledger_ = Sha256(kSharedLedgerId);
   const SigningKey validator_ = SigningKey::Insecure("replay");
   const Rules rules_{1, PrefixOwner{1, {OwnerKeyOf(SigningKey::Insecure("R"))}}};
-  Model history_{{{"m/ledger", std::string(kDefaultLedgerId)}, {"m/rules", EncodeRules(rules_)}},
+  Model history_{{{"m/ledger", std::string(kSharedLedgerId)}, {"m/rules", EncodeRules(rules_)}},
                  ledger_,
                  Sha256(validator_.public_key().view())};
 };

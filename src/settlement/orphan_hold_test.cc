@@ -7,7 +7,6 @@
 #include "settlement/orphan_holds.h"
 #include "settlement/state_keys.h"
 #include "support/expect.h"
-#include "support/temporary_directory.h"
 
 namespace tallyfold {
 namespace {
@@ -35,25 +34,27 @@ TEST(OrphanHold, IsMissingWithoutTwoAccountsOfOneAsset) {
   EXPECT_EQ(OutcomeOfVoidAfter({{"a", "USD"}, {"b", "EUR"}}), Outcome::kMissing);
 }
 
-TEST(OrphanHold, OneBetweenTwoAssetsIsAnOrphanToo) {
-  const std::string key = HoldKey({.id = "h", .from = "a", .to = "b"});
-  const std::string value = EncodeHold({.amount = 9, .expires = 1});
-  const TemporaryDirectory directory;
-  const auto runtime = NewRealRuntime();
-  const auto disk = NewRealDisk();
-  const auto opened = Engine::Open({.directory = directory.path()}, *disk, *runtime);
-  ASSERT_OK(opened);
-  Engine& engine = **opened;
-  ASSERT_OK(engine.Initialize(GenesisOf({{key, value},
-                                         {AccountKey("a"), EncodeAccount({0, "EUR"})},
-                                         {AccountKey("b"), EncodeAccount({0, "USD"})}})));
-  const auto snapshot = *engine.ReadAt(Version{0});
-  const Result<OpeningOrphans> found = FindOrphansIn(*snapshot, [] { return false; });
-  ASSERT_OK(found);
-  EXPECT_TRUE(found->is_whole);
-  EXPECT_EQ(found->holds, (HoldList{{key, value}}));
-  EXPECT_EQ(*FundingOf(engine, *snapshot, {.is_whole = false}, key), Funding::kOrphan);
-  EXPECT_EQ(*FundingOf(engine, *snapshot, {.holds = {{key, value}}}, key), Funding::kOrphan);
+TEST(OrphanHold, NoUseOfAHoldPassesUnlessItIsKnownToBeFunded) {
+  const HoldName name{.id = "h", .from = "a", .to = "b"};
+  const Transaction transfer{Transfer{"a", "b", 1}};
+  const auto check = [&](const OrphanHolds& orphans, const Transaction& last) {
+    ByteList transactions;
+    for (const Transaction& each : {transfer, last}) transactions.Add(EncodeTransaction(each));
+    return orphans.CheckUnused(transactions).code();
+  };
+  const OrphanHolds others({HoldKey({"h", "b", "a"}), HoldKey({"i", "a", "b"})});
+  for (const Transaction& use : std::vector<Transaction>{
+           {PlaceHold{name, 1, 1}},
+           {PostHold{name, 1}},
+           {VoidHold{name}, Sender{"client", 1}},
+           {StepGroup{.steps = {transfer, {VoidHold{name}}}}},
+       }) {
+    EXPECT_EQ(check(OrphanHolds(), use), Code::kOk);
+    EXPECT_EQ(check(others, use), Code::kOk);
+    EXPECT_EQ(check(OrphanHolds(HoldKeys{HoldKey(name)}), use), Code::kInvalid);
+    EXPECT_EQ(check(OrphanHolds::Unknown(), use), Code::kInvalid);
+  }
+  EXPECT_EQ(check(OrphanHolds::Unknown(), {StepGroup{.steps = {transfer}}}), Code::kOk);
 }
 
 // The stub orders no such block now, but a ledger that has one must keep its roots.

@@ -1,40 +1,42 @@
 #pragma once
 
-// An earlier release could found a ledger with an orphan: a hold that lacks its accounts. Whoever
-// opens them chooses the asset that it pays out. The state then looks like that of a funded hold,
-// so only the opening file, or an old enough version, tells the two apart.
+// Release 0.4.0 could found a ledger with an orphan: a hold that lacks its accounts. Whoever opens
+// them chooses the asset that it pays out, and the state then looks like that of a funded hold.
+// Execution cannot refuse to end one, since a ledger that has done so must keep its roots.
+//
+// So there is one rule. A hold counts as funded only if the member knows the names of the opening
+// state's orphans, and this is none of them. A stub orders nothing that names any other hold, and a
+// node marks it in an export.
 
-#include <cstdint>
 #include <functional>
-#include <map>
+#include <optional>
+#include <set>
 #include <string>
 #include <string_view>
+#include <utility>
 
 #include "tallyfold/status.h"
+#include "tallyfold/types.h"
 
 namespace tallyfold {
 
-class Engine;
-class Snapshot;
+// As the state has them.
+using HoldKeys = std::set<std::string, std::less<>>;
 
-// Holds as the state has them: each key, and its value.
-using HoldList = std::map<std::string, std::string, std::less<>>;
-// The orphans that a member knows of.
-struct OpeningOrphans {
-  HoldList holds;
-  bool is_whole = true;  // Only the opening file or version 0 can show that there is no other.
+// Any thread may call it.
+class OrphanHolds {
+ public:
+  OrphanHolds() = default;  // There are none.
+  explicit OrphanHolds(HoldKeys keys) : keys_(std::move(keys)) {}
+  static OrphanHolds Unknown();
+
+  bool MayInclude(std::string_view key) const { return !keys_ || keys_->contains(key); }
+  // kInvalid, with the way out, if a transaction places or ends a hold that may be an orphan.
+  // Placing counts, since the money could not be released.
+  Status CheckUnused(const ByteList& transactions) const;
+
+ private:
+  std::optional<HoldKeys> keys_ = HoldKeys();
 };
-
-// A hold that is absent counts as funded, since only a transaction can put one in its place.
-enum class Funding : std::uint8_t { kUnknown, kFunded, kOrphan };
-
-// Reads a whole version, and lists each hold that lacks two accounts of one asset in it. It ends
-// with kCancelled once `should_stop` gives true.
-Result<OpeningOrphans> FindOrphansIn(const Snapshot& snapshot,
-                                     const std::function<bool()>& should_stop);
-
-// Judges the hold that has this state key in `snapshot`. Any thread may call it.
-Result<Funding> FundingOf(const Engine& engine, const Snapshot& snapshot,
-                          const OpeningOrphans& orphans, std::string_view key);
 
 }  // namespace tallyfold

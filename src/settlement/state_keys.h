@@ -13,7 +13,6 @@
 
 namespace tallyfold {
 
-inline constexpr std::string_view kDefaultLedgerId = "tallyfold-dev";
 inline constexpr std::string_view kLedgerKey = "m/ledger";
 inline constexpr std::string_view kAccountPrefix = "a/";
 inline constexpr std::string_view kRecordPrefix = "r/";

@@ -59,8 +59,9 @@ Status AddRecord(Element line, EntryList& entries) {
 Status AddHold(Element line, EntryList& entries) {
   if (line["orphan"].error() == simdjson::SUCCESS) {
     return Error(Code::kInvalid,
-                 "the exported ledger opened with this hold and without its accounts, so nobody "
-                 "paid for it: delete the line");
+                 "the node that exported this hold could not show that anybody paid for it. Export "
+                 "from one that has read the opening file. If the mark stays, delete the line, or "
+                 "only the mark if your own records show the payment");
   }
   TF_ASSIGN(const auto fields, Fields(line, "a hold", "hold", "from", "to", "amount", "expires"));
   HoldName name;

@@ -4,6 +4,7 @@ import hashlib
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
+LEDGER = "tallyfold-dev"  # What they are signed for.
 KINDS = "open transfer write change tick cover group open_asset hold post void owner".split()
 
 
@@ -44,7 +45,7 @@ def encode(transaction):
 def cover(labels, batch, expires):
     keys = list(map(public_key, labels))
     signed = [*map(field, (len(batch), expires, keys)), *(string(encode(each)) for each in batch)]
-    message = b"tallyfold-cover-1" + sha256(b"tallyfold-dev") + sha256(b"".join(signed))
+    message = b"tallyfold-cover-1" + sha256(LEDGER.encode()) + sha256(b"".join(signed))
     signatures = [private_key(label).sign(message).hex() for label in labels]
     return {
         "cover": {"count": len(batch), "expires": expires, "keys": keys, "signatures": signatures}

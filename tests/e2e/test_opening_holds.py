@@ -1,24 +1,21 @@
 """No ledger has a hold that could pay out an asset which it never took."""
 
+import hashlib
 import json
-import os
 import shutil
-import signal
-import subprocess
-import time
 
 import pytest
+from covers import LEDGER
 from harness import (
-    BINARY,
     INVALID,
-    PATIENCE_SECONDS,
     UNSETTLED,
     block_lines,
     json_lines,
+    open_account,
     tallyfold,
+    transfer,
     wait_for,
 )
-from known_issues import known_issue, promised
 from saved_data import install, unpack
 from test_opening_file import Ledger
 from test_operator import edit
@@ -68,7 +65,7 @@ def test_a_follower_takes_an_opening_state_as_it_was_founded(make_cluster):
 def inherited(make_cluster, tmp_path):
     """A stopped ledger that 0.4.0 founded with an orphan hold, whose accounts it then opened."""
     saved = unpack("orphan-hold-by-0.4.0", tmp_path / "saved")
-    new = Ledger(lambda **options: make_cluster("--rules", 1, **options))
+    new = Ledger(lambda **options: make_cluster("--ledger", LEDGER, "--rules", 1, **options))
     new.open_with((saved / "state.jsonl").read_bytes())
     edit(new.genesis, 'public_key = ".*"', (saved / "key.toml").read_text().strip())
     shutil.copyfile(saved / "signing.key", new.cluster.directory / "v0/signing.key")
@@ -78,22 +75,40 @@ def inherited(make_cluster, tmp_path):
 
 
 ORPHAN = {"id": "h", "from": "gone", "to": "lost"}
+SOUND = {"id": "h", "from": "a", "to": "b"}
+NAMESAKE = {
+    "id": "h",
+    "from": "c",
+    "to": "d",
+}  # It is funded, and follows an orphan that has ended.
+ONLY_THE_ORPHAN = 'orphan_holds = [{hold = "h", from = "gone", to = "lost"}]'
 
 
-def assert_only_funded_holds_pay(cluster):
-    """The ledger's hold from c to d is funded, and has the name of an orphan that 0.4.0 ended."""
-    void, post = {"void": ORPHAN}, {"post": ORPHAN | {"amount": 5}}
+def assert_barred(cluster, name, cause):
+    void, post = {"void": name}, {"post": name | {"amount": 5}}
+    place = {"hold": name | {"amount": 1, "expires": 2**62}}
     before = cluster.run("export").stdout
-    for operation in (void, post, {"group": {"reference": "", "steps": [void]}}):
+    for operation in (void, post, place, {"group": {"reference": "", "steps": [void]}}):
         for options in ((), ("--as-blocks",)):
             lines = block_lines([[operation]])
             refused = cluster.run("submit", "-", *options, input=lines, code=UNSETTLED)
-            assert "can never be used" in refused.stderr
+            assert cause in refused.stderr and "opening.orphan_holds" in refused.stderr
     assert cluster.run("export").stdout == before
     assert (cluster.balance("gone"), cluster.balance("lost")) == (0, 0)
-    for payer, payee in ("ab", "cd"):
-        cluster.submit([[{"void": {"id": "h", "from": payer, "to": payee}}]])
-        assert cluster.balance(payer) == 5
+
+
+def assert_pays(cluster, name):
+    cluster.submit([[{"void": name}]])
+    assert cluster.balance(name["from"]) == 5
+
+
+def assert_only_the_sound_hold_pays(cluster):
+    assert_barred(cluster, ORPHAN, "without two accounts")
+    assert_pays(cluster, SOUND)
+
+
+def marked(cluster):
+    return {line["from"] for line in json_lines(cluster.run("export").stdout) if "orphan" in line}
 
 
 def prune(cluster):
@@ -103,115 +118,116 @@ def prune(cluster):
     wait_for(lambda: floor_of(cluster, "v0") > 20, "the accounts' openings to be pruned")
 
 
-@pytest.mark.parametrize(
-    ("unaware", "pruned"),
-    [("none", False), ("none", True), ("stub*", True), ("v0", True), ("v0", False)],
-)
-def test_an_earlier_releases_orphan_hold_pays_nothing(inherited, unaware, pruned):
-    cluster = inherited.cluster
-    if pruned:
-        prune(cluster)
-    cluster.up()
+def restart(cluster):
     cluster.down()
-    inherited.file.unlink()  # The members remember what it said.
-    for listed in cluster.directory.glob(f"{unaware}/*.holds"):
-        listed.unlink()
     cluster.up()
-    assert_only_funded_holds_pay(cluster)
 
 
-def test_a_stub_that_cannot_sort_the_file_orders_nothing(inherited, monkeypatch):
-    listed = [account(f"n{number}") for number in range(400_000)]
-    inherited.open_with(file_of([*listed, hold("gone", "lost")]))
-    monkeypatch.setenv("TMPDIR", str(inherited.file))  # That is no directory.
-    refused = tallyfold("node", inherited.cluster.directory / "stub0/node.toml", code=None)
-    assert refused.returncode != 0 and "TMPDIR" in refused.stderr
-
-
-def test_nor_does_it_if_the_opening_file_went_before_the_upgrade(inherited):
-    inherited.file.unlink()
-    inherited.cluster.up()
-    assert_only_funded_holds_pay(inherited.cluster)
-
-
-def test_one_validator_that_knows_is_enough(inherited):
+def test_an_earlier_releases_orphan_hold_pays_nothing(inherited):
     cluster = inherited.cluster
     prune(cluster)
-    for _ in range(3):
-        cluster.manage("add", "--role", "validator")
-    cluster.down()
+    assert_barred(cluster, ORPHAN, "without two accounts")
+    inherited.file.unlink()  # The members remember what it said.
+    restart(cluster)
+    assert_only_the_sound_hold_pays(cluster)
+
+
+@pytest.mark.parametrize("pruned", [False, True])
+@pytest.mark.parametrize("way_out", ["the file", "a list"])
+def test_no_hold_ends_while_nothing_tells_of_the_orphans(inherited, pruned, way_out):
+    cluster, contents = inherited.cluster, inherited.file.read_bytes()
     inherited.file.unlink()
-    for listed in cluster.directory.glob("*/*.holds"):
-        if listed.stem != "v3":
-            listed.unlink()
-    cluster.up()
-    lines = block_lines([[{"void": ORPHAN}]])
-    refused = cluster.run("submit", "--node", "v0", "-", input=lines, code=UNSETTLED)
-    assert "can never be used" in refused.stderr
-    cluster.stop("v1")
-    cluster.submit([[{"void": {"id": "h", "from": "a", "to": "b"}}]])
-    assert (cluster.balance("gone"), cluster.balance("a")) == (0, 5)
+    prune(cluster) if pruned else cluster.up()
+    for name in (ORPHAN, SOUND):
+        assert_barred(cluster, name, "cannot tell which holds are funded")
+    assert marked(cluster) == {"a", "c", "gone"}
+    (receipt,) = cluster.submit([[transfer("a", "b", 1)]])
+    assert receipt["outcome"] == "short"  # All else still runs.
 
-
-@pytest.mark.parametrize("known_by", ["the file", "version 0"])
-def test_no_ledger_opens_with_its_export(inherited, make_cluster, known_by):
-    if known_by == "the file":
-        prune(inherited.cluster)
+    if way_out == "the file":
+        inherited.file.write_bytes(contents)
     else:
+        add_below(inherited.genesis, "file =", ONLY_THE_ORPHAN)
+    restart(cluster)
+    assert "a" not in marked(cluster)
+    assert_only_the_sound_hold_pays(cluster)
+
+
+@pytest.mark.parametrize("fault", ["edited", "cannot be sorted"])
+def test_nor_if_the_file_is_of_no_use(inherited, monkeypatch, fault):
+    if fault == "edited":
+        inherited.file.write_bytes(file_of([account("gone"), account("lost")]))
+    else:
+        listed = [account(f"n{number}") for number in range(400_000)]
+        inherited.file.write_bytes(contents := file_of([*listed, hold("gone", "lost")]))
+        digest = hashlib.sha256(contents).hexdigest()
+        edit(inherited.genesis, "^file_sha256.*", f'file_sha256 = "{digest}"')
+        monkeypatch.setenv("TMPDIR", str(inherited.file))  # That is no directory.
+    inherited.cluster.up()
+    assert_barred(inherited.cluster, ORPHAN, "cannot tell which holds are funded")
+
+
+@pytest.mark.parametrize(
+    ("ending", "cause"),
+    [("\n", "without two accounts"), (" in part\n", "cannot tell"), ("", "cannot tell")],
+)
+def test_only_a_whole_note_of_the_last_release_counts(inherited, ending, cause):
+    digest = hashlib.sha256(inherited.file.read_bytes()).hexdigest()
+    key, value = b"h/\4gone\4losth", (5 << 64 | 2**62).to_bytes(16, "big")
+    for stub in ("stub0", "stub1"):
+        note = inherited.cluster.directory / stub / f"{stub}.holds"
+        note.write_text(f"{key.hex()} {value.hex()}\nfile_sha256 {digest}{ending}")
+    inherited.file.unlink()
+    inherited.cluster.up()
+    assert_barred(inherited.cluster, ORPHAN, cause)
+
+
+def test_the_operators_list_frees_a_funded_hold_that_has_an_orphans_name(inherited):
+    cluster = inherited.cluster
+    cluster.up()
+    assert_barred(cluster, NAMESAKE, "without two accounts")
+    add_below(inherited.genesis, "file =", ONLY_THE_ORPHAN)
+    restart(cluster)
+    assert_barred(cluster, ORPHAN, "without two accounts")
+    assert_pays(cluster, NAMESAKE)
+
+
+def test_a_sound_ledger_that_lost_its_file_goes_on_with_an_empty_list(make_cluster):
+    new = Ledger(lambda **options: make_cluster("--rules", 1, **options))
+    new.open_with(file_of([account("a"), account("b"), hold("a", "b")]))
+    new.start()
+    new.cluster.submit([[open_account("c", 0)]])
+    new.cluster.down()
+    for gone in [new.file, *new.cluster.directory.glob("*/*.holds")]:
+        gone.unlink()
+    add_below(new.genesis, "file =", "orphan_holds = []")
+    new.cluster.up()
+    assert_pays(new.cluster, SOUND)
+
+    for mistake in ("false", '["h"]', '[{hold = "h", from = "a"}]', '[{id = "h"}]'):
+        edit(new.genesis, "^orphan_holds = .*", f"orphan_holds = {mistake}")
+        assert ".toml, line" in tallyfold("config", "check", new.config, code=INVALID).stderr
+
+
+@pytest.mark.parametrize("has_file", [True, False])
+def test_no_ledger_opens_with_its_export(inherited, make_cluster, has_file):
+    if not has_file:
         inherited.file.unlink()
-        inherited.cluster.up()
+    prune(inherited.cluster)
+    assert marked(inherited.cluster) == ({"c", "gone"} if has_file else {"a", "c", "gone"})
     exported = inherited.cluster.run("export").stdout
     new = Ledger(lambda **options: make_cluster("--rules", 1, **options))
     new.open_with(exported.encode())
-    assert "nobody paid for it" in new.refusal(INVALID)
-    lines = json_lines(exported)
-    assert [line["from"] for line in lines if "orphan" in line] == ["gone"]
-    new.open_with(file_of(line for line in lines if "orphan" not in line))
+    assert "could not show that anybody paid for it" in new.refusal(INVALID)
+
+    audited = [line for line in json_lines(exported) if line.get("from") != "gone"]
+    new.open_with(file_of({k: v for k, v in line.items() if k != "orphan"} for line in audited))
     new.start()
-    new.cluster.submit([[{"void": ORPHAN}, {"void": {"id": "h", "from": "c", "to": "d"}}]])
+    new.cluster.submit([[{"void": ORPHAN}, {"void": NAMESAKE}]])
     assert (new.cluster.balance("gone"), new.cluster.balance("c")) == (0, 5)
 
 
-def test_a_member_notes_what_its_oldest_version_shows_before_it_prunes(inherited):
-    inherited.file.unlink()
-    prune(inherited.cluster)
-    inherited.cluster.down()
-    inherited.cluster.up()
-    assert_only_funded_holds_pay(inherited.cluster)
-
-
-@pytest.mark.parametrize("fault", ["a store is lost", "the note cannot be written"])
-def test_a_member_prunes_nothing_that_it_has_yet_to_note(inherited, fault):
-    cluster = inherited.cluster
-    cluster.up()
-    cluster.manage("add", "--role", "follower")
-    cluster.options = ("--followers", 1)
-    cluster.converge()
-    cluster.down()
-    inherited.file.unlink()
-    for listed in cluster.directory.glob("*/*.holds"):
-        listed.unlink()
-    note = cluster.directory / "v0/v0.holds"
-    if fault == "a store is lost":
-        shutil.rmtree(cluster.directory / "v0/data/merkle")
-    else:
-        note.mkdir()
-    add_below(cluster.directory / "v0/node.toml", "data_dir =", "retain_versions = 40")
-    cluster.up()
-    cluster.submit([[]] * 100, "--as-blocks")
-    time.sleep(3)  # Pruning would have begun.
-    assert floor_of(cluster, "v0") == 0
-
-    cluster.down()
-    if note.is_dir():
-        note.rmdir()
-    cluster.up()
-    wait_for(lambda: floor_of(cluster, "v0") > 20, "the accounts' openings to be pruned")
-    assert_only_funded_holds_pay(cluster)
-
-
-@known_issue("A node with no opening file does not prune past lost records")
-def test_a_member_prunes_though_its_oldest_version_is_lost(make_cluster):
+def test_a_node_with_no_file_prunes_though_its_oldest_version_is_lost(make_cluster):
     new = Ledger(lambda **options: make_cluster("--rules", 1, **options))
     cluster = new.cluster
     new.open_with(file_of([account("hub")]))
@@ -224,36 +240,6 @@ def test_a_member_prunes_though_its_oldest_version_is_lost(make_cluster):
     for gone in [*records, *cluster.directory.glob("*/*.holds"), new.file]:
         gone.unlink()
     add_below(new.config, "data_dir =", "retain_versions = 40")
-    for _ in range(2):
-        cluster.down()
-        cluster.up()
-        cluster.submit([[]] * 20, "--as-blocks")
-        time.sleep(3)  # Pruning would have begun.
-    with promised():
-        assert floor_of(cluster, "v0") > 0
-
-
-def test_a_member_that_is_told_to_stop_does_not_read_its_oldest_version_to_the_end(inherited):
-    inherited.file.unlink()
-
-    def with_a_pending_signal():
-        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
-        os.kill(os.getpid(), signal.SIGTERM)
-
-    command = [BINARY, "node", inherited.cluster.directory / "v0/node.toml"]
-    subprocess.run(command, preexec_fn=with_a_pending_signal, check=True, timeout=PATIENCE_SECONDS)
-    assert not list(inherited.cluster.directory.glob("v0/*.holds"))
-
-
-@known_issue("An old orphan hold looks funded once the opening file and its versions are gone")
-def test_nor_does_it_pay_if_nothing_tells_of_it(inherited):
-    inherited.file.unlink()
-    prune(inherited.cluster)
-    inherited.cluster.down()
-    for listed in inherited.cluster.directory.glob("*/*.holds"):
-        listed.unlink()  # As if the earlier release had done the pruning.
-    inherited.cluster.up()
-    inherited.cluster.run("submit", "-", input=block_lines([[{"void": ORPHAN}]]), code=None)
-    balance = inherited.cluster.balance("gone")
-    with promised():
-        assert balance == 0
+    cluster.up()
+    cluster.submit([[]] * 20, "--as-blocks")
+    wait_for(lambda: floor_of(cluster, "v0") > 0, "pruning")

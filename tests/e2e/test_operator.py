@@ -22,8 +22,9 @@ def network(tmp_path, base_port):
         )
     entry = {name: (tmp_path / name / "member.toml").read_text() for name in MEMBERS}
     opening = '[opening.accounts]\n"zoë" = "18446744073709551615"\n[opening.records]\nk = "aGk="\n'
+    head = 'ledger = "operated"\n' + opening
     for name in MEMBERS:
-        (tmp_path / name / "genesis.toml").write_text(opening + entry["north"] + entry["clerk"])
+        (tmp_path / name / "genesis.toml").write_text(head + entry["north"] + entry["clerk"])
         (tmp_path / name / "followers.toml").write_text(entry["watcher"])
         edit(tmp_path / name / "node.toml", "^(# )?followers =", "followers =")
     return tmp_path

@@ -5,7 +5,7 @@ import shutil
 import pytest
 from harness import INVALID, open_account, tallyfold, transfer, wait_for
 from test_carried_ledgers import drop_line, exported, has_handover  # noqa: F401
-from test_opening_holds import assert_only_funded_holds_pay, inherited, prune  # noqa: F401
+from test_opening_holds import assert_only_the_sound_hold_pays, inherited, prune  # noqa: F401
 from test_pins import set_pin
 
 # ruff: noqa: F811
@@ -49,7 +49,7 @@ def test_nor_are_the_orphan_holds(inherited, lasting):
     for listed in cluster.directory.glob("*/*.holds"):
         listed.unlink()  # A deployment replaces the keys' folders.
     cluster.up()
-    assert_only_funded_holds_pay(cluster)
+    assert_only_the_sound_hold_pays(cluster)
 
 
 def test_nor_is_a_ledger_that_the_key_founded(exported, lasting):

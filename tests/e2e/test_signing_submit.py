@@ -3,7 +3,7 @@
 import select
 
 import pytest
-from covers import cover, public_key, sha256
+from covers import LEDGER, cover, public_key, sha256
 from harness import (
     DENIED,
     INVALID,
@@ -50,7 +50,7 @@ def signed(cluster, label, lines, code=0):
 
 @pytest.fixture
 def ledger(make_cluster):
-    rules = ("--rules", 1, "--registrar", public_key("R"))
+    rules = ("--ledger", LEDGER, "--rules", 1, "--registrar", public_key("R"))
     cluster = make_cluster(*rules, "--retain", 20, validators=1)
     setup = [open_account("A/cash", 100), open_account("bob", 0), owner("A", "A")]
     cluster.submit([setup], "--client", "/setup", "--sign", key_file(cluster, "R"))

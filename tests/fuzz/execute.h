@@ -4,6 +4,7 @@
 #include "merkle/sha256.h"
 #include "protocol/cover_signing.h"
 #include "settlement/execution.h"
+#include "settlement/ledger_id.h"
 #include "settlement/state_keys.h"
 
 namespace tallyfold {
@@ -17,7 +18,7 @@ inline void ExecuteUnderAllRules(const BlockPointer& block) {
   WorkerPool workers(*runtime, "fuzz", 1);
   const Result<BlockPlan> plan =
       PlanBlock(block,
-                {.ledger = Sha256(kDefaultLedgerId),
+                {.ledger = Sha256(kSharedLedgerId),
                  .validators = Sha256(SigningKey::Insecure("R").public_key().view())},
                 workers);
   for (const Rules& rules : {Rules{}, Rules{1}, Rules{1, registrar}}) {

@@ -497,7 +497,9 @@ void AddShapeOptions(Command& command, ClusterShape& shape) {
       .Between(1, UINT16_MAX);
   command.AddSize("--memory", shape.memory_bytes, "The bound on each process (512MiB)");
   command.Add("--threads", shape.threads, "Each node's worker threads").Between(1, 256);
-  command.Add("--ledger", shape.ledger_id, "The ledger id (tallyfold-dev for up, random for plan)")
+  command
+      .Add("--ledger", shape.ledger_id,
+           "The ledger id (random, or tallyfold-dev for up with no --rules)")
       .Named("ID");
   command.Add("--accounts", shape.accounts, "Open this many accounts at genesis");
   command.Add("--records", shape.records, "Put this many 512-byte records at genesis");

@@ -193,6 +193,7 @@ Result<SignedChange> Proposal::ToNextChange(const Network& network) const {
                  Number(epoch));
   }
   TF_TRY(CheckNames(*this, network));
+  TF_TRY(CheckIdSuitsOwners(chain.newest(), change.record));
   return change;
 }
 

@@ -17,6 +17,7 @@
 #include "protocol/window.h"
 #include "replica/commit/pipeline.h"
 #include "settlement/block_file.h"
+#include "settlement/ledger_id.h"
 #include "settlement/ledger_view.h"
 #include "settlement/long_assets.h"
 #include "settlement/opening_state.h"
@@ -30,6 +31,7 @@ struct ReplayOptions {
   std::string directory;
   std::string file;
   std::uint64_t memory_bytes = DefaultMemory();
+  std::string ledger_id{kSharedLedgerId};
   RulesArguments rules;
 };
 
@@ -298,14 +300,14 @@ Result<std::unique_ptr<Engine>> OpenEngine(EngineOptions options, Disk& disk, Ru
 }
 
 Status Replay(const ReplayOptions& options, const ProgramContext& context) {
+  TF_TRY(CheckName("ledger", options.ledger_id));
   TF_ASSIGN(const Rules rules, options.rules.Parse());
   TF_ASSIGN(const std::unique_ptr<std::istream> input, OpenInput(options.file));
   TF_ASSIGN(const std::uint64_t engine_bytes, EngineMemory(options.memory_bytes));
   TF_TRY(CheckControlGroup(options.memory_bytes));
   // The key is the same everywhere, so that one file gives the same accumulator in any directory.
   const SigningKey key = SigningKey::Insecure("replay");
-  const Genesis genesis{.ledger_id = std::string(kDefaultLedgerId),
-                        .validators = {key.public_key()}};
+  const Genesis genesis{.ledger_id = options.ledger_id, .validators = {key.public_key()}};
 
   const auto runtime = NewRealRuntime(NewLogSink(Severity::kWarning));
   const auto disk = NewRealDisk();
@@ -341,6 +343,7 @@ void AddReplayCommand(Command program, const ProgramContext& context) {
   Command command = program.Subcommand("replay", "Commit a file of blocks, with no cluster");
   command.Add("--data", options->directory, "The ledger, made if needed").Named("DIR").Required();
   command.AddSize("--memory", options->memory_bytes, "The bound on the whole process");
+  command.Add("--ledger", options->ledger_id, "The id that the file is signed for").Named("ID");
   AddRulesOptions(command, options->rules);
   command.Add("FILE", options->file, "JSON Lines, one block a line; - is standard input")
       .Required();

@@ -117,6 +117,7 @@ Status Init(const MemberArguments& arguments) {
 Status CheckConfig(const Path& path) {
   TF_ASSIGN(const MemberSetup setup, LoadMemberSetup(path));
   TF_TRY(BlockLimitOf(setup).status());
+  TF_TRY(CheckNewLedgerIsNamed(setup));
   TF_TRY(setup.network.CheckOpeningState());
   if (setup.member().role != Role::kStub) TF_TRY(CheckStorageIsWritable(setup.config));
   if (setup.member().role == Role::kValidator) TF_TRY(CheckPin(setup.config, setup.network));

@@ -183,12 +183,6 @@ Result<std::set<Path>> Generate(const Path& directory, const ClusterShape& shape
   return shares;
 }
 
-// Signatures name a ledger by nothing else.
-std::string NewLedgerId() {
-  std::random_device random;
-  return fmt::format("tallyfold-{:016x}", std::uniform_int_distribution<std::uint64_t>()(random));
-}
-
 std::uint64_t ThreadsFor(std::uint64_t nodes_on_host, std::uint64_t cores) {
   return std::clamp<std::uint64_t>(cores / nodes_on_host, 2, kShardCount);
 }
@@ -208,6 +202,7 @@ Status CreateLocalCluster(const Path& directory, const ClusterShape& shape) {
     return Error(Code::kUnavailable, "port {} is in use, and the cluster needs {} ports from {}",
                  *busy, ports, *shape.base_port);
   }
+  if (shape.ledger_id.empty() && shape.rules.number > 0) chosen.ledger_id = DrawLedgerId();
   if (!shape.threads) chosen.threads = ThreadsFor(nodes, 2 * DefaultThreads());
   const Hosts hosts{.validators = {std::string(kLoopback)}};
   return Generate(directory, chosen, hosts, [&](const std::string&) { return directory; }).status();
@@ -224,7 +219,7 @@ Result<std::vector<Path>> PlanCluster(const Path& directory, const ClusterShape&
   }
   if (hosts.validators.empty()) return Error(Code::kInvalid, "the list of hosts is empty");
   ClusterShape chosen = shape;
-  if (shape.ledger_id.empty()) chosen.ledger_id = NewLedgerId();
+  if (shape.ledger_id.empty()) chosen.ledger_id = DrawLedgerId();
   // The hosts' cores are unknown here. One that runs a single node gives it all of them.
   const std::uint64_t nodes = shape.validators.value_or(kDefaultValidators) +
                               (hosts.followers.empty() ? shape.followers.value_or(0) : 0);

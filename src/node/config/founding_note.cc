@@ -5,7 +5,6 @@
 #include "merkle/sha256.h"
 #include "node/config/member_notes.h"
 #include "replica/voting/pin.h"
-#include "tallyfold/directory.h"
 
 namespace tallyfold {
 namespace {
@@ -34,7 +33,6 @@ std::optional<FoundingNote> FoundingNote::Of(const MemberSetup& setup) {
   note.path_ = NotePath(setup.config, kFoundingNote);
   note.found_at_ = FindNote(setup.config, kFoundingNote);
   note.pin_ = setup.config.pin;
-  note.data_dir_ = setup.config.data_dir;
   note.genesis_ = {.ledger_id = setup.network.ledger_id, .validators = founders.validators};
   note.key_ = *key;
   note.opening_ = ToHex(HashOfOpening(setup.network));
@@ -45,26 +43,22 @@ Status FoundingNote::Write(Disk& disk) const {
   const std::string text = fmt::format("{} {}\n", ToHex(genesis_.Identity()), opening_);
   if (const Result<std::string> found = ReadLocalFile(path_); found.ok() && *found == text)
     return {};
-  if (!HasCommitted(disk)) return Error(Code::kNotReady, "its pin shows no commit");
+  const Result<replica::Pin> pin = replica::ReadPin(disk, pin_, genesis_, key_);
+  if (!pin.ok() || pin->version == Version{0})
+    return Error(Code::kNotReady, "its pin shows no commit");
   return ReplaceFile(path_, text);
 }
 
-Status FoundingNote::Check(Disk& disk) const {
+Status FoundingNote::Check() const {
   const Result<std::string> found = ReadLocalFile(found_at_);
   if (!found.ok() || !found->starts_with(ToHex(genesis_.Identity())) ||
-      found->ends_with(opening_ + '\n') || HasCommitted(disk))
+      found->ends_with(opening_ + '\n'))
     return {};
-  if (const auto stored = ReadIdentity(data_dir_, disk); !stored.ok() || *stored) return {};
   return Error(Code::kInvalid,
                "this key founded a ledger with this id and these validators from another opening "
                "state, and its handovers would halt a new one: give `ledger` an id that no other "
                "has had. If this is that very ledger, delete {}",
                found_at_.string());
-}
-
-bool FoundingNote::HasCommitted(Disk& disk) const {
-  const Result<replica::Pin> pin = replica::ReadPin(disk, pin_, genesis_, key_);
-  return pin.ok() && pin->version > Version{0};
 }
 
 }  // namespace tallyfold

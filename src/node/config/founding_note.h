@@ -15,16 +15,13 @@ class FoundingNote {
 
   // kNotReady until the pin shows a commit, since the genesis may be a mistake.
   Status Write(Disk& disk) const;
-  // kInvalid if the member would found a second such ledger.
-  Status Check(Disk& disk) const;
+  // For a member that would found a ledger. kInvalid if that is a second such ledger.
+  Status Check() const;
 
  private:
-  bool HasCommitted(Disk& disk) const;
-
   Path path_;
   Path found_at_;
   Path pin_;
-  Path data_dir_;
   Genesis genesis_;  // Only its id and validators.
   PublicKey key_;
   std::string opening_;  // A hash, in hex.

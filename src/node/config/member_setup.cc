@@ -7,6 +7,7 @@
 #include "base/check.h"
 #include "base/text.h"
 #include "node/config/founding_note.h"
+#include "node/config/new_ledger.h"
 #include "node/config/storage_checks.h"
 #include "node/host/member_table.h"
 #include "node/host/process.h"
@@ -122,7 +123,9 @@ Result<MemberSetup> LoadMemberFiles(const Path& config_path, ListReading lists) 
 Result<MemberSetup> LoadMemberSetup(const Path& config_path) {
   TF_ASSIGN(MemberSetup setup, LoadMemberFiles(config_path, ListReading::kWhole));
   if (setup.member().role != Role::kStub) TF_TRY(CheckStorage(setup.config, setup.network));
-  if (const auto note = FoundingNote::Of(setup)) TF_TRY(note->Check(*NewRealDisk()));
+  if (const auto note = FoundingNote::Of(setup)) {
+    if (Status first = note->Check(); !first.ok() && WouldFoundLedger(setup)) return first;
+  }
   return setup;
 }
 

@@ -79,6 +79,20 @@ class MemberReader {
   std::set<std::pair<std::string, std::string>> taken_;
 };
 
+HoldKeys ReadHoldKeys(std::vector<TomlTable> holds) {
+  HoldKeys keys;
+  for (TomlTable& hold : holds) {
+    const auto read = [&](std::string_view key) {
+      std::string name;
+      hold.Require(key, name);
+      hold.Check(key, CheckName(key, name));
+      return name;
+    };
+    keys.insert(HoldKey({.id = read("hold"), .from = read("from"), .to = read("to")}));
+  }
+  return keys;
+}
+
 void ReadOpening(TomlTable table, Network& network) {
   OpeningState& opening = network.opening;
   table.Read("generated_accounts", opening.generated_accounts);
@@ -87,6 +101,7 @@ void ReadOpening(TomlTable table, Network& network) {
   table.ReadSize("generated_record_size", opening.generated_record_bytes);
   table.Read("generated_name_digits", opening.generated_names.digits);
   ReadOpeningLists(table, opening);
+  if (table.Has("orphan_holds")) network.orphan_holds = ReadHoldKeys(table.Tables("orphan_holds"));
   network.opening_file = OpeningFile::NamedIn(table, opening.rules);
   if (network.opening_file &&
       (opening.generated_accounts + opening.generated_records > 0 || table.Has("accounts") ||
@@ -172,6 +187,7 @@ Result<Network> LoadNetwork(const Path& genesis, const Path& followers, ListRead
   MemberReader reader(network.entries);
   TF_ASSIGN(const std::string text, network.long_lists.Read(genesis, lists));
   TF_ASSIGN(TomlTable genesis_file, TomlTable::Parse(text, genesis));
+  network.names_its_id = genesis_file.Has("ledger");
   genesis_file.Read("ledger", network.ledger_id);
   genesis_file.Check("ledger", CheckName("ledger", network.ledger_id));
   if (genesis_file.Has("least_memory")) {

@@ -16,6 +16,7 @@
 #include "protocol/genesis.h"
 #include "rpc/cards/card_book.h"
 #include "rpc/membership.h"
+#include "settlement/ledger_id.h"
 #include "settlement/opening_state.h"
 #include "settlement/state_keys.h"
 
@@ -26,10 +27,12 @@ inline constexpr std::string_view kCardsFile = "members.cards";
 std::string_view RoleName(Role role);
 
 struct Network {
-  std::string ledger_id{kDefaultLedgerId};
+  std::string ledger_id{kSharedLedgerId};
+  bool names_its_id = true;  // The genesis of an earlier release need not.
   OpeningState opening;
   LongLists long_lists;                     // The rest of the opening state.
   std::optional<OpeningFile> opening_file;  // Stands in for all that those two list and generate.
+  std::optional<HoldKeys> orphan_holds;     // By the operators' word, which outranks that file.
   // What every member must have, which sets the limit on a block. A genesis need not say.
   std::optional<std::uint64_t> least_memory_bytes;
   std::vector<Member> entries;  // As the files have them: the founders, the stubs, the followers.

@@ -130,17 +130,15 @@ GenesisState OpeningFile::AddTo(GenesisState rest) const {
 
 Status OpeningFile::Check(Holds holds) const {
   if (holds == Holds::kTakenAsListed) return CheckWith(nullptr);
-  return CheckWith([](std::string_view /*key*/, std::string_view /*value*/, const Status& fault) {
-    return fault;
-  });
+  return CheckWith([](std::string_view /*key*/, const Status& fault) { return fault; });
 }
 
-Result<HoldList> OpeningFile::FindUnsoundHolds() const {
+Result<HoldKeys> OpeningFile::FindUnsoundHolds() const {
   std::mutex mutex;
-  HoldList holds;
-  TF_TRY(CheckWith([&](std::string_view key, std::string_view value, const Status& /*fault*/) {
+  HoldKeys holds;
+  TF_TRY(CheckWith([&](std::string_view key, const Status& /*fault*/) {
     const std::lock_guard lock(mutex);
-    holds.emplace(key, value);
+    holds.emplace(key);
     return Status();
   }));
   return holds;

@@ -37,7 +37,7 @@ class OpeningFile {
   enum class Holds : std::uint8_t { kChecked, kTakenAsListed };
   Status Check(Holds holds) const;
   // The same, and gives the unsound holds.
-  Result<HoldList> FindUnsoundHolds() const;
+  Result<HoldKeys> FindUnsoundHolds() const;
 
  private:
   // Without `on_unsound` it does not look at holds.

@@ -38,7 +38,7 @@ Status OpeningHolds::AddFrom(const EntryList& entries) {
   for (std::size_t i = 0; i < entries.size(); ++i) {
     if (!entries.keys[i].starts_with(kHoldPrefix)) continue;
     TF_ASSIGN(const HoldName hold, DecodeHoldKey(entries.keys[i]));
-    holds.Add(Sha256(AccountKey(hold.from)), entries.keys[i], entries.values[i]);
+    holds.Add(Sha256(AccountKey(hold.from)), entries.keys[i], "");
     has_any_ = true;
   }
   return by_payer_.Add(holds);
@@ -56,24 +56,22 @@ Status OpeningHolds::CheckAgainst(const HashSorter& state, WorkerPool& workers) 
   };
   TF_TRY(for_each_prefix(by_payer_, [&](const Prefix& prefix, const EntryList& listed) {
     EntryList holds;
-    TF_TRY(by_payer_.Visit(prefix, [&](std::string_view key, std::string_view value) -> Status {
+    TF_TRY(by_payer_.Visit(prefix, [&](std::string_view key, std::string_view /*none*/) -> Status {
       TF_ASSIGN(const HoldName hold, DecodeHoldKey(key));
       const Result<std::string_view> asset = AssetOf(hold.from, hold, listed);
-      if (!asset.ok()) return on_unsound_(key, value, asset.status());
-      holds.Add(Sha256(AccountKey(hold.to)), key, std::string(value).append(*asset));
+      if (!asset.ok()) return on_unsound_(key, asset.status());
+      holds.Add(Sha256(AccountKey(hold.to)), key, *asset);
       return holds.size() < kHoldsDealtAtOnce ? Status() : by_payee_.Add(std::exchange(holds, {}));
     }));
     return by_payee_.Add(holds);
   }));
   return for_each_prefix(by_payee_, [&](const Prefix& prefix, const EntryList& listed) {
-    return by_payee_.Visit(prefix, [&](std::string_view key, std::string_view both) -> Status {
-      const std::string_view value = both.substr(0, sizeof(HoldValue));
-      const std::string_view paid_in = both.substr(value.size());
+    return by_payee_.Visit(prefix, [&](std::string_view key, std::string_view paid_in) -> Status {
       TF_ASSIGN(const HoldName hold, DecodeHoldKey(key));
       const Result<std::string_view> asset = AssetOf(hold.to, hold, listed);
-      if (!asset.ok()) return on_unsound_(key, value, asset.status());
+      if (!asset.ok()) return on_unsound_(key, asset.status());
       return *asset == paid_in ? Status()
-                               : on_unsound_(key, value, Unsound(hold, "is between two assets"));
+                               : on_unsound_(key, Unsound(hold, "is between two assets"));
     });
   });
 }

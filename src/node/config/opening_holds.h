@@ -15,9 +15,8 @@ namespace tallyfold {
 // take its asset, and are dealt out again by the other's.
 class OpeningHolds {
  public:
-  // Gets each unsound hold's key, value and fault, on any thread. An error from it ends the check.
-  using OnUnsound =
-      std::function<Status(std::string_view key, std::string_view value, const Status& fault)>;
+  // Gets each unsound hold's key and fault, on any thread. An error from it ends the check.
+  using OnUnsound = std::function<Status(std::string_view key, const Status& fault)>;
 
   OpeningHolds(std::size_t prefix_length, const Path& scratch_directory, OnUnsound on_unsound)
       : prefix_length_(prefix_length),
@@ -35,7 +34,7 @@ class OpeningHolds {
   const OnUnsound on_unsound_;
   std::atomic<bool> has_any_ = false;
   HashSorter by_payer_;
-  HashSorter by_payee_;  // Each value is the hold's, and then the payer's asset.
+  HashSorter by_payee_;  // Each value is the payer's asset.
 };
 
 }  // namespace tallyfold

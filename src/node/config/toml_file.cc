@@ -217,7 +217,7 @@ std::vector<TomlTable> TomlTable::Tables(std::string_view key) {
     for (const toml::node& item : *node->as_array()) {
       tables.push_back(place_->Child(*item.as_table(), key));
     }
-  } else if (node != nullptr) {
+  } else if (node != nullptr && !(node->is_array() && node->as_array()->empty())) {
     place_->Fail(key, fmt::format("expected a list of tables, as [[{}]]", key));
   }
   return tables;

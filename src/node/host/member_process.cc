@@ -17,6 +17,7 @@
 #include "node/config/hold_list.h"
 #include "node/config/member_notes.h"
 #include "node/config/member_setup.h"
+#include "node/config/new_ledger.h"
 #include "node/config/storage_checks.h"
 #include "node/host/card_gossip.h"
 #include "node/host/control_group.h"
@@ -44,12 +45,6 @@ sigset_t BlockSignals() {
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   std::signal(SIGPIPE, SIG_IGN);
   return signals;
-}
-
-bool IsAskedToStop() {
-  sigset_t pending;
-  sigpending(&pending);
-  return sigismember(&pending, SIGTERM) == 1 || sigismember(&pending, SIGINT) == 1;
 }
 
 LogSink NewMemberLog(Severity least, LogFormat format) {
@@ -117,10 +112,9 @@ class MemberProcess {
     if (const Status carried = CarryNotesOver(setup_.config); !carried.ok()) {
       runtime_.Log(Severity::kWarning, carried.During("it still needs the key's folder").message());
     }
-    TF_ASSIGN(const LoadedOrphans loaded, LoadOrphans(setup_, runtime_, IsAskedToStop));
-    const OpeningOrphans& orphans = loaded.orphans;
+    const OrphanHolds orphans = LoadOrphans(setup_, runtime_);
     TF_TRY(setup_.member().role == Role::kStub ? StartOrderer(std::move(genesis), orphans)
-                                               : StartReplica(std::move(genesis), loaded));
+                                               : StartReplica(std::move(genesis)));
     Receiver* receiver = replica_ ? static_cast<Receiver*>(replica_.get()) : orderer_.get();
     ServiceContext context{.replica = replica_.get(),
                            .memory_bytes = setup_.config.memory_bytes,
@@ -209,22 +203,14 @@ class MemberProcess {
     return faults_ ? static_cast<Transport&>(faults_->partition()) : server_.transport();
   }
 
-  // Only a founder can, and only until its pin shows a later version.
-  bool MayFoundLedger(const Genesis& genesis) const {
-    const std::optional<PublicKey>& key = setup_.member().key;
-    if (!key || std::ranges::count(genesis.validators, *key) == 0) return false;
-    const Result<replica::Pin> pin =
-        replica::ReadPin(*real_disk_, setup_.config.pin, genesis, *key);
-    return !pin.ok() || pin->version == Version{0};
-  }
-
-  Status StartReplica(Genesis genesis, const LoadedOrphans& loaded) {
+  Status StartReplica(Genesis genesis) {
     LogHowReadsAreBatched(runtime_);
     const NodeConfig& config = setup_.config;
     if (setup_.member().role == Role::kValidator) {
       TF_TRY(CheckPin(config, setup_.network));
       TF_TRY(CarryPinOver(config, setup_.network));
     }
+    TF_TRY(CheckNewLedgerIsNamed(setup_));
     // A mistake that was met only while building version 0 would halt the node.
     if (const auto identity = ReadIdentity(config.data_dir, *real_disk_);
         identity.ok() && !*identity) {
@@ -235,25 +221,19 @@ class MemberProcess {
                      FormatSize(config.memory_bytes));
       }
       using enum OpeningFile::Holds;
-      TF_TRY(setup_.network.CheckOpeningState(MayFoundLedger(genesis) ? kChecked : kTakenAsListed));
+      TF_TRY(
+          setup_.network.CheckOpeningState(WouldFoundLedger(setup_) ? kChecked : kTakenAsListed));
     }
     ReplicaOptions options;
     options.genesis = std::move(genesis);
     options.self = setup_.self;
     options.key = setup_.signing_key;
     options.epochs = Epochs();
-    options.orphans = loaded.orphans;
     options.calling_time = kCallingTime;
     options.pin = config.pin;
     options.pin_writer = pin_writer_ = std::make_shared<replica::PinWriter>(disk(), runtime_);
     TF_ASSIGN(options.engine, EngineOptionsOf(config));
     TF_ASSIGN(options.engine.memory_bytes, EngineMemoryOf(setup_));
-    if (loaded.needs_history && options.engine.prunes()) {
-      runtime_.Log(Severity::kWarning,
-                   "until a start has noted its orphan holds, it prunes only if its disk is short "
-                   "of room: restart it once it serves");
-      options.engine.highest_floor = [](Version /*committed*/) { return Version{0}; };
-    }
     options.engine.open_state =
         faults_ ? faults_->WrapState(options_.open_state) : options_.open_state;
     options.engine.cold_volume = cold_ = std::make_shared<ColdVolume>(disk(), runtime_);
@@ -286,7 +266,7 @@ class MemberProcess {
     return {};
   }
 
-  Status StartOrderer(Genesis genesis, const OpeningOrphans& orphans) {
+  Status StartOrderer(Genesis genesis, const OrphanHolds& orphans) {
     const NodeConfig& config = setup_.config;
     OrdererOptions options;
     options.genesis = std::move(genesis);
@@ -365,8 +345,7 @@ class MemberProcess {
 };
 
 Status RunUntilSignalled(MemberProcess& process, const sigset_t& signals, Runtime& runtime) {
-  if (Status started = process.Start(); !started.ok())
-    return started.code() == Code::kCancelled && IsAskedToStop() ? Status() : started;
+  TF_TRY(process.Start());
   Status opened;
   std::unique_ptr<Thread> opener = runtime.Spawn("opener", [&] {
     opened = process.WaitUntilOpen();

@@ -105,8 +105,7 @@ void Submitter::OnPlacements(NodeId from, const wire::Placements& message) {
                           "the transactions, and give every member the same least_memory"));
     } else if (!placement.refusal.empty()) {
       --entry->offers;
-      Finish(entry,
-             Status(placement.may_pass ? Code::kOverloaded : Code::kInvalid, placement.refusal));
+      Finish(entry, Status(Code::kInvalid, placement.refusal));
     } else if (placement.denied) {
       --entry->offers;
       Finish(entry,

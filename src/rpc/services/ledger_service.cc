@@ -297,8 +297,7 @@ class LedgerService final : public StatusService {
   Status GetStatePage(const Read& read, const v1::GetStatePageRequest& request,
                       v1::GetStatePageReply& reply) {
     TF_TRY(AnswerStatePage(read.snapshot, request, read.claim, reply));
-    TF_TRY(read.claim.Look(
-        1, [&] { return MarkOrphans(*replica_.engine(), read.snapshot, orphans_, reply); }));
+    MarkOrphans(orphans_, reply);
     return Confirm(replica_, read.snapshot.header(), *reply.mutable_confirmation());
   }
 
@@ -414,7 +413,7 @@ class LedgerService final : public StatusService {
   }
 
   Replica& replica_;
-  const OpeningOrphans orphans_;
+  const OrphanHolds orphans_;
   Turnstile submissions_{"submissions", 512};
   Turnstile strangers_{"reads of version 0 by strangers", 32};
   const std::size_t most_submitted_items_;

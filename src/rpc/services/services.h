@@ -12,6 +12,7 @@
 #include "rpc/cards/card_book.h"
 #include "rpc/memory/headroom.h"
 #include "rpc/memory/read_room.h"
+#include "settlement/orphan_holds.h"
 #include "tallyfold/v1/status.pb.h"
 
 namespace tallyfold {
@@ -23,7 +24,7 @@ struct ServiceContext {
   Headroom* headroom = nullptr;
   Spill spill;
   const CardBook* book = nullptr;
-  OpeningOrphans orphans;
+  OrphanHolds orphans;
   std::function<v1::NodeStatus()> status;
   std::function<bool()> ready;
   std::function<Result<std::uint64_t>()> reload;  // Gives the serial of the member's card.

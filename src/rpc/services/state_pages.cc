@@ -104,15 +104,11 @@ Status AnswerStatePage(const Snapshot& snapshot, const v1::GetStatePageRequest& 
   return {};
 }
 
-Status MarkOrphans(const Engine& engine, const Snapshot& snapshot, const OpeningOrphans& orphans,
-                   v1::GetStatePageReply& reply) {
+void MarkOrphans(const OrphanHolds& orphans, v1::GetStatePageReply& reply) {
   for (int index = 0; index < reply.entries_size(); ++index) {
     const std::string_view key = reply.entries(index).key();
-    if (!key.starts_with(kHoldPrefix)) continue;
-    TF_ASSIGN(const Funding funding, FundingOf(engine, snapshot, orphans, key));
-    if (funding == Funding::kOrphan) reply.add_orphans(index);
+    if (key.starts_with(kHoldPrefix) && orphans.MayInclude(key)) reply.add_orphans(index);
   }
-  return {};
 }
 
 Result<StatePage> CheckStatePage(const Hash& state_root, const Hash& from,

@@ -17,9 +17,8 @@ namespace tallyfold {
 Status AnswerStatePage(const Snapshot& snapshot, const v1::GetStatePageRequest& request,
                        ReadRoom::Claim& claim, v1::GetStatePageReply& reply);
 
-// Adds which of the page's holds are orphans.
-Status MarkOrphans(const Engine& engine, const Snapshot& snapshot, const OpeningOrphans& orphans,
-                   v1::GetStatePageReply& reply);
+// Adds which of the page's holds may be orphans.
+void MarkOrphans(const OrphanHolds& orphans, v1::GetStatePageReply& reply);
 
 struct StatePage {
   EntryList entries;

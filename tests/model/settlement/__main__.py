@@ -13,7 +13,7 @@ from random import Random
 
 import tallyfold as tf
 
-from ..cluster import SEAL_INTERVAL, Cluster
+from ..cluster import LEDGER, SEAL_INTERVAL, Cluster
 from ..program import Program
 from ..record import Record
 from ..verdicts import PATIENCE_SECONDS, require, wait_for
@@ -106,7 +106,7 @@ def main() -> None:
     options.dir.mkdir(exist_ok=True)
     program = Program(options.program, Record(options.dir / "record.jsonl"), lambda _: None)
     with closing(Cluster(program, options.dir / "cluster")) as cluster:
-        rules = "--rules", 1, "--registrar", KEYS["R"].public_key.hex()
+        rules = "--ledger", LEDGER, "--rules", 1, "--registrar", KEYS["R"].public_key.hex()
         # No node may skip versions by taking a snapshot, since each one's history is audited.
         cluster.create(options.base_port, *rules, replay_limit_versions=10**6)
         for node in cluster.nodes:
