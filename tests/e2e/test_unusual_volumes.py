@@ -63,9 +63,9 @@ def test_a_file_system_with_no_direct_io_is_named_once(stack, tmp_path, kind):
         options = "loop,data=journal" if kind == "journalled" else "loop"
         mount_until(stack, "-o", options, image, volume)
     stack.callback(image.unlink)
-    tallyfold("replay", "--data", volume / "data", "-", input=BLOCK)
-    warnings = tallyfold("verify", "--data", volume / "data").stderr.count(WARNING)
-    assert warnings == (kind in ("ramfs", "journalled"))
+    for command in (("replay", "-"), ("verify",)):
+        notes = tallyfold(*command, "--data", volume / "data", input=BLOCK).stderr
+        assert notes.count(WARNING) == (kind in ("ramfs", "journalled"))
 
 
 def test_a_drive_with_sectors_above_4_kib_is_refused_before_anything_is_written(stack, tmp_path):

@@ -310,7 +310,7 @@ Status Replay(const ReplayOptions& options, const ProgramContext& context) {
   const Genesis genesis{.ledger_id = options.ledger_id, .validators = {key.public_key()}};
 
   const auto runtime = NewRealRuntime(NewLogSink(Severity::kWarning));
-  const auto disk = NewRealDisk();
+  const auto disk = NewRealDisk(NewLogSink(Severity::kWarning));
   LogHowReadsAreBatched(*runtime);
   TF_ASSIGN(const GenesisState opening, MakeGenesisState(genesis.ledger_id, {.rules = rules}));
   GenesisSource source(opening);
