@@ -1,1 +1,1 @@
-"""The parts of bench/compare."""
+"""The parts of bench/compare, bench/goals and bench/long_run.py."""

@@ -41,6 +41,15 @@ def text(x: float, y: float, words: str, attributes: str = 'text-anchor="middle"
     return f'<text x="{x}" y="{y}" {attributes}>{escape(words)}</text>'
 
 
+def document(width: int, height: int, shapes: list[str]) -> str:
+    start = [
+        f'<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 {width} {height}"'
+        ' font-family="sans-serif" font-size="12">',
+        '<rect width="100%" height="100%" fill="white"/>',
+    ]
+    return "\n".join([*start, *shapes, "</svg>", ""])
+
+
 def grid(x: Axis, y: Axis) -> list[str]:
     shapes = [
         text((x.first_pixel + x.last_pixel) / 2, y.first_pixel + 34, "transactions a second"),
@@ -91,9 +100,6 @@ def draw(runs: list[Run]) -> str:
     width = COLUMNS * PANEL_WIDTH
     height = LEGEND_HEIGHT + math.ceil(len(panels) / COLUMNS) * PANEL_HEIGHT
     shapes = [
-        f'<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 {width} {height}"'
-        ' font-family="sans-serif" font-size="12">',
-        '<rect width="100%" height="100%" fill="white"/>',
         text(20, 44, "Filled points are at a fixed offered rate. Hollow ones are flat out.", ""),
     ]
     for index, (system, colour) in enumerate(colours.items()):
@@ -102,4 +108,4 @@ def draw(runs: list[Run]) -> str:
         row, column = divmod(index, COLUMNS)
         corner = f"{column * PANEL_WIDTH} {LEGEND_HEIGHT + row * PANEL_HEIGHT}"
         shapes += [f'<g transform="translate({corner})">', *panel(title, curves, colours), "</g>"]
-    return "\n".join([*shapes, "</svg>", ""])
+    return document(width, height, shapes)

@@ -42,11 +42,17 @@ def median_of(runs: list[Run], figure: str) -> float:
     return median(run.figures[figure] for run in runs)
 
 
+def markdown(titles: list[str], rows: list[list[str]]) -> str:
+    lines = [f"| {' | '.join(cells)} |" for cells in (titles, *rows)]
+    lines.insert(1, "|" + "---|" * len(titles))
+    return "\n".join(lines)
+
+
 def table(runs: list[Run]) -> str:
     """Medians in Markdown, with the worst run in brackets."""
     titles = ["Case", "Traffic", "Block", "System", "Offered", "tx/s", "p99 ms"]
     titles += ["Reads/tx", "Written B/tx", "Cores", "RSS MiB"]
-    lines = [f"| {' | '.join(titles)} |", "|" + "---|" * len(titles)]
+    rows = []
     for setting, group in by_setting(runs).items():
         slowest = min(run.figures["txns_per_second"] for run in group)
         longest = max(run.figures["p99_ms"] for run in group)
@@ -63,5 +69,5 @@ def table(runs: list[Run]) -> str:
             f"{median_of(group, 'cpu_cores'):.1f}",
             f"{median_of(group, 'peak_rss_bytes') / 2**20:,.0f}",
         ]
-        lines.append(f"| {' | '.join(cells)} |")
-    return "\n".join(lines)
+        rows.append(cells)
+    return markdown(titles, rows)

@@ -4,6 +4,7 @@
 #include <atomic>
 
 #include "base/check.h"
+#include "base/io_purpose.h"
 #include "base/shortage.h"
 
 namespace tallyfold {
@@ -12,10 +13,12 @@ struct WorkerPool::Loop {
   const std::size_t count;
   const std::function<void(std::size_t)>& body;
   const std::unique_ptr<Condition> workers_left;
+  const IoPurpose purpose = CurrentIoPurpose();  // The caller's.
   std::atomic<std::size_t> next = 0;
   std::size_t workers = 0;  // Guarded by the pool's mutex_.
 
   void Run() {
+    const IoPurposeScope scope(purpose);
     for (std::size_t index = next++; index < count; index = next++) body(index);
   }
 };

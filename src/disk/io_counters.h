@@ -1,37 +1,41 @@
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <cstdint>
 
+#include "base/io_purpose.h"
 #include "tallyfold/disk.h"
 
 namespace tallyfold {
 
-// What a disk reports as its counters. Any thread may call it.
+// Indexed by IoPurpose.
+using CountersByPurpose = std::array<Disk::Counters, kIoPurposeNames.size()>;
+
+// What a disk reports as its counters. Each call counts under the purpose of its thread. Any thread
+// may call it.
 class IoCounters {
  public:
-  void CountRead(std::uint64_t bytes) {
-    Add(reads_, 1);
-    Add(read_bytes_, bytes);
-  }
-  void CountWrite(std::uint64_t bytes) {
-    Add(writes_, 1);
-    Add(written_bytes_, bytes);
-  }
-  void CountSync() { Add(syncs_, 1); }
+  void CountReads(std::uint64_t reads, std::uint64_t bytes);
+  void CountWrite(std::uint64_t bytes);
+  void CountSync();
 
-  Disk::Counters Get() const { return {reads_, read_bytes_, writes_, written_bytes_, syncs_}; }
+  CountersByPurpose ByPurpose() const;
+  Disk::Counters Get() const;
 
  private:
-  static void Add(std::atomic<std::uint64_t>& counter, std::uint64_t amount) {
-    counter.fetch_add(amount, std::memory_order_relaxed);
-  }
+  // Each has a cache line to itself.
+  struct alignas(64) Row {
+    std::atomic<std::uint64_t> reads = 0;
+    std::atomic<std::uint64_t> read_bytes = 0;
+    std::atomic<std::uint64_t> writes = 0;
+    std::atomic<std::uint64_t> written_bytes = 0;
+    std::atomic<std::uint64_t> syncs = 0;
+  };
 
-  std::atomic<std::uint64_t> reads_ = 0;
-  std::atomic<std::uint64_t> read_bytes_ = 0;
-  std::atomic<std::uint64_t> writes_ = 0;
-  std::atomic<std::uint64_t> written_bytes_ = 0;
-  std::atomic<std::uint64_t> syncs_ = 0;
+  Row& CurrentRow() { return rows_[static_cast<std::size_t>(CurrentIoPurpose())]; }
+
+  std::array<Row, kIoPurposeNames.size()> rows_;
 };
 
 }  // namespace tallyfold

@@ -56,7 +56,7 @@ class MemoryFile final : public File {
         std::memcpy(&buffer[done], &page->second[within], step);
       }
     }
-    counters_.CountRead(length);
+    counters_.CountReads(1, length);
     return length;
   }
 

@@ -207,7 +207,7 @@ class RealFile final : public File {
       if (moved == 0) break;
       done += moved;
     }
-    counters_.CountRead(done);
+    counters_.CountReads(1, done);
     return done;
   }
 
@@ -433,20 +433,25 @@ class RealDisk final : public Disk {
     batch_reader_.Read(transfers);
 
     Status first;
+    std::uint64_t whole_reads = 0;
+    std::uint64_t whole_bytes = 0;
     for (std::size_t i = 0; i < requests.size(); ++i) {
       ReadRequest& request = requests[i];
       if (std::cmp_equal(transfers[i].outcome, request.buffer.size())) {
-        counters_.CountRead(request.buffer.size());
+        ++whole_reads;
+        whole_bytes += request.buffer.size();
         request.status = {};
       } else {
         request.status = ReadExactly(*request.file, request.offset, request.buffer);
         if (first.ok()) first = request.status;
       }
     }
+    counters_.CountReads(whole_reads, whole_bytes);
     return first;
   }
 
   Counters counters() const override { return counters_.Get(); }
+  const IoCounters& io_counters() const { return counters_; }
 
  private:
   // A change under a locked directory goes to that directory, whatever has been mounted on its path
@@ -513,6 +518,11 @@ class RealDisk final : public Disk {
 }  // namespace
 
 bool IsRealDisk(const Disk& disk) { return dynamic_cast<const RealDisk*>(&disk) != nullptr; }
+
+const IoCounters& CountersOf(const Disk& real_disk) {
+  TF_CHECK(IsRealDisk(real_disk));
+  return static_cast<const RealDisk&>(real_disk).io_counters();
+}
 
 std::unique_ptr<Disk> NewRealDisk(LogSink sink) {
   return std::make_unique<RealDisk>(std::move(sink));

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/io_purpose.h"
 #include "merkle/ledger_leaves.h"
 
 namespace tallyfold {
@@ -188,6 +189,7 @@ void Committer::Stage(std::vector<LedgerVersion> versions,
 }
 
 void Committer::RunRounds() {
+  const IoPurposeScope purpose(IoPurpose::kLog);
   std::unique_lock marker_lock(marker_mutex_);
   bool stamped = stamper_.raised();
   marker_lock.unlock();
@@ -233,6 +235,7 @@ Status Committer::Commit(const Header& header, std::string_view certificate) {
     return Error(Code::kInvalid, "a certificate has at most {} bytes", kMaxCertificateBytes);
   }
   TF_TRY(WaitSynced(header.version).status());
+  const IoPurposeScope purpose(IoPurpose::kMarker);
   const std::lock_guard marker_lock(marker_mutex_);
   TF_ASSIGN(const StoresSynced synced, TakePrepared(header));
 
@@ -269,6 +272,7 @@ Result<StoresSynced> Committer::TakePrepared(const Header& header) {
 }
 
 Status Committer::Amend(const std::function<void(OverallMarker&)>& change) {
+  const IoPurposeScope purpose(IoPurpose::kMarker);
   const std::lock_guard marker_lock(marker_mutex_);
   TF_TRY(error());
   OverallMarker marker = marker_;
@@ -283,6 +287,7 @@ Status Committer::Amend(const std::function<void(OverallMarker&)>& change) {
 }
 
 Status Committer::MendMarker() {
+  const IoPurposeScope purpose(IoPurpose::kMarker);
   const std::lock_guard marker_lock(marker_mutex_);
   TF_TRY(error());
   TF_ASSIGN(MarkerFiles files, MarkerFiles::Read(site_.watched_disk, site_.options.directory));

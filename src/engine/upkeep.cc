@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/io_purpose.h"
 #include "base/text.h"
 #include "engine/directory/folders.h"
 #include "engine/history/opening_proof.h"
@@ -114,6 +115,7 @@ Status Upkeep::AwaitBases() {
 }
 
 void Upkeep::FollowHorizons() {
+  const IoPurposeScope purpose(IoPurpose::kPruning);
   std::unique_lock lock(mutex_);
   const bool is_awaited = std::exchange(drop_is_awaited_, false);
   lock.unlock();
@@ -205,6 +207,7 @@ Time Upkeep::Watch() {
 }
 
 Time Upkeep::Prune() {
+  const IoPurposeScope purpose(IoPurpose::kPruning);
   const Time began = site_.runtime.Now();
   if (!committer_.error().ok()) return kNever;
   // The floor costs only one write of the marker, so a long rest does not hold it back.
@@ -480,6 +483,7 @@ void Upkeep::AwaitCheckpoints(Version wanted) {
 }
 
 Time Upkeep::Scrub() {
+  const IoPurposeScope purpose(IoPurpose::kScrub);
   const std::uint64_t rate = site_.options.scrub_bytes_per_second;
   const std::uint64_t budget_bytes =
       reading_back_ ? kLongestStepBytes

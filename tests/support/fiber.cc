@@ -5,6 +5,7 @@
 #include <boost/context/detail/fcontext.hpp>
 
 #include "base/check.h"
+#include "base/io_purpose.h"
 
 // These exist only in a build with their sanitizer. Being weak, they are null in any other.
 // NOLINTBEGIN(bugprone-reserved-identifier)
@@ -58,7 +59,9 @@ Fiber::~Fiber() {
   munmap(stack_, kStackBytes);
 }
 
+// Both sides of a switch keep their purposes of I/O on their own stacks.
 void Fiber::Resume() {
+  const IoPurposeScope purpose(IoPurpose::kOther);
   void* fake_stack = nullptr;
   if (ChecksAddresses()) __sanitizer_start_switch_fiber(&fake_stack, stack_, kStackBytes);
   if (ChecksRaces()) {
@@ -70,6 +73,7 @@ void Fiber::Resume() {
 }
 
 void Fiber::Suspend() {
+  const IoPurposeScope purpose(IoPurpose::kOther);
   void* fake_stack = nullptr;
   if (ChecksAddresses()) {
     __sanitizer_start_switch_fiber(&fake_stack, caller_stack_, caller_stack_bytes_);

@@ -1,7 +1,5 @@
 // `bench`: the main job on one real replica, with the rest of the network played in-process.
 
-#include <sys/resource.h>
-
 #include <algorithm>
 #include <cmath>
 #include <map>
@@ -11,16 +9,19 @@
 #include "base/text.h"
 #include "cli/program.h"
 #include "disk/batch_reader.h"
+#include "lab/bench/figures.h"
 #include "lab/bench/load.h"
+#include "lab/bench/read_rate.h"
 #include "merkle/sha256.h"
 #include "node/host/console.h"
 #include "node/host/process.h"
-#include "rpc/services/node_status.h"
 #include "settlement/opening_state.h"
 
 namespace tallyfold {
 namespace {
 
+using bench::Rounded;
+using bench::Usage;
 using bench::Work;
 
 constexpr std::size_t kMostPrefixBytes = 128;
@@ -50,42 +51,6 @@ struct BenchOptions {
   std::size_t engine_threads() const { return threads.value_or(DefaultThreads(memory_bytes)); }
 };
 
-// What the process has used so far. A layout that does its own I/O bypasses the disk's counters,
-// so the bytes that only the kernel saw are added, as reads of one page each.
-struct Usage {
-  double cpu_seconds = 0;
-  double disk_reads = 0;
-  double written_bytes = 0;
-  double stored_bytes = 0;
-  std::uint64_t rss_bytes = 0;
-  std::uint64_t peak_rss_bytes = 0;
-
-  static Usage Measure(const Disk& disk, const Engine& engine) {
-    rusage kernel{};
-    getrusage(RUSAGE_SELF, &kernel);
-    const auto seconds = [](const timeval& time) { return time.tv_sec + 1e-6 * time.tv_usec; };
-    // The peak in `kernel` starts from that of the parent process.
-    v1::Process process;
-    DescribeProcess(process);
-    const Disk::Counters own = disk.counters();
-    const double unseen_read_bytes = std::max(0.0, 512.0 * kernel.ru_inblock - own.read_bytes);
-    return {.cpu_seconds = seconds(kernel.ru_utime) + seconds(kernel.ru_stime),
-            .disk_reads = own.reads + unseen_read_bytes / kPageBytes,
-            .written_bytes = std::max<double>(own.written_bytes, 512.0 * kernel.ru_oublock),
-            .stored_bytes = static_cast<double>(engine.statistics().disk_bytes),
-            .rss_bytes = process.resident_bytes(),
-            .peak_rss_bytes = process.peak_resident_bytes()};
-  }
-};
-
-double Rounded(double value) { return std::round(value * 1000) / 1000; }
-
-double QuantileMs(std::vector<Duration> samples, double fraction) {
-  std::ranges::sort(samples);
-  const auto rank = static_cast<std::size_t>(std::ceil(fraction * samples.size()));
-  return Rounded(1000 * ToSeconds(samples.at(rank - 1)));
-}
-
 std::uint64_t StateBytes(const Engine& engine) {
   std::uint64_t bytes = 0;
   for (const StoreStatistics& store : engine.statistics().stores) {
@@ -94,14 +59,28 @@ std::uint64_t StateBytes(const Engine& engine) {
   return bytes;
 }
 
-// How far sealing is behind, and what that leaves on the disk.
-Json Backlog(const Engine& engine) {
-  const EngineStatistics now = engine.statistics();
-  const Version sealed = std::max(now.sealed.point, now.floor).value_or(Version{0});
-  const Version committed = std::max(now.committed.value_or(sealed), sealed);
-  return {{"unsealed_versions", Number(committed) - Number(sealed)},
-          {"log_bytes", now.sealed.log_bytes},
-          {"sealed_files", now.sealed.files}};
+Json StageTable(const bench::TimesSummary& times) {
+  return {{"typical", bench::StageFigures(times.typical)},
+          {"slowest", bench::StageFigures(times.slowest)},
+          {"worst", bench::StageFigures(times.worst)}};
+}
+
+// A figure that is a table has a line for each row.
+void PrintFigures(const Json& figures) {
+  for (const auto& [name, value] : figures.items()) {
+    if (!value.is_object()) {
+      PrintLine(fmt::format("{:<28}{}", name, value.dump()));
+      continue;
+    }
+    std::string titles = fmt::format("{:<20}", name);
+    for (const auto& column : value.front().items()) titles += fmt::format("{:>15}", column.key());
+    PrintLine(titles);
+    for (const auto& [row, cells] : value.items()) {
+      std::string line = fmt::format("  {:<18}", row);
+      for (const Json& cell : cells) line += fmt::format("{:>15}", cell.get<double>());
+      PrintLine(line);
+    }
+  }
 }
 
 class Benchmark {
@@ -111,6 +90,13 @@ class Benchmark {
   ~Benchmark() { network_.Disconnect(); }
 
   Result<Json> Run(const ProgramContext& context) {
+    TF_ASSIGN(Json figures, TimeTheNode(context));
+    TF_ASSIGN(figures["disk_reads_per_second"], StopAndTimeTheDisk());
+    return figures;
+  }
+
+ private:
+  Result<Json> TimeTheNode(const ProgramContext& context) {
     LogHowReadsAreBatched(*runtime_);
     const Time start = runtime_->Now();
     TF_TRY(StartReplica(context));
@@ -124,11 +110,12 @@ class Benchmark {
     }
     if (options_.warmup_seconds > 0) TF_TRY(Load(options_.warmup_seconds, 0, 0).status());
 
+    const Json first_backlog = bench::BacklogFigures(*replica_->engine());
     const Usage before = Usage::Measure(*disk_, *replica_->engine());
-    TF_ASSIGN(const bench::LoadResult load,
+    TF_ASSIGN(bench::LoadResult load,
               Load(options_.seconds, options_.rate, options_.interval_seconds));
     const Usage after = Usage::Measure(*disk_, *replica_->engine());
-    const Json backlog = Backlog(*replica_->engine());
+    const Json backlog = bench::BacklogFigures(*replica_->engine());
 
     TF_ASSIGN(const CertifiedSnapshot last, replica_->ReadCertified());
     const Version newest = last.snapshot->header().version;
@@ -142,27 +129,32 @@ class Benchmark {
     TF_ASSIGN(const double old_proof_ms, TimeProofs(oldest, newest));
 
     const double seconds = ToSeconds(load.elapsed);
+    const bench::TimesSummary times = bench::Summarize(std::move(load.blocks));
     const auto each = [&](double total) { return Rounded(total / load.transactions); };
     Json figures{{"txns_per_second", std::llround(load.transactions / seconds)},
-                 {"p50_ms", QuantileMs(load.latencies, 0.5)},
-                 {"p99_ms", QuantileMs(load.latencies, 0.99)},
+                 {"p50_ms", Rounded(times.p50_ms)},
+                 {"p99_ms", Rounded(times.p99_ms)},
                  {"state_bytes", StateBytes(*replica_->engine())},
                  {"peak_rss_bytes", Usage::Measure(*disk_, *replica_->engine()).peak_rss_bytes},
                  {"disk_reads_per_txn", each(after.disk_reads - before.disk_reads)},
                  {"bytes_written_per_txn", each(after.written_bytes - before.written_bytes)},
-                 {"max_ms", QuantileMs(load.latencies, 1)},
+                 {"max_ms", Rounded(times.worst.total_ms())},
+                 {"worst_block_seconds", Rounded(times.worst.due_seconds)},
                  {"growth_bytes_per_txn", each(after.stored_bytes - before.stored_bytes)},
                  {"cpu_cores", Rounded((after.cpu_seconds - before.cpu_seconds) / seconds)},
+                 {"cpu_us_per_txn", each(1e6 * (after.cpu_seconds - before.cpu_seconds))},
                  {"proof_reads_per_second", std::llround(load.proof_reads / seconds)},
                  {"new_proof_p99_ms", new_proof_ms},
                  {"old_proof_p99_ms", old_proof_ms},
                  {"startup_seconds", Rounded(ToSeconds(startup))},
-                 {"version", Number(newest)}};
+                 {"version", Number(newest)},
+                 {"unsealed_versions_at_start", first_backlog["unsealed_versions"]}};
     figures.update(backlog);
+    figures["stage_ms"] = StageTable(times);
+    figures["io_per_txn"] = bench::IoFigures(before, after, load.transactions);
     return figures;
   }
 
- private:
   Status StartReplica(const ProgramContext& context) {
     ReplicaOptions member = network_.MemberOptions();
     OpeningState opening{.generated_record_bytes = options_.record_bytes,
@@ -194,6 +186,9 @@ class Benchmark {
                      .retained_versions = options_.retained_versions,
                      .open_state = context.open_state};
     member.pin = options_.directory + "/bench.pin";  // Its key ends with the directory.
+    member.on_stage = [this](BlockStage stage, Version version) {
+      clock_.EndStage(stage, version, runtime_->Now());
+    };
     TF_ASSIGN(replica_, Replica::Start(std::move(member), *disk_, *runtime_, network_));
     network_.Connect(*replica_);
     TF_TRY(replica_->WaitUntilOpen().During("opening the benchmark's ledger, which has one size"));
@@ -210,17 +205,26 @@ class Benchmark {
   // Gives what prints a line for each interval from now on.
   auto IntervalPrinter() {
     return [this, began = Duration{}, before = Usage::Measure(*disk_, *replica_->engine())](
-               Duration ended, const std::vector<Duration>& latencies) mutable {
+               Duration ended, std::deque<bench::BlockTimes> blocks) mutable {
       const Usage now = Usage::Measure(*disk_, *replica_->engine());
       const double seconds = ToSeconds(ended - began);
-      const double transactions = latencies.size() * options_.block_transactions;
+      const double transactions = blocks.size() * options_.block_transactions;
       Json line{{"seconds", Rounded(ToSeconds(ended))},
                 {"txns_per_second", std::llround(transactions / seconds)},
-                {"p99_ms", latencies.empty() ? Json() : Json(QuantileMs(latencies, 0.99))},
+                {"p99_ms", nullptr},
+                {"max_ms", nullptr},
                 {"cpu_cores", Rounded((now.cpu_seconds - before.cpu_seconds) / seconds)},
                 {"rss_bytes", now.rss_bytes},
                 {"disk_bytes", std::llround(now.stored_bytes)}};
-      line.update(Backlog(*replica_->engine()));
+      line.update(bench::BacklogFigures(*replica_->engine()));
+      line["stage_ms"] = nullptr;
+      if (!blocks.empty()) {
+        const bench::TimesSummary times = bench::Summarize(std::move(blocks));
+        line["p99_ms"] = Rounded(times.p99_ms);
+        line["max_ms"] = Rounded(times.worst.total_ms());
+        line["stage_ms"] = StageTable(times);
+      }
+      line["io_per_second"] = bench::IoFigures(before, now, seconds);
       PrintJson(line);
       static_cast<void>(CheckOutput());  // It flushes. The end of the run reports a failure.
       began = ended;
@@ -250,7 +254,7 @@ class Benchmark {
                            .reads_per_transaction = options_.reads_per_transaction,
                            .interval = FromSeconds(interval_seconds),
                            .report = IntervalPrinter()},
-                          traffic_, network_, *replica_, *runtime_);
+                          traffic_, network_, *replica_, clock_, *runtime_);
   }
 
   Status CheckOutcomes(Version version) const {
@@ -267,16 +271,28 @@ class Benchmark {
     constexpr std::size_t kProofs = 200;
     const Time deadline = runtime_->Now() + std::chrono::seconds(3);
     std::mt19937_64 random(runtime_->Random());
-    std::vector<Duration> samples;
+    std::vector<double> samples_ms;
     do {
       const Version version{Number(oldest) + random() % (Number(newest) - Number(oldest) + 1)};
       const std::string key = traffic_.PickAnyKey(random);
       const Time start = runtime_->Now();
       TF_ASSIGN(const auto snapshot, replica_->ReadAt(version));
       TF_TRY(bench::ReadProved(*snapshot, {&key, 1}).status());
-      samples.push_back(runtime_->Now() - start);
-    } while (samples.size() < kProofs && runtime_->Now() < deadline);
-    return QuantileMs(samples, 0.99);
+      samples_ms.push_back(1000 * ToSeconds(runtime_->Now() - start));
+    } while (samples_ms.size() < kProofs && runtime_->Now() < deadline);
+    std::ranges::sort(samples_ms);
+    return Rounded(samples_ms[bench::QuantileIndex(samples_ms.size(), 0.99)]);
+  }
+
+  // The node's own work would share the disk, and delete files.
+  Result<Json> StopAndTimeTheDisk() {
+    constexpr double kLongestSeconds = 3;
+    network_.Disconnect();
+    replica_.reset();
+    const Duration duration = FromSeconds(std::min(options_.seconds / 10, kLongestSeconds));
+    TF_ASSIGN(const std::optional<double> rate,
+              bench::MeasureReadRate(*disk_, *runtime_, options_.directory, duration));
+    return rate ? Json(std::llround(*rate)) : Json();
   }
 
   const BenchOptions& options_;
@@ -284,6 +300,7 @@ class Benchmark {
   const std::unique_ptr<Runtime> runtime_ = NewRealRuntime(NewLogSink(Severity::kWarning));
   const std::unique_ptr<Disk> disk_ = NewRealDisk(NewLogSink(Severity::kWarning));
   bench::Traffic traffic_;
+  bench::StageClock clock_;
   bench::Network network_{*runtime_};
   std::unique_ptr<Replica> replica_;
 };
@@ -319,9 +336,7 @@ Status Bench(const BenchOptions& options, const ProgramContext& context) {
     PrintJson(figures);
     return {};
   }
-  for (const auto& [name, value] : figures.items()) {
-    PrintLine(fmt::format("{:<24}{}", name, value.dump()));
-  }
+  PrintFigures(figures);
   return {};
 }
 

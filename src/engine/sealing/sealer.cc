@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/check.h"
+#include "base/io_purpose.h"
 #include "base/shortage.h"
 #include "engine/directory/reserve.h"
 #include "engine/sealing/seal_range.h"
@@ -91,6 +92,7 @@ Sealer::~Sealer() {
 
 // A step that keeps failing is tried ever less often, and holds no other back.
 void Sealer::Run() {
+  const IoPurposeScope purpose(IoPurpose::kSealing);
   struct Step {
     Status (Sealer::*run)();
     Time retry_at{};
@@ -306,6 +308,7 @@ std::invoke_result_t<Work> Sealer::BesideSealing(const Work& work) {
   ++long_works_;
   publisher_.SpareDrafts(true);
   const auto run = [&] {
+    const IoPurposeScope purpose(IoPurpose::kMerging);
     auto result = work();
     const std::lock_guard lock(mutex);
     outcome.emplace(std::move(result));

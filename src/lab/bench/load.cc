@@ -20,11 +20,12 @@ constexpr Duration kCommitTimeout = std::chrono::minutes(10);
 class Load {
  public:
   Load(const LoadOptions& options, Traffic& traffic, Network& network, Replica& replica,
-       Runtime& runtime)
+       StageClock& clock, Runtime& runtime)
       : options_(options),
         traffic_(traffic),
         network_(network),
         replica_(replica),
+        clock_(clock),
         runtime_(runtime),
         reads_per_block_(options.reads_per_transaction *
                          static_cast<double>(options.block_transactions)),
@@ -75,7 +76,7 @@ class Load {
       const bool is_last = std::max(runtime_.Now(), due.value_or(start)) >= end;
       stages.ForEach(is_last ? 1 : 2, [&](std::size_t stage) {
         if (stage == 0) {
-          ok = OrderBlock(std::move(block), due);
+          ok = OrderBlock(std::move(block), start, due);
         } else {
           next = traffic_.NextBlock(generators);
         }
@@ -84,14 +85,16 @@ class Load {
   }
 
   // Without a time, it is due once there is room. Returns false once the run has failed.
-  bool OrderBlock(BlockPointer block, std::optional<Time> due) {
+  bool OrderBlock(BlockPointer block, Time start, std::optional<Time> due) {
     Network::Prepared prepared = network_.Prepare(block);
     block.reset();
     if (due) runtime_.Sleep(*due - runtime_.Now());
     if (!TakeRoom()) return false;
-    replica_.WaitForVersion(prepared.head.version, kCommitTimeout,
-                            [this, due = due.value_or(runtime_.Now())](
-                                const Result<Version>& reached) { OnCommit(reached, due); });
+    const Version version = prepared.head.version;
+    clock_.Begin(version, due.value_or(runtime_.Now()));
+    replica_.WaitForVersion(version, kCommitTimeout, [=, this](const Result<Version>& reached) {
+      OnCommit(reached, clock_.End(version, start, runtime_.Now()));
+    });
     network_.Order(std::move(prepared));
     return true;
   }
@@ -111,25 +114,24 @@ class Load {
     return true;
   }
 
-  void OnCommit(const Result<Version>& reached, Time due) {
+  void OnCommit(const Result<Version>& reached, const BlockTimes& times) {
     Fail(reached.status());
     const std::lock_guard lock(mutex_);
-    result_.latencies.push_back(runtime_.Now() - due);
+    result_.blocks.push_back(times);
     --uncommitted_blocks_;
     has_room_->NotifyOne();
   }
 
   void Report(Time start) {
-    std::size_t reported = 0;
+    std::ptrdiff_t reported = 0;
     for (Time due = start + options_.interval;; due += options_.interval) {
       std::unique_lock lock(mutex_);
       const bool is_over = has_finished_->WaitUntil(lock, due, [this] { return finished_; });
       if (is_over && (!error_.ok() || due > start + options_.duration)) return;
-      const auto fresh = std::span(result_.latencies).subspan(reported);
-      const std::vector<Duration> latencies(fresh.begin(), fresh.end());
+      std::deque<BlockTimes> fresh(result_.blocks.begin() + reported, result_.blocks.end());
       lock.unlock();
-      reported += latencies.size();
-      options_.report(runtime_.Now() - start, latencies);
+      reported += std::ssize(fresh);
+      options_.report(runtime_.Now() - start, std::move(fresh));
     }
   }
 
@@ -166,6 +168,7 @@ class Load {
   Traffic& traffic_;
   Network& network_;
   Replica& replica_;
+  StageClock& clock_;
   Runtime& runtime_;
   const double reads_per_block_;
 
@@ -183,8 +186,8 @@ class Load {
 }  // namespace
 
 Result<LoadResult> RunLoad(const LoadOptions& options, Traffic& traffic, Network& network,
-                           Replica& replica, Runtime& runtime) {
-  return Load(options, traffic, network, replica, runtime).Run();
+                           Replica& replica, StageClock& clock, Runtime& runtime) {
+  return Load(options, traffic, network, replica, clock, runtime).Run();
 }
 
 }  // namespace tallyfold::bench

@@ -110,7 +110,7 @@ void Committer::Attach(Engine& engine) {
       if (attached() && number == pipelines_) task();
     });
   };
-  Pipeline::Listener listener;
+  Pipeline::Listener listener{.on_stage = context_.options.on_stage};
   listener.on_synced = [this, report](AppliedBlock applied) {
     report([this, moved = std::make_shared<AppliedBlock>(std::move(applied))] {
       OnSynced(std::move(*moved));

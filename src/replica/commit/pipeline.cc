@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/io_purpose.h"
 #include "base/worker_pool.h"
 #include "settlement/block_limit.h"
 
@@ -71,8 +72,9 @@ void Pipeline::Push(BlockPointer block) {
 }
 
 void Pipeline::Commit(Committed certified) {
-  const std::lock_guard lock(mutex_);
   const Version version = certified.header.version;
+  EndStage(BlockStage::kCertificate, version);
+  const std::lock_guard lock(mutex_);
   if (version <= marked_) return;
   certified_.insert_or_assign(version, std::move(certified));
   can_commit_->NotifyOne();
@@ -94,10 +96,12 @@ Status Pipeline::PrefetchLoop() {
     const bool follows_a_change = prepared_ < last_change_;
     lock.unlock();
 
+    EndStage(BlockStage::kQueue, block->version);
     TF_TRY(MakeRoomFor(engine_, *block));
     TF_ASSIGN(prefetched.plan, PlanBlock(block, engine_, follows_a_change));
     TF_ASSIGN(prefetched.pin, engine_.Prefetch(prefetched.plan.key_hashes));
     TF_ASSIGN(prefetched.reads.values, engine_.ReadTip(prefetched.plan.read_hashes));
+    EndStage(BlockStage::kRead, block->version);
 
     lock.lock();
     prefetched_.emplace(block->version, std::move(prefetched));
@@ -165,6 +169,7 @@ Status Pipeline::PrepareLoop() {
     TF_ASSIGN(std::vector<AppliedBlock> applied,
               PrepareBlocks(engine_, pending, [this, first] { MakeRoom(first); }));
     MakeRoom(first);
+    for (const AppliedBlock& one : applied) EndStage(BlockStage::kExecute, one.header.version);
 
     const std::lock_guard relock(mutex_);
     prepared_ = std::max(prepared_, applied.back().header.version);
@@ -190,6 +195,7 @@ Status Pipeline::SyncLoop() {
 
     const Version version = applied.header.version;
     TF_TRY(engine_.WaitSynced(version).status());
+    EndStage(BlockStage::kSync, version);
     listener_.on_synced(std::move(applied));
 
     lock.lock();
@@ -229,8 +235,13 @@ Status Pipeline::CommitLoop() {
   }
 }
 
+void Pipeline::EndStage(BlockStage stage, Version version) const {
+  if (listener_.on_stage) listener_.on_stage(stage, version);
+}
+
 void Pipeline::Start(std::string_view name, Status (Pipeline::*loop)()) {
   threads_.push_back(runtime_.Spawn(name, [this, loop] {
+    const IoPurposeScope purpose(IoPurpose::kCommitRead);
     const Status status = (this->*loop)();
     if (!status.ok() && Stop()) listener_.on_failed(status);
   }));

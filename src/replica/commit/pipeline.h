@@ -21,6 +21,7 @@
 #include <optional>
 #include <vector>
 
+#include "replica/commit/block_stage.h"
 #include "settlement/execution.h"
 #include "tallyfold/engine.h"
 
@@ -42,6 +43,8 @@ class Pipeline {
     std::function<void(const Committed&)> on_committed;
     // Called once at most. kMismatch means that a committed header was not the one computed.
     std::function<void(const Status&)> on_failed;
+    // It may be empty. It hears of a certificate on the thread that calls Commit.
+    StageObserver on_stage;
   };
 
   // The engine must be live, with nothing prepared beyond its commit point.
@@ -80,6 +83,7 @@ class Pipeline {
   void MakeRoom(Version first);
   Status SyncLoop();
   Status CommitLoop();
+  void EndStage(BlockStage stage, Version version) const;
   void Start(std::string_view name, Status (Pipeline::*loop)());
   // Returns false if the pipeline had already stopped.
   bool Stop();

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "base/io_purpose.h"
+
 namespace tallyfold::replica {
 
 void PinWriter::Post(std::function<Status(Disk&)> write, std::function<void(const Status&)> done) {
@@ -11,6 +13,7 @@ void PinWriter::Post(std::function<Status(Disk&)> write, std::function<void(cons
     ++unfinished_;
   }
   thread_.Post([this, write = std::move(write), done = std::move(done)] {
+    const IoPurposeScope purpose(IoPurpose::kMarker);
     const Status status = write(disk_);
     const std::lock_guard lock(mutex_);
     if (!finished_) done(status);

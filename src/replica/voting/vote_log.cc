@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/io_purpose.h"
 #include "disk/files.h"
 #include "disk/salvaging_disk.h"
 #include "log/log_files.h"
@@ -260,6 +261,7 @@ Result<VoteRecord> VoteLog::Recover(CommitPoint marked) {
 }
 
 Status VoteLog::Replace(const VoteRecord& everything) {
+  const IoPurposeScope purpose(IoPurpose::kMarker);
   // No restart would look for promises under the bare mount point of a volume that has gone.
   if (data_directory_) TF_TRY(CheckStillAtPath(disk_, ParentOf(directory_), *data_directory_));
   TF_TRY(CreateDirectories(disk_, directory_));
@@ -278,6 +280,7 @@ Status VoteLog::Replace(const VoteRecord& everything) {
 }
 
 Status VoteLog::Append(const VoteRecord& addition) {
+  const IoPurposeScope purpose(IoPurpose::kMarker);
   const std::uint64_t before = log_->flushed_position();
   TF_TRY(Write(addition));
   appended_bytes_ += std::max(log_->flushed_position() - before, BytesOfBlocks(addition));
@@ -293,6 +296,7 @@ bool VoteLog::TakeLoss() {
 }
 
 Status VoteLog::RemoveBelow(std::uint64_t generation) const {
+  const IoPurposeScope purpose(IoPurpose::kPruning);
   return RemoveAllBut(generation, std::numeric_limits<std::uint64_t>::max());
 }
 

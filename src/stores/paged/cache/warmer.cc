@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/check.h"
+#include "base/io_purpose.h"
 #include "base/shortage.h"
 #include "stores/paged/cache/page_reader.h"
 
@@ -101,6 +102,7 @@ Warmer::Warmer(const StateOptions& options, Shards shards) {
   if (std::ranges::all_of(shards, &Shard::warmed)) return;
   const std::size_t count = 1 + options.workers->width() / kWorkersPerThread;
   std::ignore = SpawnUpTo(*options.runtime, "warm", count, threads_, [this, shards] {
+    const IoPurposeScope purpose(IoPurpose::kWarming);
     for (std::size_t index; (index = next_shard_++) < shards.size() && !stopping_;) {
       Shard& shard = *shards[index];
       if (shard.warmed()) continue;

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/io_purpose.h"
 #include "base/shortage.h"
 
 namespace tallyfold::paged {
@@ -164,6 +165,7 @@ Status Checkpointer::WriteDirty(std::size_t shard) {
 }
 
 void Checkpointer::Work() {
+  const IoPurposeScope purpose(IoPurpose::kCheckpoint);
   std::unique_lock lock(mutex_);
   while (true) {
     work_offered_->Wait(lock, [this] { return stopping_ || (error_.ok() && HasWork()); });
