@@ -67,7 +67,17 @@ class Audit:
     def check_told(self, bank: Bank, ledger: bytes) -> None:
         name = bank.client.name
         require(number_in(self._model.state[client_key(name)]) == len(bank.told), "once", name)
-        for sequence, (operation, receipt) in enumerate(bank.told, 1):
+        users = {
+            each.sequence: each
+            for each, (outcome, _) in self._places.values()
+            if each.client == name and outcome not in ("duplicate", "unsigned", "out_of_order")
+        }
+        for sequence, said in enumerate(bank.told, 1):
+            if said is None:
+                blank = pb.Transaction(write=pb.Write(), client=name, sequence=sequence)
+                require(users[sequence] == blank, "once", f"{name} {sequence} was given up")
+                continue
+            operation, receipt = said
             transaction, ended = self._places[receipt.version, receipt.index]
             meant = tf.Batch(ledger, name, sequence, [operation], 0, []).message()
             is_same = cover_message(LEDGER.encode(), pb.Cover(count=1), [transaction]) == meant

@@ -22,19 +22,24 @@ class Bank:
         self.client = tf.Client(
             cluster.directory, name=f"{label}/pay", signers=[KEYS[label]], timeout_seconds=2
         )
-        self.told: list[tuple[tf.Operation, tf.Receipt]] = []  # From number 1.
+        # From number 1. None stands for an empty write, by which the client gave that number up.
+        self.told: list[tuple[tf.Operation, tf.Receipt] | None] = []
 
     def send(self) -> None:
         batch, first = draw_batch(self._random), len(self.told) + 1
         receipts = self._insist(batch, self._random.choice([None, first]))
+        if receipts is None:
+            self.told += [None] * len(batch)
+            return
         self.told += zip(batch, receipts, strict=True)
         if self._random.random() < 0.2:
             require(self._insist(batch, first) == receipts, "replay", f"{self.client.name} {first}")
 
-    def _insist(self, batch: Sequence[tf.Operation], first: int | None) -> list[tf.Receipt]:
+    def _insist(self, batch: Sequence[tf.Operation], first: int | None) -> list[tf.Receipt] | None:
+        """None if the nodes refused the batch, and settling that has used up its numbers."""
         cosigners = draw_signers(self._random, "ABCER".replace(self._label, ""))
         deadline = time.monotonic() + PATIENCE_SECONDS
-        doubt = None
+        doubt, was_refused = None, False
         while True:
             try:
                 if doubt is not None:
@@ -43,6 +48,9 @@ class Bank:
             except (tf.UnsettledError, tf.UnavailableError) as error:
                 require(time.monotonic() < deadline, "progress", str(error))
                 doubt = error if isinstance(error, tf.UnsettledError | tf.RefusedError) else None
+                was_refused = was_refused or isinstance(error, tf.RefusedError)
+                if was_refused and doubt is None:
+                    return None
 
 
 class Meddler:
