@@ -51,7 +51,7 @@ target_include_directories(tallyfold_options INTERFACE
 include(cmake/Modules.cmake)
 
 # Each module may use only those before it.
-set(modules base disk merkle log stores sealed engine sync)
+set(modules base disk merkle log stores sealed engine sync upgrade)
 if(TALLYFOLD_NODE OR TALLYFOLD_TESTS)
   list(APPEND modules settlement protocol replica orderer)
 endif()

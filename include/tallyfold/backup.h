@@ -136,7 +136,10 @@ Result<Restored> RestoreBackup(const Backups& backups, const RestoreOptions& opt
 // too. It proves them, executes nothing, and may run beside commits. A later call resumes it.
 Status CopyHistory(Engine& engine, const Engine& source, Runtime& runtime);
 // The same from the archives that a release before 0.4.0 left in the directory of the engine, which
-// has these options. They are deleted once it holds all their versions, and kept after any error.
+// has these options. Call it after each Open until it has succeeded once. It deletes them once the
+// engine holds all their versions or its retention has passed them, and keeps them after any error.
 Status ImportArchives(Engine& engine, const EngineOptions& options, Disk& disk, Runtime& runtime);
+// Gives them up instead, with any versions that only they have.
+Status DropArchives(Engine& engine, const EngineOptions& options, Disk& disk);
 
 }  // namespace tallyfold

@@ -32,8 +32,8 @@ struct ExcerptRequest;
 struct MarksRequest;
 }  // namespace sealed
 
+enum class ArchiveState : std::uint8_t;
 class ColdVolume;
-class Annexes;
 class Intake;
 struct Landmarks;
 class State;
@@ -100,6 +100,9 @@ struct EngineOptions {
   // While this gives true, sealing keeps to its least share of the threads, however much it has to
   // do. It must not block, and any thread may call it.
   std::function<bool()> commits_are_urgent;
+  // While this gives true, every file below the engine's own floor moves to the cold directory,
+  // even one that could still be merged. It must not block, and any thread may call it.
+  std::function<bool()> clears_older_files;
   // If set, pruning spares the versions from the one that this gives, as a lease on it would. It is
   // given the commit point. It must not block, and any thread may call it.
   std::function<Version(Version)> highest_floor;
@@ -313,8 +316,6 @@ class Engine {
   // Every version that can be read, oldest first. The last span starts at the floor. A version in a
   // gap between two is kPruned, and no answer about the versions above a gap reaches below it.
   virtual std::vector<VersionSpan> held() const = 0;
-  // The same, with the versions that it serves from an archive.
-  std::vector<VersionSpan> served() const;
   // Where the span that holds this version starts, or else the next one.
   CommitPoint FloorAt(Version version) const;
   // The `validators` of version 0.
@@ -427,11 +428,12 @@ class Engine {
   Status DropOlder() { return DropOlder(Version{UINT64_MAX}); }
   virtual Status DropOlder(Version below) = 0;
 
-  // Durably gives up an archive that an earlier release attached, and then deletes it in the
-  // background. Any thread may call it.
-  virtual Status DropArchive() = 0;
-  // For the node and the importer of archives, which have it serve versions that are not in held().
-  virtual Annexes& annexes() const = 0;
+  // These two are for the import of archives (tallyfold/backup.h). Any thread may call them.
+
+  // Until the next call, those of these versions that it lacks are kUnavailable, and not kPruned.
+  virtual void AwaitImport(std::vector<VersionSpan> versions) = 0;
+  // Durably changes what a live engine's marker says of its archive, if that is still `from`.
+  virtual Status MarkArchive(ArchiveState from, ArchiveState to) = 0;
 
   // Restoring. WriteChunk may run on several threads, for prefixes that do not overlap.
 

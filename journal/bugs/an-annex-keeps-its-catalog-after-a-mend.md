@@ -1,5 +1,7 @@
 # An annex keeps its catalog after a mend
 
+**Superseded:** [annexes have since been deleted](../decisions/archives-leave-the-engine.md).
+
 **Found by** an independent model tester of recent fixes.
 
 **How it shows.** A table that is set aside is made again, and `status` is clean, but reads of its shard fail as `corrupt` until a restart.

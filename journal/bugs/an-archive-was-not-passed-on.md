@@ -1,5 +1,7 @@
 # An archive was not passed on until it was imported
 
+**Superseded:** [annexes have since been deleted](../decisions/archives-leave-the-engine.md).
+
 **Found by** the author of [annexes](../decisions/annexes.md). An independent model tester of operators' tools then showed that the advised backup of the archive's own folder has no certificate, and restores no node.
 
 **How it showed.** With no room for the import, peers and backups got none of an archive's versions, and `statement --entries` stopped at the node's own floor.

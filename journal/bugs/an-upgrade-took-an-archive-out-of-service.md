@@ -1,5 +1,7 @@
 # An upgrade took an archive out of service
 
+**Superseded:** [annexes have since been deleted](../decisions/archives-leave-the-engine.md).
+
 **Found by** the author of the [importer](../decisions/importing-archives.md), and reproduced by an independent model tester of upgrades.
 
 **How it showed.** With no room for the import, versions that 0.3.2 had served were `unavailable`. Those of an unfinished archive were called `pruned`.

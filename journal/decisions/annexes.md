@@ -1,5 +1,7 @@
 # Serving history that the engine does not hold
 
+**Superseded** by [Archives leave the running engine](archives-leave-the-engine.md). Annexes have been deleted.
+
 **The problem.** Two kinds of last copy lay on a node's disk unserved: an archive with no room for its import, and a range whose bridge every peer had pruned. The options were compared by reading, and only the last was built.
 
 | Option | Why not, or why |

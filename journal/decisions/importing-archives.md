@@ -16,7 +16,7 @@ that an earlier release wrote may be the network's last copy of its versions.
 | Link its sealed files into the catalog | Only archives of 400 versions or more, written by unreleased builds, have any. It would also be a second way to publish files, with its own crash cases |
 | Open it read-only as the filler's only source | Chosen. It is proved like a peer, resumes like any filling, and the importer keeps no state |
 
-The price was that its versions were `unavailable` until they were imported, which [annexes](annexes.md) have ended. The marker's old
+The price was that its versions were `unavailable` until they were imported, which [annexes](annexes.md) ended for one release. [A later decision](archives-leave-the-engine.md) deleted them, and says when a node imports. The marker's old
 "attached" byte now means just that, so no client or backup takes them for pruned.
 
 ## What decides a deletion

@@ -41,19 +41,12 @@ class LocalEngine final : public Engine {
   }
 
   Result<std::shared_ptr<const Snapshot>> ReadAt(Version version) const override {
-    auto snapshot = OpenSnapshot(lifecycle_.gate(), annexes(), version);
-    if (snapshot.ok()) return snapshot;
-    if (const auto annex = annexes().Serving(version)) return annex->ReadAt(version);
-    return annexes().Refusal(version, snapshot.status());
+    return OpenSnapshot(lifecycle_.gate(), version);
   }
 
   Result<Header> HeaderAt(Version version) const override {
-    const Result<Gate::Pass> pass = gate().EnterAt(version);
-    if (!pass.ok()) {
-      if (const auto annex = annexes().Serving(version)) return annex->HeaderAt(version);
-      return annexes().Refusal(version, pass.status());
-    }
-    TF_ASSIGN(const VersionSummary summary, SummaryAt(**pass, version));
+    TF_ASSIGN(const Gate::Pass pass, gate().EnterAt(version));
+    TF_ASSIGN(const VersionSummary summary, SummaryAt(*pass, version));
     return summary.header;
   }
 
@@ -193,8 +186,12 @@ class LocalEngine final : public Engine {
   }
   Status DropOlder(Version below) override { return lifecycle_.DropOlder(below); }
   Status Compact() override { return lifecycle_.Compact(); }
-  Status DropArchive() override { return lifecycle_.DropArchive(); }
-  Annexes& annexes() const override { return lifecycle_.annexes(); }
+  void AwaitImport(std::vector<VersionSpan> versions) override {
+    gate().AwaitImport(std::move(versions));
+  }
+  Status MarkArchive(ArchiveState from, ArchiveState to) override {
+    return lifecycle_.MarkArchive(from, to);
+  }
 
   Result<std::unique_ptr<Intake>> OpenIntake(std::function<bool()> stopped) override {
     TF_TRY(lifecycle_.CheckWritable());
@@ -276,10 +273,7 @@ Result<std::vector<VersionRecords>> RepairSource::FetchRun(Version first, Versio
   return run;
 }
 
-std::vector<VersionSpan> Engine::served() const { return annexes().AddServed(held()); }
-
 CommitPoint Engine::FloorAt(Version version) const {
-  if (const auto annex = annexes().Serving(version)) return annex->FloorAt(version);
   CommitPoint first;
   for (const VersionSpan& span : held()) {
     first = span.first;

@@ -18,11 +18,6 @@ Status Pruned(Version version, Version floor) {
 
 }  // namespace
 
-Status NotImported(Version version) {
-  return Error(Code::kUnavailable, "version {} is in an archive that has not been imported yet",
-               Number(version));
-}
-
 std::vector<Part> PartsOf(const OverallMarker& marker) {
   std::vector<Part> parts = {{sealed::kLiveRange, marker.floor, marker.version()}};
   for (const OlderRange& range : marker.older | std::views::reverse) {
@@ -99,7 +94,10 @@ Result<Gate::Pass> Gate::EnterAt(Version version, std::optional<std::uint64_t> h
                  Number(version), Number(pass->marker->version()));
   }
   if (pass->Holds(version)) return pass;
-  if (pass->LacksArchive()) return NotImported(version);
+  if (pass->marker->archive == ArchiveState::kAttached || IsAwaited(version)) {
+    return Error(Code::kUnavailable, "version {} is in an archive that has not been imported yet",
+                 Number(version));
+  }
   if (version < pass->marker->oldest()) return Pruned(version, pass->marker->oldest());
   return Error(Code::kPruned,
                "version {} is in a gap in this node's history, which goes on at version {}",
@@ -160,8 +158,20 @@ Gate::Summary Gate::Summarize() const {
   const std::lock_guard lock(mutex_);
   Summary summary{.committed = view_.marker->commit_point()};
   if (summary.committed) summary.floor = view_.floor();
-  summary.archive_unopened = view_.LacksArchive();
+  summary.archive_unopened = view_.marker->archive == ArchiveState::kAttached || !awaited_.empty();
   return summary;
+}
+
+void Gate::AwaitImport(std::vector<VersionSpan> versions) {
+  const std::lock_guard lock(mutex_);
+  awaited_.swap(versions);
+}
+
+bool Gate::IsAwaited(Version version) const {
+  const std::lock_guard lock(mutex_);
+  return std::ranges::any_of(awaited_, [&](const VersionSpan& span) {
+    return span.first <= version && version <= span.last;
+  });
 }
 
 void Gate::Publish(OverallMarker marker) {

@@ -28,9 +28,6 @@ struct Part {
 // Of a live marker, the newest first.
 std::vector<Part> PartsOf(const OverallMarker& marker);
 
-// The refusal of a version that an archive may have.
-Status NotImported(Version version);
-
 // What readers may see at one moment.
 struct View {
   std::shared_ptr<const OverallMarker> marker;
@@ -40,8 +37,6 @@ struct View {
 
   // The rest need a live marker.
 
-  // An earlier release kept older versions in an archive, which has yet to be imported.
-  bool LacksArchive() const { return marker->archive == ArchiveState::kAttached; }
   // The lowest version from which none is lacking.
   Version floor() const { return FloorAt(marker->version()); }
   // The first of the versions that are joined to this one, or of those above its gap.
@@ -96,6 +91,8 @@ class Gate : public std::enable_shared_from_this<Gate> {
     bool archive_unopened = false;
   };
   Summary Summarize() const;
+  // As in Engine.
+  void AwaitImport(std::vector<VersionSpan> versions);
   // Whether Close has been called, and perhaps waits for passes.
   bool is_closed() const;
 
@@ -127,6 +124,7 @@ class Gate : public std::enable_shared_from_this<Gate> {
     std::unique_ptr<Pin> state_pin;  // Null while the stores are closed.
   };
 
+  bool IsAwaited(Version version) const;
   void EndLease(std::uint64_t id);
   // Has the state pin a leased version, if the lease still stands.
   Status PinInState(const View& view, std::uint64_t id, Version version);
@@ -142,6 +140,7 @@ class Gate : public std::enable_shared_from_this<Gate> {
   std::map<std::uint64_t, Leased> leases_;
   std::uint64_t next_lease_id_ = 0;
   Version claimed_floor_{};
+  std::vector<VersionSpan> awaited_;
 };
 
 }  // namespace tallyfold

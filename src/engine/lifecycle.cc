@@ -8,8 +8,6 @@
 #include "disk/files.h"
 #include "engine/directory/folders.h"
 #include "engine/directory/restore_record.h"
-#include "engine/history/archive.h"
-#include "engine/history/at_stake.h"
 #include "engine/history/range_starts.h"
 #include "engine/history/set_aside.h"
 #include "engine/history/set_aside_view.h"
@@ -61,7 +59,6 @@ Status Lifecycle::Open() {
   TF_ASSIGN(directory_lock_, site_->disk.Hold(options.directory));
   TF_TRY(CheckNoUnfinishedRestore(options, site_->disk));
   const std::lock_guard restart_lock(restart_mutex_);
-  std::ignore = annexes_.LookForArchives();  // An archive never stops its engine.
   const Status status = Restart({});
   return phase() == Phase::kDamaged && options.await_repair ? Status() : status;
 }
@@ -77,7 +74,6 @@ Status Lifecycle::OpenReadOnly(const OverallMarker& marker, bool marker_copy_los
   report_.marker_copy_lost = marker_copy_lost;
   TF_ASSIGN(OverallMarker shown, aside ? MarkerOfSetAside(*session_->stores, *aside) : marker);
   gate_->Publish(std::move(shown));
-  if (!aside) std::ignore = annexes_.LookForArchives();
   gate_->Open(*session_->stores);
   return {};
 }
@@ -121,11 +117,7 @@ Status Lifecycle::Discard(Keeping keeping) {
   TF_TRY(CheckWritable());
   const std::lock_guard restart_lock(restart_mutex_);
   TF_TRY(SealToKeep(keeping));
-  annexes_.Close();
-  Status discarded =
-      Restart({.discard = true, .keeping = keeping, .was_sealed = session_ != nullptr});
-  std::ignore = annexes_.LookForArchives();
-  return discarded;
+  return Restart({.discard = true, .keeping = keeping, .was_sealed = session_ != nullptr});
 }
 
 Status Lifecycle::DiscardUnopened(Keeping keeping) {
@@ -242,7 +234,6 @@ Status Lifecycle::DropOlder(Version below) {
     std::erase_if(marker.older, is_below);
     marker.set_aside.clear();
   }));
-  annexes_.Close();
   // An operator's drop, unlike retention, waits for no lease.
   gate_->EndLeasesBelow(gate_->marker()->oldest());
   if (session->upkeep != nullptr) session->upkeep->Wake();
@@ -349,23 +340,12 @@ Status Lifecycle::BeginSession(const RecoveryRequest& request,
   return phase() == Phase::kLive ? UnlessRefusedAThread([this] { SpawnUpkeep(); }) : Status();
 }
 
-Status Lifecycle::DropArchive() {
+Status Lifecycle::MarkArchive(ArchiveState from, ArchiveState to) {
   const std::lock_guard restart_lock(restart_mutex_);
   TF_ASSIGN(Session* const session, Writable(Phase::kLive));
-  if (gate_->marker()->archive != ArchiveState::kAttached) return {};
-  TF_ASSIGN(const auto archives, FindArchives(site_->disk, site_->options.directory));
-  TF_TRY(CheckArchivesAreOwn(archives, site_->identity()));
-  // Calling one dropped that is not there would delete it if it came back in time.
-  const bool is_there = (!archives.empty() && archives.front().marker) ||
-                        ArchiveHoldsData(ArchiveOptions(site_->options), site_->disk);
-  TF_TRY(session->committer->Amend([&](OverallMarker& marker) {
-    if (marker.archive == ArchiveState::kAttached)
-      marker.archive = is_there ? ArchiveState::kDropped : ArchiveState::kNone;
-  }));
-  std::ignore = annexes_.LookForArchives();
-  const std::lock_guard lock(mutex_);
-  if (session->upkeep != nullptr) session->upkeep->Wake();
-  return {};
+  return session->committer->Amend([&](OverallMarker& marker) {
+    if (marker.archive == from) marker.archive = to;
+  });
 }
 
 // A full disk is no failure here: it only holds blocks back.
@@ -381,7 +361,6 @@ Status Lifecycle::TakeReserve() {
 }
 
 Status Lifecycle::KeepReserves(StoreSet& stores, bool is_pruning) {
-  annexes_.CloseExpired();
   const bool was_lent = shard_reserves_.lent();
   TF_TRY(shard_reserves_.Keep(stores, is_pruning && site_->options.prunes()));
   if (was_lent) TF_TRY(TakeReserve());
@@ -501,7 +480,7 @@ EngineStatistics Lifecycle::statistics() const {
   for (const OlderRange& range : marker->set_aside)
     statistics.set_aside.push_back({range.first, range.last});
   if (seen.committed) statistics.own_floor = gate_->marker()->floor;
-  statistics.archive_unopened = seen.archive_unopened || annexes_.HasUnheldArchive();
+  statistics.archive_unopened = seen.archive_unopened;
 
   const std::lock_guard lock(mutex_);
   statistics.recoveries = recoveries_;

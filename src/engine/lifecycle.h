@@ -9,7 +9,6 @@
 #include "engine/directory/reserve.h"
 #include "engine/directory/shard_reserves.h"
 #include "engine/directory/visit.h"
-#include "engine/history/annexes.h"
 #include "engine/loader.h"
 #include "engine/recovery.h"
 #include "engine/sealing/sealer.h"
@@ -52,7 +51,7 @@ class Lifecycle {
   // The same for any other call to the sealer.
   Status WithSealer(const std::function<Status(Sealer&)>& call);
   Status DropOlder(Version below);
-  Status DropArchive();
+  Status MarkArchive(ArchiveState from, ArchiveState to);
 
   // The session, if the engine is writable and in this phase.
   Result<Session*> Writable(Phase phase);
@@ -66,7 +65,6 @@ class Lifecycle {
   // Any thread may call these.
   const Site& site() const { return *site_; }
   const std::shared_ptr<Gate>& gate() const { return gate_; }
-  Annexes& annexes() const { return annexes_; }
   Phase phase() const;
   void CountRepair() { ++repairs_; }
   Status CheckWritable() const;
@@ -100,7 +98,6 @@ class Lifecycle {
   const std::unique_ptr<Site> site_;
   const Access access_;
   const std::shared_ptr<Gate> gate_;
-  mutable Annexes annexes_{*site_, *gate_};
   std::unique_ptr<DirectoryLock> directory_lock_;
   Reserve reserve_;
   ShardReserves shard_reserves_;

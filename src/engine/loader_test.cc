@@ -1,6 +1,4 @@
 #include "disk/files.h"
-#include "engine/history/archive.h"
-#include "engine/history/at_stake.h"
 #include "support/test_ledger.h"
 
 namespace tallyfold {
@@ -35,24 +33,6 @@ class Restore : public testing::Test {
 
   Status WriteChunk(const Prefix& prefix) {
     return node->WriteChunk(prefix, ModelEntries(ledger.model.StateAt(kTarget), prefix));
-  }
-
-  void BuildArchive(Version last) {
-    const auto archive = *Engine::Open(ArchiveOptions(options), *ledger.disk, *ledger.runtime);
-    ledger.CatchUp(*archive, last);
-    ASSERT_OK(NoteAsArchive(*ledger.disk, ArchiveOptions(options).directory));
-  }
-
-  void Attach() {
-    node.reset();
-    ASSERT_OK(MarkArchiveAttached(*ledger.disk, options.directory));
-    Reopen();
-  }
-
-  CommitPoint UnattachedUpTo() {
-    const std::vector<FoundArchive> found =
-        *FindUnattachedArchives(*ledger.disk, options.directory);
-    return found.empty() ? std::nullopt : found.front().marker->commit_point();
   }
 
   TestLedger ledger;
@@ -152,113 +132,6 @@ TEST_F(Restore, AWrongRootLeavesTheEngineEmpty) {
   EXPECT_EQ(node->phase(), Phase::kEmpty);
   ledger.RestoreInto(*node, kTarget);
   ledger.ExpectMatchesModel(*node);
-}
-
-TEST_F(Restore, ADirectoryWithNoVersionKeepsAnArchiveThatNobodyDiscarded) {
-  BuildArchive(kTarget);
-  Reopen();
-  EXPECT_EQ(UnattachedUpTo(), kTarget);
-  ledger.RestoreInto(*node, kTarget);
-  EXPECT_EQ(UnattachedUpTo(), kTarget);
-}
-
-TEST_F(Restore, ItKeepsThatArchiveThroughAKillWhileItBuildsVersionZero) {
-  BuildArchive(kTarget);
-  Reopen();
-  ASSERT_EQ(UnattachedUpTo(), kTarget);
-  ledger.disk->Inject({.kind = Fault::Kind::kKill,
-                       .operations = Operations::kWrite,
-                       .path = JoinPath(options.directory, "events")});
-  const auto opening = [&](const Prefix& prefix) {
-    return ModelEntries(ledger.model.StateAt(Version{0}), prefix);
-  };
-  ASSERT_FALSE(node->Initialize({.read = opening}).ok());
-  node.reset();
-  ledger.disk->Restart();
-  Reopen();
-  ASSERT_EQ(node->phase(), Phase::kEmpty);
-  EXPECT_EQ(UnattachedUpTo(), kTarget);
-}
-
-TEST_F(Restore, ItKeepsThatArchiveWhenItClearsADamagedSnapshot) {
-  BuildArchive(kTarget);
-  ASSERT_OK(node->BeginRestore(Target(Version{20})));
-  for (std::size_t shard = 0; shard < kShardCount; ++shard) {
-    ASSERT_OK(WriteChunk(Prefix::Nth(shard, kShardBits)));
-  }
-  ASSERT_EQ(UnattachedUpTo(), kTarget);
-  ASSERT_TRUE(HasCode(node->FinishRestore(), Code::kCorrupt));
-  EXPECT_EQ(UnattachedUpTo(), kTarget);
-}
-
-TEST_F(Restore, ADropThatFailedAtTheArchiveEndsAtTheNextStart) {
-  ledger.RestoreInto(*node, kTarget);
-  BuildArchive(kTarget);
-  Attach();
-  ledger.disk->Inject(
-      {.operations = Operations::kRemove, .path = "/archive/events", .times = 1'000'000});
-  ASSERT_OK(node->DropArchive());
-  EXPECT_EQ(node->floor(), kTarget);
-  node.reset();
-  const std::string archive = ArchiveOptions(options).directory;
-  ASSERT_FALSE(ListFiles(*ledger.disk, archive)->empty());
-  ledger.disk->ClearFaults();
-  Reopen();
-  while (ledger.disk->Stat(archive).ok()) ledger.runtime->Sleep(std::chrono::milliseconds(1));
-  ledger.ExpectMatchesModel(*node);
-}
-
-TEST_F(Restore, ADropThatFailsOnTheArchivesVolumeStopsNoCommit) {
-  ledger.RestoreInto(*node, kTarget);
-  BuildArchive(kTarget);
-  Attach();
-  const std::string archive = ArchiveOptions(options).directory;
-  ledger.disk->Inject({.operations = Operations::kRemove, .path = "/archive/events", .times = 3});
-  ASSERT_OK(node->DropArchive());
-  while (ledger.disk->Stat(archive).ok()) {
-    ASSERT_OK(node->statistics().error);
-    ledger.runtime->Sleep(std::chrono::milliseconds(1));
-  }
-  ledger.CatchUp(*node, Version{20});
-  ledger.ExpectMatchesModel(*node);
-}
-
-TEST_F(Restore, AWindowDeletesAnUnattachedArchiveOnlyOnceItHasPassedIt) {
-  BuildArchive(kTarget);
-  ASSERT_OK(ExpireUnattachedArchives(options, *ledger.disk, Version{1000}));
-  options.retained_versions = 5;
-  for (const Version newest : {Version{3}, kTarget, Version{16}}) {
-    ASSERT_OK(ExpireUnattachedArchives(options, *ledger.disk, newest));
-  }
-  EXPECT_EQ(UnattachedUpTo(), kTarget);
-  ASSERT_OK(ExpireUnattachedArchives(options, *ledger.disk, Version{17}));
-  EXPECT_TRUE(ListFiles(*ledger.disk, ArchiveOptions(options).directory)->empty());
-}
-
-TEST_F(Restore, AWindowSparesTheArchiveOfAnotherValidatorSet) {
-  BuildArchive(kTarget);
-  options.retained_versions = 5;
-  options.validators.bytes[0] ^= 1;
-  ASSERT_OK(ExpireUnattachedArchives(options, *ledger.disk, Version{1000}));
-  EXPECT_EQ(UnattachedUpTo(), kTarget);
-  EXPECT_TRUE(HasCode(CheckArchivesAreOwn(*FindArchives(*ledger.disk, options.directory),
-                                          {options.ledger, options.validators}),
-                      Code::kMismatch));
-}
-
-TEST_F(Restore, AnOldCopyRefusesToDropAnArchiveThatANewerOneHasExtended) {
-  ledger.RestoreInto(*node, kTarget);
-  BuildArchive(kTarget);
-  Attach();
-  node.reset();
-  const EngineOptions archive = ArchiveOptions(options);
-  ledger.CatchUp(**Engine::Open(archive, *ledger.disk, *ledger.runtime), Next(kTarget));
-  Reopen();
-  EXPECT_TRUE(HasCode(node->DropArchive(), Code::kMismatch));
-  EXPECT_EQ(FindArchives(*ledger.disk, options.directory)->at(0).marker->version(), Next(kTarget));
-
-  ASSERT_OK(ledger.disk->Rename(archive.directory, options.directory + "/moved"));
-  EXPECT_OK(node->DropArchive());
 }
 
 }  // namespace

@@ -8,7 +8,6 @@
 #include "disk/files.h"
 #include "engine/directory/folders.h"
 #include "engine/directory/reserve.h"
-#include "engine/history/at_stake.h"
 #include "engine/history/certificates.h"
 #include "engine/history/landmarks.h"
 #include "engine/history/lost_marker.h"
@@ -409,9 +408,6 @@ class Recovery {
     };
     const Status kept = keep_certificates();
     TF_TRY(UnlessFull(kept));
-    // An archive never stops its engine, and one with no note is only left alone.
-    if (before.archive == ArchiveState::kAttached)
-      std::ignore = NoteArchives(site_.disk, site_.options.directory);
     TF_TRY(MakeFolders());
     TF_TRY(result_.stamper->Release(request_.keeping != Keeping::kEveryVersion));
     TF_TRY(WriteMarker());

@@ -1,17 +1,15 @@
 #include "engine/snapshot.h"
 
 #include <algorithm>
-#include <ranges>
+#include <functional>
 
 #include "base/check.h"
 #include "engine/accumulator_nodes.h"
-#include "engine/history/annexes.h"
 #include "engine/key_writes.h"
 #include "engine/sealing/sealed_changes.h"
 #include "engine/sealing/sealed_ledger.h"
 #include "engine/sealing/sealed_reads.h"
 #include "engine/sealing/sealed_state.h"
-#include "merkle/ledger_leaves.h"
 #include "merkle/sha256.h"
 #include "merkle/sha256_lanes.h"
 #include "merkle/verify.h"
@@ -56,9 +54,8 @@ Result<bool> IsWrittenAt(const View& view, Version floor, std::string_view key) 
 
 class GatedSnapshot final : public Snapshot {
  public:
-  GatedSnapshot(std::shared_ptr<Gate> gate, const Annexes& annexes, std::uint64_t history,
-                const VersionSummary& summary)
-      : gate_(std::move(gate)), annexes_(annexes), history_(history), summary_(summary) {}
+  GatedSnapshot(std::shared_ptr<Gate> gate, std::uint64_t history, const VersionSummary& summary)
+      : gate_(std::move(gate)), history_(history), summary_(summary) {}
 
   const Header& header() const override { return summary_.header; }
   std::size_t transaction_count() const override { return summary_.transaction_count; }
@@ -125,17 +122,7 @@ class GatedSnapshot final : public Snapshot {
 
   Result<WritesPage> Writes(std::string_view key, const WritesQuery& query) const override {
     TF_ASSIGN(const Gate::Pass pass, Enter());
-    Version top = version();
-    if (query.before && query.before->version > Version{0}) {
-      const auto [resumed, index] = *query.before;
-      top = std::min(top, index == 0 ? Previous(resumed) : resumed);
-    }
-    const std::shared_ptr<const Engine> archive = annexes_.Serving(top);
-    if (archive == nullptr) return ReadKeyWrites(*pass, header(), key, query);
-    TF_ASSIGN(const auto archived, archive->ReadAt(top));
-    TF_ASSIGN(WritesPage page, archived->Writes(key, query));
-    TF_TRY(ProveAgain(*pass, page));
-    return page;
+    return ReadKeyWrites(*pass, header(), key, query);
   }
 
   Result<ReadingBytes> BytesToRead() const override {
@@ -201,7 +188,7 @@ class GatedSnapshot final : public Snapshot {
     return ReadLeaves(
         leaf_indexes, [&](const View& view) -> Result<std::vector<std::vector<Hash>>> {
           AccumulatorNodes nodes(view, header());
-          const NodeSource source = WithArchives(nodes);
+          const NodeSource source = std::bind_front(&AccumulatorNodes::Node, &nodes);
           std::vector<std::vector<Hash>> proofs;
           for (const std::uint64_t index : leaf_indexes) {
             if (index < head().size) TF_TRY(nodes.StartAt(index));
@@ -216,7 +203,7 @@ class GatedSnapshot final : public Snapshot {
   Result<std::vector<Hash>> ProveConsistency(std::uint64_t older_size) const override {
     return ReadLeaves({&older_size, 1}, [&](const View& view) -> Result<std::vector<Hash>> {
       AccumulatorNodes nodes(view, header());
-      const NodeSource source = WithArchives(nodes);
+      const NodeSource source = std::bind_front(&AccumulatorNodes::Node, &nodes);
       if (older_size > 0 && older_size < head().size) TF_TRY(nodes.StartAt(older_size));
       TF_ASSIGN(std::vector<Hash> proof,
                 tallyfold::ProveConsistency(older_size, head().size, source));
@@ -322,59 +309,22 @@ class GatedSnapshot final : public Snapshot {
     return sealed.ok() ? std::move(sealed) : std::move(logged);
   }
 
-  NodeSource WithArchives(AccumulatorNodes& nodes) const {
-    return [this, &nodes](AccumulatorNode node) {
-      Result<Hash> own = nodes.Node(node);
-      if (own.status().code() != Code::kPruned) return own;
-      Result<Hash> archived = annexes_.Node(node);
-      return archived.status().code() == Code::kPruned ? own : archived;
-    };
-  }
-
-  // For a page of earlier versions than this one.
-  Status ProveAgain(const View& view, WritesPage& page) const {
-    std::vector<PlacedLeaf> leaves;
-    for (const VersionWrites& each : page.versions | std::views::reverse) {
-      for (const KeyWrite& write : each.writes | std::views::reverse) {
-        const StoredTransaction& stored = write.records;
-        leaves.push_back({each.parent.accumulator_size + 1 + write.index,
-                          TransactionLeafHash({stored.transaction, stored.outcome, stored.events,
-                                               stored.write_set})});
-      }
-      leaves.push_back({each.header.accumulator_size, HeaderLeafHash(each.header)});
-    }
-    if (leaves.empty()) return {};
-    AccumulatorNodes nodes(view, header());
-    const NodeSource source = WithArchives(nodes);
-    page.between.clear();
-    for (std::size_t next = 0; next <= leaves.size(); ++next) {
-      for (const AccumulatorNode node :
-           SubtreesOf(next == 0 ? 0 : leaves[next - 1].index + 1,
-                      next == leaves.size() ? head().size : leaves[next].index)) {
-        TF_ASSIGN(page.between.emplace_back(), source(node));
-      }
-    }
-    return VerifyLeaves(head(), leaves, page.between);
-  }
-
   Status WrongNodes(const View& view) const {
     return Disagreement(view, version(), "the accumulator's nodes do not give its root");
   }
 
   const std::shared_ptr<Gate> gate_;
-  const Annexes& annexes_;  // Valid under a pass.
   const std::uint64_t history_;
   const VersionSummary summary_;
 };
 
 }  // namespace
 
-Result<std::shared_ptr<const Snapshot>> OpenSnapshot(std::shared_ptr<Gate> gate,
-                                                     const Annexes& annexes, Version version) {
+Result<std::shared_ptr<const Snapshot>> OpenSnapshot(std::shared_ptr<Gate> gate, Version version) {
   TF_ASSIGN(const Gate::Pass pass, gate->EnterAt(version));
   const auto turn = TakeTurn(*pass, version);
   TF_ASSIGN(const VersionSummary summary, SummaryAt(*pass, version));
-  return std::make_shared<const GatedSnapshot>(std::move(gate), annexes, pass->history, summary);
+  return std::make_shared<const GatedSnapshot>(std::move(gate), pass->history, summary);
 }
 
 }  // namespace tallyfold

@@ -20,16 +20,13 @@ std::uint64_t LedgerCacheBytes(const EngineOptions& options) {
 }
 
 // An engine that was restored may fill in older history at any time, and keeps the memory for that
-// free. An archive that has yet to be imported takes some more.
+// free.
 std::uint64_t StateBytes(const EngineOptions& options, const OverallMarker& marker) {
   const Version floor = marker.phase == Phase::kRestoring ? marker.version() : marker.floor;
-  const bool has_archive = marker.archive == ArchiveState::kAttached;
-  const bool may_fill = has_archive || !marker.older.empty() || !marker.set_aside.empty() ||
+  const bool may_fill = !marker.older.empty() || !marker.set_aside.empty() ||
                         (floor > Version{0} && !options.prunes());
-  const std::uint64_t archive_bytes =
-      has_archive ? std::min(ArchiveOptions(options).memory_bytes, options.memory_bytes / 2) : 0;
   return options.memory_bytes - LedgerCacheBytes(options) - SealingBytes(options) -
-         SealedReadBytes(options) - archive_bytes - (may_fill ? FillingBytes(options) : 0);
+         SealedReadBytes(options) - (may_fill ? FillingBytes(options) : 0);
 }
 
 }  // namespace

@@ -44,15 +44,6 @@ std::uint64_t RoomToPrune(std::uint64_t store_bytes, bool is_shard, const Tuning
   return (is_shard ? 3 * store_bytes : store_bytes / 4) + 2 * tuning.segment_bytes;
 }
 
-// This directory's own archive ends at or below its floor. A later one is on a volume that a newer
-// copy of the directory has used, and the window has not passed it.
-Status RemoveArchiveUpTo(const Site& site, Version floor) {
-  const Result<MarkerFiles> files =
-      MarkerFiles::Read(site.disk, ArchiveOptions(site.options).directory);
-  if (files.ok() && files->found() && files->found()->commit_point() > floor) return {};
-  return RemoveArchive(site.options, site.disk, site.identity());
-}
-
 }  // namespace
 
 Upkeep::Upkeep(const Site& site, StoreSet& stores, Gate& gate, Committer& committer,
@@ -218,7 +209,6 @@ Time Upkeep::Prune() {
   const std::shared_ptr<const OverallMarker> marker = gate_.marker();
   const Version wanted = retention_.WantedFloor(*marker, in_a_hurry_);
   const bool due = wanted > marker->oldest_kept();
-  if (marker->archive == ArchiveState::kDropped) files_to_drop_ = true;
   if (began >= look_at_bases_at_) {
     look_at_bases_at_ = began + std::chrono::milliseconds(site_.options.tuning.seal_interval_ms);
     files_to_drop_ = files_to_drop_ || AnyBaseHoldsLogsBack(stores_, marker->floor);
@@ -374,16 +364,11 @@ Status Upkeep::WriteFoundLandmarks() {
 
 Status Upkeep::DropFiles() {
   const std::shared_ptr<const OverallMarker> marker = gate_.marker();
-  const bool archive_dropped = marker->archive == ArchiveState::kDropped;
   gate_.WaitForEarlierPasses();
   // A statement reads headers down to the state's floor, so those calls too must end first.
   stores_.state().OnFloorRaised(marker->floor);
   gate_.WaitForEarlierPasses();
   stores_.sealed().OnFloorRaised(marker->floor);
-  const Status removed = archive_dropped ? RemoveArchiveUpTo(site_, marker->floor) : Status();
-  if (archive_dropped && removed.ok()) {
-    TF_TRY(committer_.Amend([](OverallMarker& next) { next.archive = ArchiveState::kNone; }));
-  }
   TF_TRY(stores_.ledger().DropBelow(marker->floor));
   TF_TRY(CutLargeSegments(marker->floor));
   if (unwritten_opening_ && KeepOpeningProof(site_, *unwritten_opening_).ok())
@@ -393,9 +378,7 @@ Status Upkeep::DropFiles() {
   if (all_dropped) TF_TRY(CutLargeSegments(marker->floor));
   files_to_drop_ = !all_dropped;
   if (all_dropped) freeing_space_ = false;
-  // Its volume may be dead or read-only, which must stop neither commits nor pruning.
-  if (removed.ok()) return {};
-  return Error(Code::kUnavailable, "a dropped archive cannot be deleted: {}", removed.message());
+  return {};
 }
 
 // A log keeps the size of segment that it began with. If that is larger than the configured one,

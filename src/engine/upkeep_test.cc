@@ -173,52 +173,6 @@ TEST_F(Pruning, BeginsOnADiskWithNoByteFreeAndStillKeepsTheProofOfVersionZero) {
   EXPECT_OK(ledger.engine->ProveOpening(Version{60}));
 }
 
-TEST_F(Pruning, DropsTheArchiveOnceTheWindowHasPassedIt) {
-  ledger.Start();
-  ledger.CommitBlocks(10);
-  EngineOptions options = ledger.OptionsFor("restored");
-  options.retained_versions = 16;
-  auto node = *Engine::Open(options, *ledger.disk, *ledger.runtime);
-  ledger.RestoreInto(*node, Version{10});
-  const EngineOptions archive = ArchiveOptions(options);
-  ledger.CatchUp(**Engine::Open(archive, *ledger.disk, *ledger.runtime), Version{10});
-  node.reset();
-  ASSERT_OK(MarkArchiveAttached(*ledger.disk, options.directory));
-  node = *Engine::Open(options, *ledger.disk, *ledger.runtime);
-  EXPECT_TRUE(HasCode(node->ReadAt(Version{0}), Code::kUnavailable));
-
-  CommitUntilFloor(*node, Version{11});
-  EXPECT_TRUE(ledger.Eventually(
-      [&] { return ledger.disk->List(archive.directory).status().code() == Code::kNotFound; }));
-  EXPECT_TRUE(HasCode(node->ReadAt(Version{10}), Code::kPruned));
-}
-
-// So an old copy of a directory finds a volume on which a newer one has built another archive.
-TEST_F(Pruning, LeavesAnArchiveThatEndsAboveTheFloor) {
-  ledger.Start();
-  ledger.CommitBlocks(10);
-  EngineOptions options = ledger.OptionsFor("restored");
-  options.retained_versions = 16;
-  auto node = *Engine::Open(options, *ledger.disk, *ledger.runtime);
-  ledger.RestoreInto(*node, Version{10});
-  const EngineOptions archive = ArchiveOptions(options);
-  ledger.CatchUp(**Engine::Open(archive, *ledger.disk, *ledger.runtime), Version{10});
-  node.reset();
-  ASSERT_OK(MarkArchiveAttached(*ledger.disk, options.directory));
-  ledger.CommitBlocks(30);
-  ledger.CatchUp(**Engine::Open(archive, *ledger.disk, *ledger.runtime), Version{40});
-
-  node = *Engine::Open(options, *ledger.disk, *ledger.runtime);
-  ledger.CatchUp(*node, Version{40});
-  ASSERT_TRUE(ledger.Eventually([&] {
-    const Result<MarkerFiles> files = MarkerFiles::Read(*ledger.disk, options.directory);
-    return files.ok() && files->found() && files->found()->archive == ArchiveState::kNone;
-  }));
-  node.reset();
-  node = *Engine::Open(archive, *ledger.disk, *ledger.runtime);
-  EXPECT_OK(node->ReadAt(Version{40}));
-}
-
 class ScrubInShortLives : public testing::TestWithParam<std::string> {};
 INSTANTIATE_TEST_SUITE_P(LastStores, ScrubInShortLives, testing::Values("metadata", "state_15"));
 

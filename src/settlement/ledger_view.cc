@@ -22,7 +22,23 @@ Result<std::uint64_t> LastSequenceAt(const Engine& engine, Version version,
   return LastSequence(*snapshot, client);
 }
 
+Result<Rise> FindRiseIn(const Engine& engine, std::uint64_t wanted, const NumberAtVersion& newest,
+                        const std::function<Result<std::uint64_t>(Version)>& number_at) {
+  TF_ASSIGN(Rise rise, FindRise(wanted, newest, engine.held(), number_at));
+  if (rise.doubt.code() != Code::kPruned) return rise;
+  if (Status away = CheckNotAway(engine, Previous(rise.reached)); !away.ok())
+    rise.doubt = std::move(away);
+  return rise;
+}
+
 }  // namespace
+
+Status CheckNotAway(const Engine& engine, Version version) {
+  Status refusal = engine.HeaderAt(version).status();
+  // The first version that is held may have come without its records, which go with the one before.
+  if (refusal.ok() && version > Version{0}) refusal = engine.HeaderAt(Previous(version)).status();
+  return refusal.code() == Code::kUnavailable ? refusal : Status();
+}
 
 Result<Receipt> DecodeReceipt(Version version, std::size_t index, std::string_view outcome) {
   TF_ASSIGN(const auto decoded, DecodeOutcomeAndStep(outcome));
@@ -54,7 +70,7 @@ Result<Version> VersionAtTime(const Engine& engine, Version newest, std::uint64_
     TF_ASSIGN(const auto snapshot, engine.ReadAt(version));
     return NumberBy(&Snapshot::Peek, *snapshot, kTimeKey);
   };
-  TF_ASSIGN(const Rise rise, FindRise(time + 1, {Number(newest), latest}, engine.served(), peek));
+  TF_ASSIGN(const Rise rise, FindRiseIn(engine, time + 1, {Number(newest), latest}, peek));
   // The search only peeked, so the roots on either side must prove it right.
   const auto check = [&](Version version) -> Status {
     TF_ASSIGN(const std::uint64_t checked, time_at(version));
@@ -86,8 +102,7 @@ Result<std::optional<Receipt>> ReceiptFinder::Find(const Sender& sender,
     TF_ASSIGN(const auto snapshot, engine_.ReadAt(version));
     return NumberBy(&Snapshot::Peek, *snapshot, ClientKey(sender.client));
   };
-  TF_ASSIGN(const Rise rise,
-            FindRise(sender.sequence, {Number(newest_), last}, engine_.served(), peek));
+  TF_ASSIGN(const Rise rise, FindRiseIn(engine_, sender.sequence, {Number(newest_), last}, peek));
   TF_ASSIGN(const std::optional<Receipt> receipt, Scan(rise.reached, sender, visit));
   if (receipt) return receipt;
   // The search only peeked. A receipt proves it right, and otherwise the root must.

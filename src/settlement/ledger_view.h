@@ -70,4 +70,7 @@ class ReceiptFinder {
   const Claim claim_;
 };
 
+// kUnavailable if the engine refuses this version only for now, so that nobody may call it pruned.
+Status CheckNotAway(const Engine& engine, Version version);
+
 }  // namespace tallyfold

@@ -4,7 +4,6 @@
 #include <cmath>
 
 #include "base/check.h"
-#include "engine/history/annexes.h"
 #include "merkle/sparse_tree.h"
 #include "sync/spans.h"
 
@@ -45,7 +44,7 @@ Status SetPaths(std::span<HistoryVersion> versions, const Snapshot& anchor) {
 Result<Offer> EngineSource::Describe(Duration) {
   const EngineStatistics statistics = engine_.statistics();
   const std::optional<Committed> newest = engine_.committed();
-  const std::vector<VersionSpan> spans = engine_.annexes().AddReadable(ReadableSpans(statistics));
+  const std::vector<VersionSpan> spans = ReadableSpans(statistics);
   if (!newest || spans.empty()) return Error(Code::kNotReady, "no version is committed");
   const auto offered = std::span(spans).last(std::min(spans.size(), kMostOfferedSpans));
   return Offer{.floor = spans.back().first,
@@ -170,29 +169,22 @@ Result<HistoryBatch> EngineSource::ReadHistoryUntil(const HistoryRequest& reques
 }
 
 Result<ByteList> EngineSource::ReadShardRoots(const RootsRequest& request, Duration) {
-  const auto annex = engine_.annexes().Serving(request.first);
-  return (annex ? *annex : engine_).ShardRoots(request.first, request.count);
+  return engine_.ShardRoots(request.first, request.count);
 }
 
 Result<sealed::Excerpt> EngineSource::ReadExcerpt(const sealed::ExcerptRequest& request, Duration) {
-  return engine_.annexes().ExportExcerpt(engine_, request);
+  return engine_.ExportExcerpt(request);
 }
 
 Result<std::string> EngineSource::ReadMarks(const sealed::MarksRequest& request, Duration) {
-  const auto annex = engine_.annexes().ServingChangesOf(request.first);
-  return (annex ? *annex : engine_).ExportMarks(request);
+  return engine_.ExportMarks(request);
 }
 
 Result<AnchoredRecords> EngineSource::ReadRecords(const VersionRequest& request, Duration) {
   // Version 0 has no records but its header, which outlasts it.
   if (request.version == Version{0} && request.anchor > Version{0}) {
-    Result<OpeningProof> opening = engine_.ProveOpening(request.anchor);
-    if (opening.ok())
-      return AnchoredRecords{.version = {.header = opening->header},
-                             .path = std::move(opening->path)};
-    // Release 0.2.0 kept no such proof beside an archive, which may hold the version itself.
-    if (opening.status().code() != Code::kPruned || !engine_.ReadAt(Version{0}).ok())
-      return opening.status();
+    TF_ASSIGN(OpeningProof opening, engine_.ProveOpening(request.anchor));
+    return AnchoredRecords{.version = {.header = opening.header}, .path = std::move(opening.path)};
   }
   TF_ASSIGN(const auto snapshot, engine_.ReadAt(request.version));
   TF_ASSIGN(const auto anchor, engine_.ReadAt(request.anchor));

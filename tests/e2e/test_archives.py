@@ -10,13 +10,15 @@ opens alice and bob, and each later one up to 420 pays bob 1. The followers sync
     unfinished  a follower that was killed while it built its archive
 """
 
+import base64
 import contextlib
 import json
+import random
 import re
 import shutil
 
 import pytest
-from harness import DENIED, LOCKED, NOT_FOUND, UNAVAILABLE, json_lines, tallyfold, wait_for
+from harness import DENIED, LOCKED, NOT_FOUND, PRUNED, UNAVAILABLE, json_lines, tallyfold, wait_for
 from known_issues import known_issue, promised
 from machine import mount_until
 from saved_data import inspect, install, network_of, unpack
@@ -71,30 +73,104 @@ def test_the_last_copy_is_imported_and_then_passed_on(saved, network, archive, s
     assert tallyfold("verify", "--data", data).stdout == whole
 
 
-def test_one_that_cannot_be_imported_is_served(network, archive, mount, tmp_path):  # noqa: F811
-    """Its records have no room on their volume."""
+@pytest.fixture
+def ballast(network, mount, tmp_path):  # noqa: F811
+    """Starts the network with no room for the archive's records, until this file is removed."""
     folder = data_of(network, "f0") / "transactions"
     folder.rename(tmp_path / "transactions")
     folder.mkdir()
     mount("-t", "tmpfs", "-o", "size=16m", "tmpfs", folder)
     shutil.copytree(tmp_path / "transactions", folder, dirs_exist_ok=True)
     (folder / "other").write_bytes(bytes(shutil.disk_usage(folder).free))
-    set_option(network, "v0", "takeover", "300ms")  # It asks again after 60 of these.
-    for member in ("stub0", "v0"):
+    for name in ("v0", "f0"):
+        set_option(network, name, "takeover", "300ms")  # They try again after 10 or 60 of these.
+    for member in ("stub0", "v0", "f0"):
         network.start(member)
-    network.start("f0")
     wait_for(lambda: "cannot import it now" in network.log("f0"), "the import to fail")
     network.wait_for_state("f0", "serving")
+    yield folder / "other"
+    network.down()
+
+
+def test_one_that_does_not_fit_is_refused_until_there_is_room(ballast, network, archive):
+    assert network.balance("bob", "--node", "f0") == 419
+    statement = ("statement", "--json", "--node", "f0", "--limit", 500, "account", "bob")
+    for read in (
+        ("get", "account", "bob", "--node", "f0", "--version", 2),
+        ("transaction", 2, 0, "--node", "f0"),
+        (*statement, "--entries", "--version", 419),
+    ):
+        network.run(*read, "--timeout", "1s", code=UNAVAILABLE)
+    assert archive.exists()
+
+    ballast.unlink()
     wait_for(lambda: floor_of(network, "v0") == 0, "v0 to fill in")
     assert network.balance("bob", "--node", "v0", "--version", 2) == 1
     assert network.balance("bob", "--node", "f0", "--version", 2, "--prove") == 1
     network.run("transaction", 2, 0, "--prove", "--node", "f0")
-    statement = ("statement", "--json", "--node", "f0", "--limit", 500, "account", "bob")
     for kind, newest in (((), 420), (("--entries",), 419), (("--entries",), 420)):
         listed = network.run(*statement, *kind, "--version", newest)
         assert [line["version"] for line in json_lines(listed.stdout)] == [*range(newest, 0, -1)]
-    network.down()
+    wait_for(lambda: not archive.exists(), "the archive to go")
+
+
+def test_the_advice_on_one_that_does_not_fit_works(ballast, network, archive, tmp_path):
+    said = network.run("status", "--node", "f0").stdout
+    advice = re.search("`tallyfold ([^`]*)` saves it, and `tallyfold ([^`]*)` gives it up", said)
+    save, drop = (command.split() for command in advice.groups())
+    backups, genesis = tmp_path / "backups", network.directory / "genesis.toml"
+    tallyfold(*save[:-1], backups)
+    drill = ("--data", tmp_path / "drill", "--genesis", genesis, "--version", 7)
+    tallyfold("restore", "--from", backups, *drill)
+    network.run(*drop, *AGREED)
+    assert not archive.exists()
+    network.run("get", "account", "bob", "--node", "f0", "--version", 2, code=PRUNED)
+
+
+def test_a_window_that_has_passed_one_deletes_it(network, archive):
+    shutil.rmtree(archive / "transactions")  # So that it cannot be imported.
+    add_below(network.directory / "f0/node.toml", "data_dir =", "retain_versions = 20")
+    network.up()
     assert archive.exists()
+
+    def is_gone_after_more():
+        network.submit([[]] * 20, "--as-blocks")
+        return not archive.exists()
+
+    wait_for(is_gone_after_more, "the archive to go")
+
+
+def test_one_that_fits_only_its_own_volume_is_imported_there(make_cluster, mount, tmp_path):  # noqa: F811
+    cluster = make_cluster("--segment-size", "1MiB", validators=1, followers=1)
+    values = [base64.b64encode(random.Random(n).randbytes(200_000)).decode() for n in range(100)]
+    blocks = [[{"write": {"puts": [{"key": "k", "value": value}]}}] for value in values]
+    cluster.submit(blocks, "--as-blocks")
+    cluster.run("backup", "create", "--to", tmp_path / "all", "--since", 0)
+    cluster.run("backup", "create", "--to", tmp_path / "newest")
+    cluster.down()
+    data, volume = data_of(cluster, "f0"), tmp_path / "volume"
+    mount("-t", "tmpfs", "-o", "size=16m", "tmpfs", data)
+    shutil.rmtree(data_of(cluster, "v0") / "transactions")  # So that it sets nothing aside.
+    for name in ("v0", "f0"):
+        cluster.run("restore", "--from", tmp_path / "newest", "--node", name, *AGREED[2:])
+    add_below(cluster.directory / "v0/node.toml", "data_dir =", "retain_versions = 1")
+    tallyfold("restore", "--from", tmp_path / "all", "--data", volume)
+    (volume / "is-archive").touch()
+    (data / "archive").symlink_to(volume)
+    assert shutil.disk_usage(data).free < 20_000_000
+
+    for _ in range(2):
+        cluster.up()
+        wait_for(lambda: not any(volume.glob("marker.*")), "the import")
+        for version in (1, 50, 99):
+            got = cluster.get("record", "k", "--node", "f0", "--version", version, "--prove")
+            assert got["value"] == values[version - 1]
+            cluster.run("transaction", version, 0, "--prove", "--node", "f0")
+        cluster.submit([[]], "--as-blocks")
+        cluster.converge()
+        cluster.down()
+    assert [path.name for path in volume.iterdir() if path.is_dir()] == ["imported"]
+    assert "versions 0 to 102" in tallyfold("verify", "--data", data).stdout
 
 
 def test_an_unfinished_one_is_kept_and_reported_until_a_window_passes_it(saved, network, archive):
@@ -200,6 +276,15 @@ def test_a_backup_needs_no_proof_of_the_opening_beside_it(network, archive, tmp_
     tallyfold("backup", "create", "--to", tmp_path / "backups", "--data", archive.parent)
     genesis = network.directory / "genesis.toml"
     tallyfold("backup", "verify", tmp_path / "backups", "--genesis", genesis)
+
+
+@pytest.mark.parametrize("state", ["sealed", "nested"])
+def test_a_backup_of_the_node_has_what_it_has_not_imported(saved, network, tmp_path, state):
+    backups, genesis = tmp_path / "backups", network.directory / "genesis.toml"
+    tallyfold("backup", "create", "--to", backups, "--since", 0, "--data", saved / state)
+    drill = ("--data", tmp_path / "drill", "--genesis", genesis)
+    tallyfold("restore", "--from", backups, *drill)
+    assert "versions 0 to 420" in tallyfold("verify", "--data", tmp_path / "drill").stdout
 
 
 def test_a_backup_does_not_call_its_versions_pruned(saved, network, archive, tmp_path):

@@ -3,9 +3,9 @@
 #include <gmock/gmock.h>
 
 #include "disk/files.h"
-#include "engine/history/at_stake.h"
 #include "engine/marker.h"
 #include "faults/scenarios.h"
+#include "upgrade/archives.h"
 
 namespace tallyfold {
 namespace {

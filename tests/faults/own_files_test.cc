@@ -4,8 +4,8 @@
 
 #include "disk/files.h"
 #include "engine/directory/folders.h"
-#include "engine/history/archive.h"
 #include "faults/scenarios.h"
+#include "upgrade/removal.h"
 
 namespace tallyfold {
 namespace {

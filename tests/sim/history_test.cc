@@ -4,10 +4,10 @@
 #include <gmock/gmock.h>
 
 #include "disk/files.h"
-#include "engine/history/archive.h"
 #include "engine/marker.h"
 #include "sim/revival.h"
 #include "sim/scenario.h"
+#include "upgrade/archives.h"
 
 namespace tallyfold::sim {
 namespace {

@@ -2,16 +2,19 @@
 
 #include "base/check.h"
 #include "disk/files.h"
-#include "engine/history/annexes.h"
-#include "engine/history/archive.h"
 #include "engine/marker.h"
-#include "settlement/rise_search.h"
+#include "merkle/verify.h"
+#include "settlement/ledger_view.h"
 #include "support/sampling.h"
 #include "support/sweep.h"
 #include "support/test_ledger.h"
+#include "sync/engine_source.h"
 #include "sync/filler.h"
 #include "sync/sweep.h"
 #include "tallyfold/backup.h"
+#include "upgrade/archives.h"
+#include "upgrade/backup_source.h"
+#include "upgrade/import.h"
 
 namespace tallyfold {
 namespace {
@@ -78,15 +81,41 @@ void SpoilTransactions(TestNode& node, const std::string& directory) {
   ASSERT_OK(WriteRawFile(node.disk(), path, bytes));
 }
 
-void ExpectServesAll(TestNode& node, ServingLedger& ledger) {
+std::unique_ptr<Source> BackupSourceOf(TestNode& node) {
+  return WithArchives(std::make_unique<EngineSource>("the node", node.engine()), node.options(),
+                      node.disk(), node.runtime());
+}
+
+// A backup can read every version from `first`, and prove it under any later one.
+void ExpectBackupsReadAll(TestNode& node, ServingLedger& ledger, Version first = {}) {
   const Model& model = ledger.model();
-  EXPECT_EQ(node.engine().served(), (std::vector<VersionSpan>{{Version{0}, model.tip()}}));
-  const auto newest = *node.engine().ReadAt(model.tip());
-  for (Version version{0}; version <= model.tip(); version = Next(version))
-    EXPECT_TRUE(MatchesAt(node.engine(), model, version));
-  for (std::uint64_t leaf = 0; leaf < newest->header().accumulator_size; ++leaf) {
-    EXPECT_OK(newest->ProveInclusion(leaf));
-    EXPECT_OK(newest->ProveConsistency(leaf));
+  const std::unique_ptr<Source> source = BackupSourceOf(node);
+  EXPECT_EQ(source->Describe({})->spans(), (std::vector<VersionSpan>{{first, model.tip()}}));
+  EngineSource whole("the ledger", ledger.node().engine());
+  for (Version version = first; version <= model.tip(); version = Next(version)) {
+    const ChunkRequest part{version, {}, 1 << 20};
+    const Result<Chunk> chunk = source->ReadChunk(part, {});
+    ASSERT_OK(chunk);
+    EXPECT_OK(VerifyChunk(model.header(version).state_root, *chunk));
+    for (Version anchor = version; anchor <= model.tip(); anchor = Next(anchor)) {
+      SCOPED_TRACE(fmt::format("version {} under {}", Number(version), Number(anchor)));
+      const Result<SnapshotHead> head = source->Lease({version, anchor}, {});
+      ASSERT_OK(head);
+      EXPECT_EQ(head->header, model.header(version));
+      const AnchorPath path = whole.Lease({version, anchor}, {})->path;
+      EXPECT_EQ(head->path, path);
+      if (version == first && first > Version{0}) continue;
+      const Result<AnchoredRecords> records = source->ReadRecords({version, anchor}, {});
+      ASSERT_OK(records);
+      EXPECT_EQ(records->version.header, model.header(version));
+      EXPECT_EQ(records->path, path);
+      if (version == anchor) continue;
+      const auto batch = source->ReadHistory({version, anchor, anchor, 1 << 20, true}, {});
+      ASSERT_OK(batch);
+      EXPECT_EQ(batch->versions.at(0).header, model.header(Next(version)));
+      for (const HistoryVersion& each : batch->versions)
+        EXPECT_EQ(each.path, whole.Lease({each.header.version, anchor}, {})->path);
+    }
   }
 }
 
@@ -137,6 +166,9 @@ TEST(ArchiveImport, OneWhoseMarkerWasRewrittenIsStillKnownAfterADiscard) {
     TestNode node(runtime, 1);
     ASSERT_OK(OpenArchived(node, ledger, {Version{6}, Version{0}}));
     ASSERT_OK(RemoveFile(node.disk(), JoinPath(ArchiveOf(node), kArchiveNoteName)));
+    node.disk().Inject({.operations = Operations::kWrite, .path = ".sealed", .times = 1'000'000});
+    ASSERT_FALSE(Import(node).ok());
+    node.disk().ClearFaults();
     ASSERT_OK(node.engine().Discard());
     node.Close();
     ASSERT_OK(OpenArchived(node, ledger, {Version{6}}));
@@ -169,7 +201,7 @@ TEST(ArchiveImport, AFullDiskOnlyDelaysIt) {
     ASSERT_OK(OpenArchived(node, ledger, {Version{6}, Version{0}}));
     ASSERT_OK(node.disk().SetQuota(*node.disk().Usage()));
     EXPECT_TRUE(HasCode(Import(node), Code::kDiskFull));
-    EXPECT_OK(node.engine().ReadAt(Version{5}));
+    EXPECT_TRUE(HasCode(node.engine().ReadAt(Version{5}), Code::kUnavailable));
     ASSERT_OK(node.disk().SetQuota({}));
     ASSERT_OK(Import(node));
     EXPECT_TRUE(HoldsFrom(node, ledger.model(), Version{0}));
@@ -225,70 +257,79 @@ TEST(ArchiveImport, BeforeItSuchAWindowFreesAFullDiskToo) {
   });
 }
 
-TEST(ArchiveImport, OneThatDoesNotFitIsStillServed) {
-  Simulate(1, [&](Runtime& runtime) {
-    ServingLedger ledger(runtime, {.accounts = 20, .versions = 8});
-    TestNode node(runtime, 1);
-    ASSERT_OK(OpenArchived(node, ledger, {Version{6}, Version{3}, Version{0}}));
-    ASSERT_OK(node.disk().SetQuota(*node.disk().Usage()));
-    ASSERT_TRUE(HasCode(Import(node), Code::kDiskFull));
-    EXPECT_EQ(LastArchived(node), Version{6});
-    ExpectServesAll(node, ledger);
-  });
-}
-
-TEST(ArchiveImport, OneThatDoesNotFitCanStillBeCopied) {
+TEST(ArchiveImport, OneThatDoesNotFitIsKeptRefusedAndBackedUp) {
   using Floors = std::vector<Version>;
   for (const Floors& floors : {Floors{Version{6}, Version{0}}, Floors{Version{6}, Version{1}},
                                Floors{Version{6}, Version{3}, Version{0}}}) {
-    for (const Version peers_floor : {Version{2}, Version{5}, Version{6}, Version{8}}) {
-      Simulate(1, [&](Runtime& runtime) {
+    Simulate(1, [&](Runtime& runtime) {
+      ServingLedger ledger(runtime, {.accounts = 20, .versions = 8});
+      TestNode node(runtime, 1);
+      ASSERT_OK(OpenArchived(node, ledger, floors));
+      ASSERT_OK(node.disk().SetQuota(*node.disk().Usage()));
+      ASSERT_TRUE(HasCode(Import(node), Code::kDiskFull));
+      EXPECT_EQ(LastArchived(node), Version{6});
+      for (Version version = floors.back(); version < Version{6}; version = Next(version))
+        EXPECT_TRUE(HasCode(node.engine().ReadAt(version), Code::kUnavailable));
+      ExpectBackupsReadAll(node, ledger, floors.back());
+
+      ASSERT_OK(node.disk().SetQuota({}));
+      ASSERT_OK(Import(node));
+      for (const Version peers_floor : {Version{2}, Version{5}, Version{6}, Version{8}}) {
         SCOPED_TRACE(fmt::format("{} floors, to {}", floors.size(), Number(peers_floor)));
-        ServingLedger ledger(runtime, {.accounts = 20, .versions = 8});
-        TestNode node(runtime, 1);
-        ASSERT_OK(OpenArchived(node, ledger, floors));
-        ASSERT_OK(node.disk().SetQuota(*node.disk().Usage()));
-        ASSERT_TRUE(HasCode(Import(node), Code::kDiskFull));
         TestNode peer(runtime, 2);
         ASSERT_OK(OpenArchived(peer, ledger, {peers_floor}));
         ASSERT_OK(CopyHistory(peer.engine(), node.engine(), runtime));
         EXPECT_TRUE(HoldsFrom(peer, ledger.model(), floors.back()));
-      });
-    }
+      }
+    });
   }
 }
 
-TEST(ArchiveImport, SoCanOneThatIsHalfImported) {
+TEST(ArchiveImport, OneThatIsHalfImportedCanBeBackedUpToo) {
   Simulate(1, [&](Runtime& runtime) {
     ServingLedger ledger(runtime, {.accounts = 20, .versions = 8});
     TestNode node(runtime, 1);
     ASSERT_OK(OpenArchived(node, ledger, {Version{6}, Version{0}}));
     SyncSession session(runtime, ledger.Peers(1), {});
     ASSERT_OK(FillSpan(session, node.engine(), {Version{0}, Version{2}}));
-    ASSERT_OK(node.engine().annexes().ServeArchives());
-    ExpectServesAll(node, ledger);
-    for (const Version floor : {Version{4}, Version{8}}) {
-      TestNode peer(runtime, 2);
-      ASSERT_OK(OpenArchived(peer, ledger, {floor}));
-      ASSERT_OK(CopyHistory(peer.engine(), node.engine(), runtime));
-      EXPECT_TRUE(HoldsFrom(peer, ledger.model(), Version{0}));
-    }
+    EXPECT_TRUE(MatchesAt(node.engine(), ledger.model(), Version{1}));
+    EXPECT_TRUE(HasCode(node.engine().ReadAt(Version{4}), Code::kUnavailable));
+    ExpectBackupsReadAll(node, ledger);
+    ASSERT_OK(Import(node));
+    EXPECT_TRUE(HoldsFrom(node, ledger.model(), Version{0}));
   });
 }
 
-TEST(ArchiveImport, NoSearchCallsItPrunedBeforeItIsOpen) {
+TEST(ArchiveImport, ABackupReadsNoneOfAnotherHistory) {
   Simulate(1, [&](Runtime& runtime) {
     ServingLedger ledger(runtime, {.accounts = 20, .versions = 8});
+    ServingLedger other(runtime, {.seed = 2, .accounts = 20, .versions = 6});
     TestNode node(runtime, 1);
-    ASSERT_OK(OpenArchived(node, ledger, {Version{6}, Version{0}}));
-    const auto number_at = [&](Version version) -> Result<std::uint64_t> {
-      TF_TRY(node.engine().ReadAt(version).status());
-      return Number(version);
-    };
-    const auto search = [&] { return *FindRise(3, {8, 8}, node.engine().served(), number_at); };
-    EXPECT_TRUE(HasCode(search().doubt, Code::kUnavailable));
-    ASSERT_OK(node.engine().annexes().ServeArchives());
-    EXPECT_EQ(search().reached, Version{3});
+    ASSERT_OK(OpenArchived(node, ledger, {Version{4}}));
+    ASSERT_OK(Build(node, ArchiveOptions(node.options()), other, Version{0}, Version{6}));
+    EXPECT_EQ(BackupSourceOf(node)->Describe({})->spans(), node.engine().held());
+  });
+}
+
+TEST(ArchiveImport, AnEmbedderCanGiveOneUp) {
+  Simulate(1, [&](Runtime& runtime) {
+    ServingLedger ledger(runtime, {.accounts = 20, .versions = 8});
+    for (const bool is_attached : {true, false}) {
+      TestNode node(runtime, 1);
+      ASSERT_OK(OpenArchived(
+          node, ledger,
+          is_attached ? std::vector{Version{6}, Version{0}} : std::vector{Version{6}}));
+      if (!is_attached) {
+        ASSERT_OK(Build(node, ArchiveOptions(node.options()), ledger, Version{0}, Version{4}));
+      }
+      ASSERT_OK(node.disk().SetQuota(*node.disk().Usage()));
+      ASSERT_FALSE(Import(node).ok());
+      EXPECT_TRUE(HasCode(CheckNotAway(node.engine(), Version{3}), Code::kUnavailable));
+      ASSERT_OK(DropArchives(node.engine(), node.options(), node.disk()));
+      EXPECT_TRUE(ArchiveGoes(node));
+      EXPECT_OK(CheckNotAway(node.engine(), Version{3}));
+      EXPECT_TRUE(HoldsFrom(node, ledger.model(), Version{6}));
+    }
   });
 }
 
@@ -370,9 +411,8 @@ TEST(ArchiveImport, RecordsThatNobodyCanMendCostOnlyTheirOwnVersions) {
     for (int attempt = 0; attempt < 2; ++attempt) {
       EXPECT_TRUE(HasCode(Import(node), Code::kCorrupt));
       EXPECT_EQ(node.engine().held(), rest);
-      const auto damaged = node.engine().ReadAt(lost.front());
-      ASSERT_OK(damaged);
-      EXPECT_TRUE(HasCode((*damaged)->Records(), Code::kCorrupt));
+      for (const Version version : lost)
+        EXPECT_TRUE(HasCode(node.engine().ReadAt(version), Code::kUnavailable));
     }
     ASSERT_OK(CopyHistory(node.engine(), ledger.node().engine(), runtime));
     ASSERT_OK(Import(node));
@@ -404,6 +444,7 @@ TEST(ArchiveImport, AnUnfinishedOneIsImportedOnceTheGapAboveItIsFilled) {
     EXPECT_EQ(LastArchived(node), Version{5});
     EXPECT_TRUE(HasCode(node.engine().ReadAt(Version{3}), Code::kUnavailable));
     ASSERT_OK(node.Open());
+    AwaitArchives(node.engine(), node.options(), node.disk(), runtime);
     EXPECT_TRUE(HasCode(node.engine().ReadAt(Version{3}), Code::kUnavailable));
     EXPECT_TRUE(HasCode(node.engine().ReadAt(Version{7}), Code::kPruned));
     EXPECT_TRUE(node.engine().statistics().archive_unopened);

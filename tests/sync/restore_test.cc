@@ -7,10 +7,10 @@
 #include "base/coding.h"
 #include "disk/files.h"
 #include "engine/directory/restore_record.h"
-#include "engine/history/archive.h"
 #include "sync/backup_rig.h"
 #include "sync/sweep.h"
 #include "tallyfold/directory.h"
+#include "upgrade/archives.h"
 
 namespace tallyfold {
 namespace {

@@ -17,7 +17,6 @@
 #include "cli/operator/outlook.h"
 #include "cli/operator/reach.h"
 #include "cli/program.h"
-#include "engine/history/annexes.h"
 #include "engine/marker.h"
 #include "node/config/member_setup.h"
 #include "node/config/storage_checks.h"
@@ -41,6 +40,7 @@
 #include "sync/backup/backup.h"
 #include "sync/engine_source.h"
 #include "tallyfold/v1/ledger.grpc.pb.h"
+#include "upgrade/backup_source.h"
 
 namespace tallyfold {
 namespace {
@@ -196,8 +196,6 @@ class BackupCommand {
     if (arguments_.set_aside) data.set_aside_through = Version{*arguments_.set_aside};
     data.confirm_earlier = ConfirmEarlier;
     TF_ASSIGN(const auto engine, Engine::OpenReadOnly(data, *disk_, *runtime_));
-    // The versions of one that cannot be opened count as away.
-    if (!data.set_aside_through) std::ignore = engine->annexes().ServeArchives();
     if (const auto newest = engine->committed();
         newest && newest->header.version > Version{0} && newest->certificate.empty()) {
       SeekCertificate(data, newest->header);
@@ -207,7 +205,8 @@ class BackupCommand {
     const ReplyRoom room(arguments_.memory_bytes);
     auto source = std::make_unique<EngineSource>(arguments_.data, *engine, room);
     source->MarkStopped();
-    return CreateFrom(OneSource(std::move(source)), options);
+    return CreateFrom(OneSource(WithArchives(std::move(source), data, *disk_, *runtime_, room)),
+                      options);
   }
 
   Status List() {
@@ -304,16 +303,16 @@ class BackupCommand {
 
   Result<std::string> CertificateIn(const EngineOptions& options, const Header& earlier) const {
     TF_ASSIGN(const auto engine, Engine::OpenReadOnly(options, *disk_, *runtime_));
-    std::ignore = engine->annexes().ServeArchives();
     const std::optional<Committed> newest = engine->committed();
     if (!newest || newest->certificate.empty())
       return Error(Code::kNotFound, "it has no certificate");
-    TF_ASSIGN(const Header own, engine->HeaderAt(earlier.version));
-    if (own != earlier) return Error(Code::kMismatch, "it has another history than its archive");
+    const std::unique_ptr<Source> source = WithArchives(
+        std::make_unique<EngineSource>(options.directory, *engine), options, *disk_, *runtime_);
+    TF_ASSIGN(const SnapshotHead own, source->Lease({earlier.version, newest->header.version}, {}));
+    if (own.header != earlier)
+      return Error(Code::kMismatch, "it has another history than its archive");
     if (newest->header == earlier) return newest->certificate;
-    TF_ASSIGN(const auto anchor, engine->ReadAt(newest->header.version));
-    TF_ASSIGN(const std::vector<Hash> path, anchor->ProveInclusion(earlier.accumulator_size));
-    return ConfirmEarlier(*newest, earlier, path);
+    return ConfirmEarlier(*newest, earlier, own.path);
   }
 
   Status Prepare() {

@@ -98,8 +98,15 @@ ColdMover::Round ColdMover::Plan(sealed::MergeLimits limits) const {
     horizon = std::min(horizon, store->commit_log()->horizon().version);
   const Version old_through{newest - std::min(newest, site_.options.hot_versions)};
   round.to_copy = sealed::NextCold(round.catalog, {marker->floor, horizon, old_through});
+  const bool clears = site_.options.clears_older_files && site_.options.clears_older_files();
   for (const Part& part : PartsOf(*marker)) {
     if (part.is_live()) continue;
+    if (clears) {
+      const sealed::Catalog files = round.catalog.Part(part.id);
+      std::ranges::remove_copy_if(files.files(), std::back_inserter(round.to_copy),
+                                  &ListedFile::is_cold);
+      continue;
+    }
     limits.floor = part.first;
     std::ranges::copy(
         sealed::NextColdOfOlder(round.catalog.Part(part.id), old_through, part.may_grow, limits),

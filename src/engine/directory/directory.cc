@@ -9,8 +9,6 @@
 #include "engine/directory/placed_folders.h"
 #include "engine/directory/restore_record.h"
 #include "engine/directory/visit.h"
-#include "engine/history/archive.h"
-#include "engine/history/at_stake.h"
 #include "engine/lifecycle.h"
 #include "engine/recovery.h"
 #include "engine/sealing/sealed_ledger.h"
@@ -76,10 +74,14 @@ Result<Inspection> Inspect(const Visit& visit) {
   inspection.committed = marker.committed;
   inspection.floor_on_disk = marker.floor;
   inspection.held = marker.held();
-  TF_ASSIGN(const auto archives, FindArchives(visit.site->disk, visit.site->options.directory));
-  for (const FoundArchive& archive : archives) {
-    if (!archive.attached || !archive.marker) break;
-    AddArchive(*archive.marker, inspection.held);
+  std::optional<OverallMarker> holder = marker;
+  for (EngineOptions level = visit.site->options;
+       holder && holder->archive == ArchiveState::kAttached;) {
+    level = ArchiveOptions(level);
+    const Result<MarkerFiles> files = MarkerFiles::Read(visit.site->disk, level.directory);
+    if (files.status().code() == Code::kOverloaded) return files.status();
+    holder = files.ok() ? files->found() : std::nullopt;
+    if (holder) AddArchive(*holder, inspection.held);
   }
   inspection.floor = inspection.held.back().first;
   return inspection;
@@ -116,6 +118,17 @@ Result<VerifiedStores> VerifyStores(const Site& site, const OverallMarker& marke
     TF_ASSIGN(verified.seam, SummaryAt(view, marker.floor));
   }
   return verified;
+}
+
+Result<OverallMarker> ReadArchiveMarker(const Site& archive_site, const Header& floor_header) {
+  TF_ASSIGN(const MarkerFiles files,
+            MarkerFiles::Read(archive_site.disk, archive_site.options.directory));
+  const std::optional<OverallMarker>& marker = files.found();
+  if (!marker || marker->phase != Phase::kLive || marker->committed.header != floor_header) {
+    return Error(Code::kMismatch, "the archive does not end with the header of version {}",
+                 Number(floor_header.version));
+  }
+  return *marker;
 }
 
 Result<Verification> Verify(const Visit& visit) {

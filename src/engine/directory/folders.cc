@@ -6,7 +6,6 @@
 #include "engine/cold/cold_folder.h"
 #include "engine/directory/reserve.h"
 #include "engine/directory/spare_copy.h"
-#include "engine/history/archive.h"
 #include "engine/history/certificates.h"
 #include "engine/history/landmarks.h"
 #include "engine/history/opening_proof.h"
@@ -80,16 +79,6 @@ Status AppendPaths(const EngineOptions& options, Disk& disk, std::vector<std::st
   return {};
 }
 
-Result<bool> HasArchiveFiles(const EngineOptions& options, Disk& disk) {
-  const EngineOptions archive = ArchiveOptions(options);
-  TF_ASSIGN(const bool exists, IsDirectory(disk, archive.directory));
-  if (!exists) return false;
-  TF_ASSIGN(const auto markers, ListOwnFiles(disk, archive.directory, IsMarkerFileName));
-  if (!markers.empty()) return true;
-  TF_ASSIGN(const std::vector<std::string> stores, ListStoresWithData(archive, disk));
-  return stores.empty() ? HasArchiveFiles(archive, disk) : true;
-}
-
 Status RemoveWithReserve(Disk& disk, const std::string& folder, const NameTest& is_wanted) {
   TF_ASSIGN(const bool exists, IsDirectory(disk, folder));
   if (!exists) return {};
@@ -157,6 +146,16 @@ Result<std::vector<std::string>> ListStoresWithData(const EngineOptions& options
   return stores;
 }
 
+Result<bool> HasArchiveFiles(const EngineOptions& options, Disk& disk) {
+  const EngineOptions archive = ArchiveOptions(options);
+  TF_ASSIGN(const bool exists, IsDirectory(disk, archive.directory));
+  if (!exists) return false;
+  TF_ASSIGN(const auto markers, ListOwnFiles(disk, archive.directory, IsMarkerFileName));
+  if (!markers.empty()) return true;
+  TF_ASSIGN(const std::vector<std::string> stores, ListStoresWithData(archive, disk));
+  return stores.empty() ? HasArchiveFiles(archive, disk) : true;
+}
+
 Status CheckNothingInTheWay(const EngineOptions& options, Disk& disk) {
   const auto in_the_way = [&](const std::string& path) {
     return Error(Code::kInvalid, "{} has no ledger yet, and {} is in the way of one: move it",
@@ -202,37 +201,18 @@ Status RemoveUnsealedFilesIn(Disk& disk, const std::string& folder) {
   return RemoveWithReserve(disk, folder, IsStoreFileName);
 }
 
-// The marker is the first file of an archive to be written, and the last to go. So whatever a crash
-// leaves is still known for an archive, and for this ledger's.
-Status RemoveArchive(const EngineOptions& options, Disk& disk, const Identity& own) {
-  const EngineOptions archive = ArchiveOptions(options);
-  TF_ASSIGN(const bool archived, HasArchiveFiles(options, disk));
-  if (!archived) {
-    // An earlier run may have died before its last removal was durable.
-    TF_ASSIGN(const bool exists, IsDirectory(disk, archive.directory));
-    const std::string note = JoinPath(archive.directory, kArchiveNoteName);
-    if (disk.Stat(note).ok()) TF_TRY(RemoveFile(disk, note));
-    return exists ? disk.SyncDirectory(archive.directory) : Status();
-  }
-  TF_ASSIGN(const MarkerFiles files, MarkerFiles::Read(disk, archive.directory));
-  if (files.found() && files.found()->identity != own) return {};
-
-  TF_ASSIGN(std::unique_ptr<DirectoryLock> lock, disk.Lock(archive.directory));
-  TF_TRY(CheckArchiveIsUnused(archive, disk));
-  TF_TRY(RemoveArchive(archive, disk, own));
-  TF_TRY(RemoveOtherCatalogs(disk, archive.directory, {}));
+Status RemoveEngineFiles(const EngineOptions& options, Disk& disk) {
+  const std::string& directory = options.directory;
+  TF_TRY(RemoveOtherCatalogs(disk, directory, {}));
   for (const std::string& name : StoreNames()) {
-    TF_TRY(RemoveWithReserve(disk, StoreFolderOf(archive, name), IsStoreOrSealedFileName));
-    TF_TRY(RemoveIfEmpty(disk, StoreFolderOf(archive, name)));
+    TF_TRY(RemoveWithReserve(disk, StoreFolderOf(options, name), IsStoreOrSealedFileName));
+    TF_TRY(RemoveIfEmpty(disk, StoreFolderOf(options, name)));
   }
-  TF_TRY(RemoveFile(disk, JoinPath(archive.directory, kReserveName)));
-  TF_TRY(RemoveOwnFiles(disk, archive.directory, IsSpareCopyName));
-  TF_TRY(RemoveFile(disk, JoinPath(archive.directory, kOpeningProofName)));
-  TF_TRY(RemoveFile(disk, JoinPath(archive.directory, kLandmarksName)));
-  TF_TRY(RemoveOwnFiles(disk, archive.directory, IsMarkerFileName));
-  TF_TRY(RemoveFile(disk, JoinPath(archive.directory, kArchiveNoteName)));
-  lock.reset();
-  return RemoveIfEmpty(disk, archive.directory);
+  TF_TRY(RemoveFile(disk, JoinPath(directory, kReserveName)));
+  TF_TRY(RemoveOwnFiles(disk, directory, IsSpareCopyName));
+  TF_TRY(RemoveFile(disk, JoinPath(directory, kOpeningProofName)));
+  TF_TRY(RemoveFile(disk, JoinPath(directory, kLandmarksName)));
+  return RemoveOwnFiles(disk, directory, IsMarkerFileName);
 }
 
 }  // namespace tallyfold

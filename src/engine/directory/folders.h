@@ -36,6 +36,8 @@ Status CheckIdentity(const std::string& directory, const OverallMarker& marker,
 Result<bool> HoldsStoreFiles(Disk& disk, const std::string& folder);
 // The names of the stores that have files.
 Result<std::vector<std::string>> ListStoresWithData(const EngineOptions& options, Disk& disk);
+// Whether `archive`, or one within it, has a marker or a store's files.
+Result<bool> HasArchiveFiles(const EngineOptions& options, Disk& disk);
 // For a directory with no marker and no data, where the engine has written nothing yet. kInvalid if
 // something is there that the engine would later take for its own.
 Status CheckNothingInTheWay(const EngineOptions& options, Disk& disk);
@@ -49,8 +51,7 @@ Status EmptyStoreFiles(const EngineOptions& options, Disk& disk);
 
 Status RemoveUnsealedFiles(const EngineOptions& options, Disk& disk);
 Status RemoveUnsealedFilesIn(Disk& disk, const std::string& folder);
-// Removes the archive's files, and the folders that this leaves empty. It spares an archive whose
-// marker names another ledger or validator set. kLocked if something else uses the folder.
-Status RemoveArchive(const EngineOptions& options, Disk& disk, const Identity& own);
+// For a closed engine. The marker goes last, so whatever a crash leaves is still known as its own.
+Status RemoveEngineFiles(const EngineOptions& options, Disk& disk);
 
 }  // namespace tallyfold

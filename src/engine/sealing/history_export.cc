@@ -200,19 +200,17 @@ MarksPiece NoMarks(Version first, Version last) {
 
 }  // namespace
 
-Result<sealed::Excerpt> ExportExcerpt(const Site& site, Gate& gate, const ExcerptRequest& request,
-                                      const Snapshot* outer_anchor) {
+Result<sealed::Excerpt> ExportExcerpt(const Site& site, Gate& gate, const ExcerptRequest& request) {
   if (request.first == Version{0} || request.first > request.last ||
       request.last > request.anchor) {
     return Error(Code::kInvalid, "no records lie from version {} to {} under anchor {}",
                  Number(request.first), Number(request.last), Number(request.anchor));
   }
-  const Version own_anchor = outer_anchor != nullptr ? request.last : request.anchor;
-  TF_TRY(gate.EnterAt(own_anchor).status());
+  TF_TRY(gate.EnterAt(request.anchor).status());
   TF_ASSIGN(const auto loan, BorrowForOneTransaction(site, gate, request.first));
   TF_ASSIGN(const Gate::Pass pass, gate.EnterAt(request.first));
-  std::unique_lock turn(pass->stores->sealed().read_turns());
-  TF_ASSIGN(const VersionSummary anchor, SummaryAt(*pass, own_anchor));
+  const std::lock_guard turn(pass->stores->sealed().read_turns());
+  TF_ASSIGN(const VersionSummary anchor, SummaryAt(*pass, request.anchor));
   AccumulatorNodes nodes(*pass, anchor.header);
 
   // Where two parts are joined, only the older has the shard roots that the version starts from.
@@ -232,15 +230,8 @@ Result<sealed::Excerpt> ExportExcerpt(const Site& site, Gate& gate, const Excerp
   }
 
   sealed::Excerpt excerpt{.pieces = std::move(pieces.pieces)};
-  const std::uint64_t size =
-      (outer_anchor != nullptr ? outer_anchor->header() : anchor.header).accumulator_size;
+  const std::uint64_t size = anchor.header.accumulator_size;
   if (pieces.end_leaf == size) return excerpt;
-  if (outer_anchor != nullptr) {
-    turn.unlock();
-    TF_ASSIGN(excerpt.proof, pieces.ends_version ? outer_anchor->ProveInclusion(pieces.end_leaf)
-                                                 : outer_anchor->ProveConsistency(pieces.end_leaf));
-    return excerpt;
-  }
   TF_TRY(nodes.StartAt(pieces.end_leaf));
   const auto prove = pieces.ends_version ? ProveInclusion : ProveConsistency;
   TF_ASSIGN(excerpt.proof,

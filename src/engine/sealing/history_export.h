@@ -8,10 +8,9 @@
 
 namespace tallyfold {
 
-// These are as in Engine. `outer_anchor` is for an anchor that another engine holds.
+// These are as in Engine.
 Result<sealed::Excerpt> ExportExcerpt(const Site& site, Gate& gate,
-                                      const sealed::ExcerptRequest& request,
-                                      const Snapshot* outer_anchor = nullptr);
+                                      const sealed::ExcerptRequest& request);
 Result<std::string> ExportMarks(const Site& site, Gate& gate, const sealed::MarksRequest& request);
 
 }  // namespace tallyfold

@@ -343,6 +343,7 @@ Status Lifecycle::OpenFiles(Found& found, bool halted, bool reads_votes) {
   TF_ASSIGN(found.second_halt, keeper_.ReadSecond());
   TF_ASSIGN(found.ended.request, SideFiles(context_.disk, directory).Resync());
   TF_TRY(storage_.Open());
+  if (!found.halt && !found.second_halt && !found.ended.request) storage_.ImportBeforeServing();
   if (!reads_votes) return {};
   TF_ASSIGN(found.votes, voter_.Recover(*storage_.engine()));
   return {};

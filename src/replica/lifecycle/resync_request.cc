@@ -2,7 +2,7 @@
 
 #include "base/check.h"
 #include "disk/files.h"
-#include "engine/history/at_stake.h"
+#include "upgrade/archives.h"
 
 namespace tallyfold {
 namespace {

@@ -10,7 +10,6 @@
 #include "engine/directory/reserve.h"
 #include "engine/directory/spare_inodes.h"
 #include "engine/directory/visit.h"
-#include "engine/history/annexes.h"
 #include "engine/history/opening_proof.h"
 #include "protocol/window.h"
 #include "replica/lifecycle/given_up.h"
@@ -18,7 +17,6 @@
 #include "replica/lifecycle/resync_request.h"
 #include "replica/side_files.h"
 #include "settlement/ledger_view.h"
-#include "sync/archive_import.h"
 #include "sync/bridge.h"
 #include "sync/filler.h"
 #include "sync/genesis_repair.h"
@@ -114,10 +112,6 @@ bool Storage::WantsMarks() const {
   return context_.runtime.Now() >= marks_at_.load() && engine()->statistics().sealed.lacks_marks;
 }
 
-bool Storage::HasArchive() const {
-  return paused_bytes_ > 0 || engine()->statistics().archive_unopened;
-}
-
 void Storage::Cancel(bool for_good) {
   const std::lock_guard lock(mutex_);
   cancelled_ = cancelled_ || for_good;
@@ -154,11 +148,12 @@ Status Storage::Open() {
     const std::shared_ptr<const EpochView> view = context_.SharedView();
     TF_TRY(
         ForgetOvertakenRestore(context_.disk, options_, view->genesis().IsValidator(view->self())));
-    MeasurePausedArchive();
+    upgrade_.Review(nullptr);
     // Pruning begins as the engine opens. Nothing is made until it has accepted the directory.
     const bool settles_first = options_.prunes() && HasSpareInodes(options_, context_.disk);
     if (settles_first) std::ignore = SettleSpareInodes(options_, context_.disk);
-    TF_ASSIGN(owned_engine_, Engine::Open(options_, context_.disk, context_.runtime));
+    TF_ASSIGN(owned_engine_,
+              Engine::Open(upgrade_.OptionsToOpen(), context_.disk, context_.runtime));
     if (!settles_first) std::ignore = SettleSpareInodes(options_, context_.disk);
     if (directory_watch_ == nullptr) {
       TF_ASSIGN(directory_watch_, context_.disk.Watch(options_.directory));
@@ -167,8 +162,8 @@ Status Storage::Open() {
     server.throttle.readers = std::max<std::size_t>(1, options_.threads / 2);
     server.throttle.commits_are_late = [this] { return late_.load(); };
     server_ = std::make_unique<SyncServer>(*owned_engine_, context_.runtime, std::move(server));
+    upgrade_.Review(owned_engine_.get());
     engine_ = owned_engine_.get();
-    ExpireArchives();
   }
   TF_ASSIGN(given_up_, SideFiles(context_.disk, options_.directory).GivenUp());
   return {};
@@ -249,8 +244,7 @@ Status Storage::SyncSnapshot(const std::vector<NodeId>& peers, Version minimum_v
     TF_TRY(engine()->Discard());
   }
   Status synced = tallyfold::SyncSnapshot(*session, *engine(), options);
-  MeasurePausedArchive();
-  ExpireArchives();
+  upgrade_.Review(engine());
   return synced;
 }
 
@@ -279,13 +273,14 @@ Status Storage::Discard() {
   TF_ASSIGN(const bool keeps_all, MustKeepAll());
   const Keeping keeping = keeps_all ? Keeping::kWhatIsWhole : Keeping::kWhatCanBeSealed;
   StopBackfill();
+  if (engine() == nullptr) std::ignore = NoteArchives(context_.disk, options_.directory);
   Status discarded = engine() == nullptr
                          ? DiscardDirectory(options_, context_.disk, context_.runtime, keeping)
                          : engine()->Discard(keeping);
   if (discarded.code() == Code::kDiskFull && keeps_all) return AwaitRoomToKeep(discarded);
   if (discarded.ok()) last_copy_ = LastCopy::kKept;
   if (!discarded.ok() || engine() == nullptr) return discarded;
-  MeasurePausedArchive();
+  upgrade_.Review(engine());
   TF_TRY(ClearGivenUp(context_.disk, options_.directory));
   given_up_ = Version{0};
   return ClearResyncRequest(context_.disk, options_.directory);
@@ -314,7 +309,7 @@ void Storage::Settle(std::vector<NodeId> peers) {
   backfill_peers_ = std::move(peers);
   lock.unlock();
   if (finished) finished->ReleaseLease();
-  ExpireArchives();
+  if (HasArchive()) upgrade_.Review(engine());
   if (!backfilling && HasArchive()) return StartBackfill();
   // All that a node with a window keeps from below its floor is the proof of version 0.
   const bool lacks_older = !backfilling && engine()->floor() > Version{0} &&
@@ -327,7 +322,15 @@ void Storage::Settle(std::vector<NodeId> peers) {
 }
 
 void Storage::BeginImport() {
-  if (backfill_thread_ == nullptr && engine()->statistics().archive_unopened) StartBackfill();
+  if (backfill_thread_ == nullptr && HasArchive()) StartBackfill();
+}
+
+void Storage::ImportBeforeServing() {
+  if (engine()->phase() != Phase::kLive || !HasArchive()) return;
+  BeginImport();
+  std::unique_lock lock(mutex_);
+  backfill_ended_->WaitUntil(lock, context_.runtime.Now() + kPatience * context_.timing.takeover,
+                             [this] { return has_tried_backfill_ || backfill_cancelled_; });
 }
 
 void Storage::StartBackfill() {
@@ -352,11 +355,7 @@ Status Storage::DropHistory(const std::optional<FoundArchive>& archive, CommitPo
     TF_TRY(VisitDirectory(options_, context_.disk, context_.runtime).status());
   }
   std::uint64_t bytes = 0;
-  if (archive) {
-    TF_TRY(archive->attached ? engine()->DropArchive()
-                             : RemoveArchive({.directory = archive->holder}, context_.disk,
-                                             {options_.ledger, options_.validators}));
-  }
+  if (archive) TF_TRY(upgrade_.Drop(engine(), *archive));
   if (ranges_below) {
     bytes = engine()->statistics().sealed.older_bytes;
     TF_TRY(engine()->DropOlder(*ranges_below));
@@ -364,35 +363,9 @@ Status Storage::DropHistory(const std::optional<FoundArchive>& archive, CommitPo
   dropped_bytes_ = bytes;
   postponements_ = 0;
   backfill_at_ = Time::min();
-  MeasurePausedArchive();
   const std::lock_guard obstacle_lock(mutex_);
   backfill_obstacle_.clear();
   return {};
-}
-
-// A node with a window fills nothing in, and its engine prunes only the archives that are attached.
-void Storage::ExpireArchives() {
-  if (!options_.retained_versions || paused_bytes_ == 0) return;
-  std::optional<Committed> newest = engine()->committed();
-  if (const auto target = engine()->restore_target()) newest = target->committed;
-  if (!newest) return;
-  std::ignore = ExpireUnattachedArchives(options_, context_.disk, newest->header.version);
-  MeasurePausedArchive();
-}
-
-// The last figure stands if the disk gives none.
-void Storage::MeasurePausedArchive() {
-  if (engine() != nullptr) std::ignore = engine()->annexes().LookForArchives();
-  if (!context_.disk.List(ArchiveOptions(options_).directory).ok()) {
-    paused_bytes_ = 0;
-    return;
-  }
-  const auto archives = FindArchives(context_.disk, options_.directory);
-  if (!archives.ok()) return;
-  const Result<std::uint64_t> bytes =
-      archives->empty() ? std::uint64_t{0}
-                        : ArchiveBytes(context_.disk, archives->front().directory);
-  if (bytes.ok()) paused_bytes_ = *bytes;
 }
 
 Storage::Session Storage::NewSession(Session& slot, Sources sources, std::uint64_t memory_bytes,
@@ -445,6 +418,8 @@ void Storage::RunBackfill() {
     }
     lock.lock();
     if (!cancelled) backfill_obstacle_ = obstacle;
+    has_tried_backfill_ = true;
+    backfill_ended_->NotifyAll();
     if (status.ok() || cancelled) break;
     due = std::max(backfill_at_, context_.runtime.Now() + kBackfillRest * context_.timing.takeover);
   }
@@ -454,14 +429,9 @@ void Storage::RunBackfill() {
 }
 
 Status Storage::ImportArchives() {
-  if (!HasArchive()) return {};
-  const auto new_session = [this](Sources archive) {
-    paused_bytes_ = 0;
+  Status imported = upgrade_.Import(*engine(), [this](Sources archive) {
     return NewSession(backfill_, std::move(archive), options_.memory_bytes / 32, 2, kShortPatience);
-  };
-  Status imported =
-      tallyfold::ImportArchives(*engine(), options_, context_.disk, context_.runtime, new_session);
-  MeasurePausedArchive();
+  });
   if (imported.code() == Code::kCorrupt) PostponeBackfill();
   return imported;
 }

@@ -11,12 +11,12 @@
 #include <string_view>
 #include <vector>
 
-#include "engine/history/at_stake.h"
 #include "protocol/fence.h"
 #include "protocol/holdings.h"
 #include "replica/context.h"
 #include "sync/server.h"
 #include "sync/session.h"
+#include "upgrade/node_upgrade.h"
 
 namespace tallyfold::replica {
 
@@ -53,7 +53,7 @@ class Storage {
   // Why it is not fetching the history below its floor. Empty while it is, or is about to.
   std::string backfill_obstacle() const;
   // Whether it has an archive to import. The engine is open.
-  bool HasArchive() const;
+  bool HasArchive() const { return upgrade_.HasWork(*engine()); }
   // Whether it has sealed records to fetch again. The engine is open.
   bool HasLostRecords() const;
   // The same for marks. Nobody may have them, so it is false for ever longer after each attempt.
@@ -61,7 +61,7 @@ class Storage {
   // False for a while after an attempt has failed.
   bool can_set_aside(Time now) const { return now >= set_aside_at_.load(); }
   // The size of an earlier release's archive, unless that is being imported.
-  std::uint64_t paused_bytes() const { return paused_bytes_.load(); }
+  std::uint64_t paused_bytes() const { return upgrade_.paused_bytes(); }
   // Ends any job that is waiting for peers. Cancel(true) also ends a repair, and later jobs end at
   // once.
   void Cancel(bool for_good = false);
@@ -101,6 +101,8 @@ class Storage {
   void StopBackfill();
   // Starts to import an earlier release's archive, which peers may need before it has caught up.
   void BeginImport();
+  // The same as the node starts. It waits for the import, but not for as long as a large one takes.
+  void ImportBeforeServing();
   // Carries out an operator's drop of this archive, those inside it, and these older ranges.
   Status DropHistory(const std::optional<FoundArchive>& archive, CommitPoint ranges_below);
 
@@ -118,8 +120,6 @@ class Storage {
   Status SetAside();
   Result<bool> MustKeepAll() const;
   Status AwaitRoomToKeep(const Status& full);
-  void ExpireArchives();
-  void MeasurePausedArchive();
   Status ImportArchives();
   void StartBackfill();
   void RunBackfill();
@@ -134,6 +134,7 @@ class Storage {
   std::atomic<bool> urgent_ = false;
   std::atomic<Version> pinned_{};
   const EngineOptions options_;
+  NodeUpgrade upgrade_{options_, context_.disk, context_.runtime};
   LastCopy last_copy_ = LastCopy::kKept;
   std::unique_ptr<DirectoryLock> directory_watch_;
   std::unique_ptr<Engine> owned_engine_;
@@ -142,18 +143,18 @@ class Storage {
   std::atomic<Time> set_aside_at_ = Time::min();
   std::atomic<Time> marks_at_ = Time::min();
   std::atomic<Version> given_up_ = Version{0};
-  std::atomic<std::uint64_t> paused_bytes_ = 0;
   std::atomic<bool> sharing_ = false;
   std::atomic<bool> late_ = false;
   std::atomic<bool> advancing_ = false;
 
-  mutable std::mutex mutex_;  // Guards the next six.
+  mutable std::mutex mutex_;  // Guards the next seven.
   std::pair<Fence, Fence> fences_;
   Session sync_;
   Session backfill_;
   std::string backfill_obstacle_;
   std::optional<std::vector<NodeId>> backfill_peers_;  // Empty until it has settled.
   bool backfill_cancelled_ = false;
+  bool has_tried_backfill_ = false;
   const std::unique_ptr<Condition> backfill_ended_;
   std::unique_ptr<Thread> backfill_thread_;
   // Only that thread may use these, if it runs.

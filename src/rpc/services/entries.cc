@@ -7,7 +7,6 @@
 
 #include "base/check.h"
 #include "base/coding.h"
-#include "engine/history/annexes.h"
 #include "rpc/messages.h"
 #include "rpc/services/answers.h"
 #include "rpc/services/caller.h"
@@ -97,9 +96,9 @@ class EntriesPage {
     if (page_.versions.empty() && page_.first > period_.since &&
         before_ <= Snapshot::Place{*page_.first, 0}) {
       const Version lacking = Previous(*page_.first);
-      return engine_.annexes().Refusal(
-          lacking, Error(Code::kPruned, "this node does not hold the transactions of version {}",
-                         Number(lacking)));
+      TF_TRY(CheckNotAway(engine_, lacking));
+      return Error(Code::kPruned, "this node does not hold the transactions of version {}",
+                   Number(lacking));
     }
     return {};
   }
@@ -150,8 +149,8 @@ class EntriesPage {
     }
     page_ = {};
     Result<Snapshot::WritesPage> page = (older ? *older : snapshot_).Writes(key_, query);
-    TF_TRY(engine_.annexes().Refusal(top, page.status()));
-    page_ = *std::move(page);
+    if (page.status().code() == Code::kPruned) TF_TRY(CheckNotAway(engine_, top));
+    TF_ASSIGN(page_, std::move(page));
     return {};
   }
 

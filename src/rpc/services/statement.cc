@@ -156,7 +156,7 @@ class StatementPage {
   const std::size_t limit_;
   ReadRoom::Claim& claim_;
   v1::GetStatementReply& reply_;
-  Version reading_{};  // Where the latest read began, which may be in an archive.
+  Version reading_{};  // Where the latest read began.
   Version first_{};    // The page holds every change from this version up.
   std::size_t bytes_ = 0;
   const Budget::Clock::time_point began_at_ = Budget::Clock::now();

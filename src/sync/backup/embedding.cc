@@ -3,7 +3,6 @@
 #include "base/check.h"
 #include "base/local_path.h"
 #include "engine/site.h"
-#include "sync/archive_import.h"
 #include "sync/backup/backup.h"
 #include "sync/bridge.h"
 #include "sync/engine_source.h"
@@ -76,13 +75,6 @@ Status CopyHistory(Engine& engine, const Engine& source, Runtime& runtime) {
                       {.pool = {.patience = {}}});
   TF_TRY(FetchBridges(session, engine));
   return FillHistory(session, engine, {.despite_retention = true});
-}
-
-Status ImportArchives(Engine& engine, const EngineOptions& options, Disk& disk, Runtime& runtime) {
-  return ImportArchives(engine, options, disk, runtime, [&](Sources sources) {
-    return std::make_shared<SyncSession>(runtime, std::move(sources),
-                                         SyncOptions{.pool = {.patience = {}}});
-  });
 }
 
 }  // namespace tallyfold

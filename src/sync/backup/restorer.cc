@@ -14,7 +14,6 @@
 #include "engine/directory/placed_folders.h"
 #include "engine/directory/reserve.h"
 #include "engine/directory/restore_record.h"
-#include "engine/history/at_stake.h"
 #include "engine/history/set_aside.h"
 #include "engine/recovery.h"
 #include "sync/backup/large_files.h"
@@ -22,6 +21,7 @@
 #include "sync/backup/unsaved.h"
 #include "sync/history_replay.h"
 #include "tallyfold/directory.h"
+#include "upgrade/archives.h"
 
 namespace tallyfold::backup {
 namespace {
@@ -216,6 +216,7 @@ class Restorer {
     }
     TF_TRY(disk_.Check());
     if (others_) TF_TRY(PrepareToDiscard(*others_));
+    std::ignore = NoteArchives(disk_, directory_);  // One with no note is only left alone.
     TF_TRY(others_ && !others_->is_restore ? SetAside(*others_)
                                            : DiscardDirectory(engine_options_, disk_, runtime_));
     others_.reset();

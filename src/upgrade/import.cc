@@ -1,4 +1,4 @@
-#include "sync/archive_import.h"
+#include "upgrade/import.h"
 
 #include <algorithm>
 #include <utility>
@@ -8,12 +8,10 @@
 #include "engine/directory/folders.h"
 #include "engine/directory/placed_folders.h"
 #include "engine/directory/reserve.h"
-#include "engine/history/annexes.h"
-#include "engine/history/archive.h"
-#include "engine/history/at_stake.h"
 #include "engine/history/space_margin.h"
 #include "sync/engine_source.h"
 #include "sync/filler.h"
+#include "upgrade/removal.h"
 
 namespace tallyfold {
 namespace {
@@ -82,6 +80,26 @@ bool IsUnchanged(const FoundArchive& a, const FoundArchive& b) {
          a.marker->committed.header == b.marker->committed.header;
 }
 
+EngineOptions OptionsOf(const FoundArchive& archive, const EngineOptions& options) {
+  EngineOptions level = ArchiveOptions(options);
+  level.directory = archive.directory;
+  level.create_directory = false;
+  return level;
+}
+
+// False if that cannot be told. The archive has a commit point.
+bool IsOfAnotherHistory(const Engine& engine, const FoundArchive& archive,
+                        const EngineOptions& options, Disk& disk, Runtime& runtime) {
+  const Header& last = archive.marker->committed.header;
+  if (const Result<Header> own = engine.HeaderAt(last.version); own.ok()) return *own != last;
+  const CommitPoint floor = engine.floor();
+  if (!floor || *floor > last.version) return false;
+  const auto reader = Engine::OpenReadOnly(OptionsOf(archive, options), disk, runtime);
+  const Result<Header> archived = reader.ok() ? (*reader)->HeaderAt(*floor) : reader.status();
+  const Result<Header> own = engine.HeaderAt(*floor);
+  return archived.ok() && own.ok() && *archived != *own;
+}
+
 class Importer {
  public:
   Importer(Engine& engine, const EngineOptions& options, Disk& disk, Runtime& runtime,
@@ -117,11 +135,10 @@ class Importer {
     if (!options_.retained_versions || !archive.attached || !archive.marker ||
         retained_from_ <= archive.marker->floor || retained_from_ > archive.marker->commit_point())
       return {};
-    EngineOptions options = OptionsOf(archive);
+    EngineOptions options = OptionsOf(archive, options_);
     options.retained_versions = Number(archive.marker->version()) - Number(retained_from_) + 1;
     // An engine that lacks its reserve prunes at once, and as far as it may.
     TF_TRY(CheckIsOwn(archive));
-    engine_.annexes().Close();
     TF_TRY(RemoveFile(disk_, JoinPath(archive.directory, kReserveName)));
     const std::shared_ptr<SyncSession> session = new_session_({});
     TF_ASSIGN(const auto pruning, Engine::Open(std::move(options), disk_, runtime_));
@@ -144,13 +161,6 @@ class Importer {
     TF_TRY(CheckStoreFolders(level, disk_, archive.marker));
     TF_TRY(CheckFoldersAreOwn(level, disk_, archive.marker, FolderUse::kReading));
     return CheckArchiveIsUnused(level, disk_);
-  }
-
-  EngineOptions OptionsOf(const FoundArchive& archive) const {
-    EngineOptions level = ArchiveOptions(options_);
-    level.directory = archive.directory;
-    level.create_directory = false;
-    return level;
   }
 
   static Status OtherHistory(Version version) {
@@ -192,10 +202,10 @@ class Importer {
       return archive.marker->floor < span.first && span.first <= archive.marker->version();
     });
     if (above == held.end()) return {};
-    const EngineOptions options = OptionsOf(archive);
+    const EngineOptions options = OptionsOf(archive, options_);
     TF_ASSIGN(const Header shared, engine_.HeaderAt(above->first));
     Status copied = [&]() -> Status {
-      TF_ASSIGN(const auto source, engine_.annexes().OpenArchive(options));
+      TF_ASSIGN(const auto source, Engine::OpenReadOnly(options, disk_, runtime_));
       return Fill(*source, shared);
     }();
     if (copied.code() == Code::kCorrupt) copied = MendAndFill(options, shared);
@@ -229,7 +239,6 @@ class Importer {
   Status MendAndFill(EngineOptions options, const Header& shared) {
     const EngineStatistics own = engine_.statistics();
     TF_TRY(CheckMargin(disk_, options.directory, MarginBytes(own.disk_bytes, own.stores)));
-    engine_.annexes().Close();
     TF_TRY(NoteAsArchive(disk_, options.directory));
     std::shared_ptr<SyncSession> session = new_session_({});
     options.should_stop = [&session] { return session->pool().cancelled(); };
@@ -242,7 +251,7 @@ class Importer {
 
   // Records that cannot be mended cost only their own versions, which stay a gap.
   Status FillAroundDamage(const EngineOptions& options) {
-    TF_ASSIGN(const auto source, engine_.annexes().OpenArchive(options));
+    TF_ASSIGN(const auto source, Engine::OpenReadOnly(options, disk_, runtime_));
     Version first = std::max(*source->floor(), retained_from_);
     for (const VersionSpan& held : engine_.held()) {
       const VersionSpan gap{first, std::min(held.first, source->committed()->header.version)};
@@ -267,6 +276,7 @@ class Importer {
 
 Status ImportAndRemove(Engine& engine, const EngineOptions& options, Disk& disk, Runtime& runtime,
                        const SessionMaker& new_session) {
+  TF_TRY(RemoveDroppedArchive(engine, options, disk));
   TF_ASSIGN(const std::vector<FoundArchive> archives, FindArchives(disk, options.directory));
   if (archives.empty()) return {};
   const Identity identity{options.ledger, options.validators};
@@ -299,7 +309,8 @@ Status ImportAndRemove(Engine& engine, const EngineOptions& options, Disk& disk,
     return Error(Code::kUnavailable, "{} changed during its import", archives.front().directory);
   }
   if (!now.back().marker) TF_TRY(importer.Import(now.back()));
-  TF_TRY(archives.front().attached ? engine.DropArchive() : RemoveArchive(options, disk, identity));
+  TF_TRY(archives.front().attached ? DropAttachedArchive(engine, options, disk)
+                                   : RemoveArchive(options, disk, identity));
   runtime.Log(Severity::kInfo,
               fmt::format("sync: {} is no longer needed", archives.front().directory));
   return {};
@@ -309,11 +320,28 @@ Status ImportAndRemove(Engine& engine, const EngineOptions& options, Disk& disk,
 
 Status ImportArchives(Engine& engine, const EngineOptions& options, Disk& disk, Runtime& runtime,
                       const SessionMaker& new_session) {
-  // The import meets the same errors, and reports them.
-  std::ignore = engine.annexes().ServeArchives();
+  std::ignore = NoteArchives(disk, options.directory);  // One with no note is only left alone.
+  AwaitArchives(engine, options, disk, runtime);
   Status imported = ImportAndRemove(engine, options, disk, runtime, new_session);
-  if (imported.code() != Code::kCancelled) std::ignore = engine.annexes().ServeArchives();
+  AwaitArchives(engine, options, disk, runtime);
   return imported;
+}
+
+void AwaitArchives(Engine& engine, const EngineOptions& options, Disk& disk, Runtime& runtime) {
+  const auto archives = FindArchives(disk, options.directory);
+  if (!archives.ok()) return;
+  const std::vector<VersionSpan> held = engine.held();
+  std::vector<VersionSpan> awaited;
+  for (const FoundArchive& archive : *archives) {
+    const std::optional<OverallMarker>& marker = archive.marker;
+    if (!marker || !marker->commit_point() ||
+        marker->identity != Identity{options.ledger, options.validators})
+      continue;
+    if ((held.empty() || marker->floor < held.back().first) &&
+        !IsOfAnotherHistory(engine, archive, options, disk, runtime))
+      awaited.push_back({marker->floor, marker->version()});
+  }
+  engine.AwaitImport(std::move(awaited));
 }
 
 }  // namespace tallyfold

@@ -1,12 +1,10 @@
-#include "engine/history/at_stake.h"
-
-#include <algorithm>
+#include "upgrade/archives.h"
 
 #include "base/check.h"
 #include "disk/files.h"
 #include "disk/quota_meter.h"
 #include "engine/directory/folders.h"
-#include "engine/history/archive.h"
+#include "engine/directory/placed_folders.h"
 
 namespace tallyfold {
 namespace {
@@ -25,7 +23,53 @@ bool IsBare(Disk& disk, const FoundArchive& archive) {
   return stores.ok() && stores->empty();
 }
 
+Result<bool> NeedsArchiveNote(Disk& disk, const std::string& archive_directory) {
+  if (disk.Stat(JoinPath(archive_directory, kArchiveNoteName)).ok()) return false;
+  TF_ASSIGN(const MarkerFiles files, MarkerFiles::Read(disk, archive_directory));
+  return (files.features() & kRangesFeature) != 0;
+}
+
 }  // namespace
+
+bool ArchiveHoldsData(EngineOptions archive_options, Disk& disk) {
+  for (;; archive_options = ArchiveOptions(archive_options)) {
+    const auto stores = ListStoresWithData(archive_options, disk);
+    if (!stores.ok() || !stores->empty()) return true;
+    const Status listed = disk.List(archive_options.directory).status();
+    if (!listed.ok()) return listed.code() != Code::kNotFound && listed.code() != Code::kInvalid;
+  }
+}
+
+bool ArchiveMayBeAway(const EngineOptions& archive_options, Disk& disk) {
+  const std::string& directory = archive_options.directory;
+  if (disk.Stat(directory).status().code() == Code::kNotFound) return false;
+  const Result<MarkerFiles> files = MarkerFiles::Read(disk, directory);
+  return !(files.ok() && files->found()) && !ArchiveHoldsData(archive_options, disk);
+}
+
+Status NoteAsArchive(Disk& disk, const std::string& archive_directory) {
+  TF_TRY(disk.Open(JoinPath(archive_directory, kArchiveNoteName), OpenMode::kCreate).status());
+  return disk.SyncDirectory(archive_directory);
+}
+
+Status CheckArchiveIsUnused(const EngineOptions& archive_options, Disk& disk) {
+  const std::string& directory = archive_options.directory;
+  TF_ASSIGN(const std::vector<std::string> names, disk.List(directory));
+  for (const std::string& name : names) {
+    // Only a node writes these, and no release has put them in an archive.
+    if (name == "votes" || name == "halt.spare" || name == "halted")
+      return Error(Code::kLocked, "{} is the data directory of a node", directory);
+  }
+  TF_ASSIGN(const bool must_be_attached, NeedsArchiveNote(disk, directory));
+  if (must_be_attached) {
+    TF_ASSIGN(const MarkerFiles holder, MarkerFiles::Read(disk, ParentOf(directory)));
+    if (!holder.found() || holder.found()->archive == ArchiveState::kNone)
+      return Error(Code::kLocked, "{} is the data directory of an engine", directory);
+  }
+  Status own = CheckFoldersAreOwn(archive_options, disk, std::nullopt, FolderUse::kReading);
+  if (own.code() != Code::kLocked) return own.code() == Code::kNotFound ? Status() : own;
+  return Error(Code::kLocked, "{} holds a store that a data directory uses", directory);
+}
 
 Result<std::vector<FoundArchive>> FindArchives(Disk& disk, const std::string& directory) {
   std::vector<FoundArchive> archives;
@@ -121,19 +165,6 @@ Status NoteArchives(Disk& disk, const std::string& directory) {
     if (needs_note && archive.attached) TF_TRY(NoteAsArchive(disk, archive.directory));
   }
   return {};
-}
-
-Status ExpireUnattachedArchives(const EngineOptions& options, Disk& disk, Version newest) {
-  if (!options.retained_versions) return {};
-  TF_ASSIGN(const auto archives, FindUnattachedArchives(disk, options.directory));
-  const auto has_expired = [&](const FoundArchive& archive) {
-    if (!archive.marker) return false;
-    const CommitPoint last = archive.marker->commit_point();
-    return !last || (*last < newest && Number(newest) - Number(*last) >= options.retained_versions);
-  };
-  if (archives.empty() || !std::ranges::all_of(archives, has_expired)) return {};
-  return RemoveArchive({.directory = archives.front().holder}, disk,
-                       {options.ledger, options.validators});
 }
 
 }  // namespace tallyfold
