@@ -70,3 +70,56 @@ place, while another could be compiling them.
 With an empty compiler cache, and other work on the machine throughout, a run took 27:28 and 652 core-minutes, which alone are 20 minutes of 32 cores.
 The sweeps and simulations under ASan took 180 of those, clang-tidy 87, the ASan build 71, the end-to-end tests 67 and the timed tests under TSan 52.
 So the schedule has little left to give, and each new sweep under ASan adds to the whole run. That run showed a failed test and a finding of clang-tidy together.
+
+## From 45 minutes towards 25
+
+By release 0.4.1 a run with empty caches took 45 minutes. The aim was 25 with warm ones, with no test dropped, thinned or loosened.
+All figures below are processor time, from samples on a machine that other work kept three times overloaded. Variants ran side by side,
+and one binary varied by 15% between rounds, so trust the ratios.
+
+| Work that no cache removes | Core-minutes | From |
+|---|---|---|
+| Sweeps and simulations, plain | 80 | One test in 14 |
+| The same under ASan | 500 | They take 7.5 times as long, less those that take a sample |
+| End to end | 110, and 160 to 200 minutes of one worker | One test in 14, and the growth since the first run |
+| The rest | 120 | A guess from the first run |
+
+That is 25 minutes of 32 cores, and the quiet phases add four. So warm caches alone would not do, and the sweeps under ASan matter most.
+
+### What each change gains by itself
+
+| Change | Before | After | In a whole run |
+|---|---|---|---|
+| `scripts/tidy.py` remembers passes | 5 s for a small source | 0.02 s for each, to find its includes | 87 core-minutes or more |
+| Two frames for each allocation in the untimed tests under ASan, and not 30 | 12.6 s | 10.4 s | About 90 |
+| The test of short scrubs skips its wait (`SimRuntime::Skip`) | 22 s, plain | Under 2 s | About 10, and the longest job under TSan |
+| The model hashes and descends without allocating | 6.80 s | 6.63 s | These three together: 6% of a plain sweep, so perhaps 30 |
+| The memory disk lists without copying every path below | 6.96 s | 6.63 s | |
+| A state file's name is not compared with 16 formatted stems | 6.87 s | 6.63 s | |
+| clippy's folder is shared between checkouts | 259 s | 1 s | 4 |
+| The quiet test of 87 s begins first, and not 33rd | | | Most of a minute of waiting, by arithmetic |
+
+By these samples a warm run now needs about 680 core-minutes, and 25 or 26 minutes. That is an estimate: no whole run was made for this entry.
+
+Ten slices of sweeps struck the same 827 points before and after the three small changes. The mutants `checked-file-sync`, `page-sync` and
+`new-base-sync` are still killed, and the scrub's test still fails without the random start. With two frames, a planted leak and a use after free in a
+fiber were both reported. A fault planted in a Rust file with an old time was reported from the shared folder.
+
+The key of clang-tidy's cache hashes the included files themselves, and not the preprocessor's output, which loses macros' definitions and skipped lines.
+Objects of the plain, baseline, ASan, TSan, fuzzing and both embedding builds were each found in the compiler's cache from a second clone. Only four test files,
+which name the checkout's folder, are compiled again.
+
+`.ci/run quick` has the formatters, the timed C++ tests, 100 slices of the sweeps of commit and recovery, nine simulations and six files of end-to-end tests.
+
+### What was tried and left out
+
+| Option | Finding |
+|---|---|
+| **Run a sweep's set-up once and `fork()`** | The expected gain was 150 to 250 core-minutes, and it was a wrong guess. Over 526 points of every sweep, set-up took 19% and the workload 11%. The other 70% is recovery and its checks, which differ at each point. A prototype that forked after set-up went from 1.7 to 2.0 s plain, and from 11.3 to 16.8 s under ASan. There each child touches fresh memory, so page faults rose fivefold, and each needs its own search for leaks. Each also builds its own twin for `CheckLogs`. The plain sweeps with the longest set-up gained 9% |
+| ASan by clang 19 at `-O2` | **The best that is left:** sweeps 27% faster, and compiling 20%. But clang evaluates arguments in another order, and the simulation and the sync fixture draw two random numbers in one call. Three of three seeds had other fingerprints, so a failure under ASan would not replay in a plain build. Order those draws first, and give `sampling.h` clang's macro |
+| ASan by g++ at `-O2` | Sweeps 11% faster, and compiling 45% slower |
+| A smaller quarantine, huge pages for the shadow, no filling, a lax `memcmp`, a static runtime | Each within the noise. The first would also miss late uses. What remains of the allocator is two cache misses for each call |
+| No frames at all | No faster than two |
+| jemalloc in the plain sweeps | 13% of them, so about 10 core-minutes. Left out, since the engine acts differently when it finds that allocator |
+| A faster scrub in the test of short scrubs | At 16 times the rate a pass is short, so the scrub no longer starts at random, which is what the test is for |
+| More jobs for the timed stages | The cores are full until the sweeps end, so it would gain nothing and risk flakes. A third of the end-to-end time is a wait of 2.2 s as each new cluster starts |

@@ -11,9 +11,18 @@ from harness import Cluster, open_account, reserved_ports  # noqa: E402
 # What a member prints when an assertion or a sanitizer ends it.
 CRASH_SIGNS = ("check failed", "Sanitizer", "runtime error:", "terminate called")
 
-# Tests whose file or name holds one of these words take half a minute or so. They begin first, so
+# Tests whose file or name holds one of these words take half a minute or more. They begin first, so
 # that no worker is left alone with one at the end. A word that matches nothing does no harm.
-LONG = ("filling_in", "block_limit", "TestMemory", "takes_slowly", "freeing_space", "test_model")
+LONG = (
+    "filling_in",
+    "block_limit",
+    "TestMemory",
+    "takes_slowly",
+    "freeing_space",
+    "test_model",
+    "long_in_crossing",
+    "edges_to_the_same_roots",
+)
 
 
 def pytest_collection_modifyitems(items):
