@@ -10,4 +10,4 @@
 
 **Test.** `DamagedDiscard.AShardWhoseBaseIsDamagedStartsLater`.
 
-**Cost.** The shard is read once for each halving of the range. Such a range is served only if a peer can give the true start, and otherwise [can only be backed up](some-set-aside-history-is-never-served.md).
+**Cost.** The shard is read once for each halving of the range. Such a range is served only if a peer can give the true start, and otherwise [can only be backed up](some-set-aside-history-is-never-served.md). That is superseded: it is now [served from its later start](damage-kept-whole-history-set-aside.md).

@@ -17,7 +17,7 @@
 **Still open.** What follows the range's last landmark can only be backed up, and so can all of it if no peer has any, as after pruning by 0.4.0. Nothing that any member holds then tells those versions from replaced ones.
 `Landmarks.NorIsHistoryUnservedIfNoPeerHasAny` is expected to fail.
 
-Nor is a range served if damage has cost it its first version's state, though it has a later start. `SetAside.WhatFollowsItsLostFirstRecordsIsServed` is expected to fail.
+Up to 0.4.1, nor was a range served if damage had cost it its first version's state, though it had a later start. [That is now fixed](damage-kept-whole-history-set-aside.md), which supersedes the rest of this entry.
 
 **An attempt at that, which was withdrawn.** Once the range was proved, it was divided at its first whole state: the earlier files became a range of their own, and the rest got new snapshots and was adopted. That served versions 4 to 8 of the test rightly, a later fill joined both parts, and 93 nearby tests passed.
 But the version at the division was then held without its records. By reading, a table that spans the division stayed with the later part, so the earlier one could no longer be served if a peer gave its start after all. Making that table again needs the very records that may be lost.

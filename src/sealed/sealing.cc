@@ -274,9 +274,11 @@ Result<std::shared_ptr<const Records>> OpenForRoots(const Workshop& workshop,
                                                     const Catalog& catalog, Version version) {
   const ListedFile* const own = catalog.Find(Kind::kRecords, 0, version);
   if (const ListedFile* const next = catalog.Find(Kind::kRecords, 0, Next(version))) {
-    TF_ASSIGN(auto records, workshop.Open<Records>(*next));
-    TF_ASSIGN(const bool suits, own == nullptr || own == next ? true : StartsWithRoots(*records));
-    if (suits) return records;
+    auto records = workshop.Open<Records>(*next);
+    if (own == nullptr || own == next) return records;
+    // The next file only saves reads, so trouble with it must not cost this version.
+    const Result<bool> suits = records.ok() ? StartsWithRoots(**records) : false;
+    if (suits.ok() && *suits) return records;
   }
   return own == nullptr ? std::shared_ptr<const Records>() : workshop.Open<Records>(*own);
 }

@@ -56,6 +56,23 @@ TEST(Landmarks, TheyThinOutWithAgeAndNoLaterFloorNeedsOneThatWent) {
   }
 }
 
+TEST(Landmarks, RecordsThatAreLostWhereTwoRangesMeetCostNoEarlierVersion) {
+  WithRig([](RangeRig& rig) {
+    ASSERT_OK(rig.Hold(0, 6));
+    ASSERT_OK(rig.engine().Compact());
+    ASSERT_OK(rig.ledger->Feed(rig.engine(), Version{12}));
+    ASSERT_OK(rig.engine().Discard(Keeping::kEveryVersion));
+    rig.Remove(NameOf(rig.Catalog().Find(sealed::Kind::kRecords, 0, Version{10})->identity));
+    ASSERT_OK(rig.Hold(10, 14));
+    PruningPeer peer(rig.node.runtime(), *rig.ledger);
+    ASSERT_NO_FATAL_FAILURE(peer.PruneUpTo(11));
+    std::ignore = peer.ProveFor(rig);
+    ASSERT_EQ(rig.engine().held(), (Spans{Span(0, 6), Span(10, 14)}));
+    for (Version version{1}; version <= Version{6}; version = Next(version))
+      EXPECT_TRUE(MatchesAt(rig.engine(), rig.ledger->model(), version));
+  });
+}
+
 TEST(Landmarks, HistoryIsHeldAgainThoughEveryPeerHasPrunedIt) {
   for (const Keeping keeping : {Keeping::kEveryVersion, Keeping::kWhatIsWhole}) {
     WithRig([&](RangeRig& rig) {

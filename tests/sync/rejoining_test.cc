@@ -2,6 +2,7 @@
 
 #include "settlement/transaction.h"
 #include "sync/range_rig.h"
+#include "sync/sweep.h"
 
 namespace tallyfold {
 namespace {
@@ -87,6 +88,77 @@ TEST(Rejoining, AWindowThatMovesOnVoidsNoJoin) {
     rig.ExpectHolds({Span(3, 10), Span(12, 15)});
   };
   WithRig(body, {.accounts = 10, .versions = 15});
+}
+
+// Leaves versions 2 to 12 set aside. One shard has lost its base, and has a later snapshot.
+void SetAsideWithALaterStart(RangeRig& rig) {
+  rig.node.options().tuning.logged_versions = 0;
+  rig.node.options().tuning.stack_bytes = 1;
+  ASSERT_OK(rig.node.Open());
+  ASSERT_OK(rig.Hold(2, 2));
+  for (const std::uint64_t last : {4, 7, 12}) {
+    ASSERT_NO_FATAL_FAILURE(SealInSteps(rig, 2, last));
+    rig.node.runtime().Sleep(seconds(30));
+  }
+  rig.node.Close();
+  rig.Remove("/state_03/base_");
+  ASSERT_OK(DiscardDirectory(rig.node.options(), rig.node.disk(), rig.node.runtime(),
+                             Keeping::kWhatIsWhole));
+  ASSERT_OK(rig.node.Open());
+}
+
+void ExpectServedFromTheLaterStart(RangeRig& rig, Version start) {
+  for (Version version = start; version <= Version{12}; version = Next(version))
+    EXPECT_TRUE(MatchesAt(rig.engine(), rig.ledger->model(), version));
+  EXPECT_EQ(rig.engine().held().front().first, start);
+  EXPECT_THAT(rig.statistics().set_aside, testing::Contains(VersionSpan{Version{2}, start}));
+}
+
+Version LaterStart(RangeRig& rig) {
+  const sealed::Catalog catalog = rig.Catalog();
+  const auto snapshots = catalog.Part(catalog.listed().back().range).Series(Kind::kSnapshot, 3);
+  return snapshots.empty() ? Version{12} : snapshots.front().description.last;
+}
+
+const LedgerShape kManyWrites{.accounts = 30, .versions = 14};
+
+TEST(Rejoining, ARangeWithNoFirstStateIsServedFromItsNextAndLaterAsAWhole) {
+  for (const std::uint64_t snapshot : {12, 14}) {
+    const auto body = [&](RangeRig& rig) {
+      ASSERT_NO_FATAL_FAILURE(SetAsideWithALaterStart(rig));
+      const Version start = LaterStart(rig);
+      ASSERT_TRUE(Version{2} < start && start < Version{12}) << Number(start);
+      ASSERT_OK(rig.Hold(snapshot, 14));
+      ASSERT_OK(rig.Bridge());
+      ExpectServedFromTheLaterStart(rig, start);
+      rig.ExpectVerifies();
+      // A peer that has the first state turns up.
+      ASSERT_OK(rig.FetchLost());
+      ASSERT_OK(rig.engine().JoinSetAside());
+      rig.ExpectHolds(snapshot == 12 ? Spans{Span(2, 14)} : Spans{Span(2, 12), Span(14, 14)});
+    };
+    WithRig(body, kManyWrites);
+  }
+}
+
+class SplitSweep : public FaultSweep {};
+INSTANTIATE_SWEEPS(SplitSweep);
+
+TEST_P(SplitSweep, ASplitThatIsInterruptedLosesNothing) {
+  Simulate(1, [&](Runtime& runtime) {
+    ServingLedger ledger(runtime, kManyWrites);
+    Sweep([&](const Fault& fault, bool& struck) {
+      RangeRig rig(runtime, ledger, fault.after);
+      ASSERT_NO_FATAL_FAILURE(SetAsideWithALaterStart(rig));
+      const Version start = LaterStart(rig);
+      ASSERT_OK(rig.Hold(14, 14));
+      ASSERT_NO_FATAL_FAILURE(RunStruck(rig.node, fault, struck, [&] { return rig.Bridge(); }));
+      ASSERT_OK(rig.node.Open());
+      ASSERT_OK(rig.Bridge());
+      ExpectServedFromTheLaterStart(rig, start);
+      rig.ExpectVerifies();
+    });
+  });
 }
 
 // The node holds the ledger's versions up to `fork`, and then others up to `last`.

@@ -206,7 +206,6 @@ TEST(SetAside, TheNewestStateOfAShardOutlastsItsBase) {
       {.accounts = 100, .versions = 5});
 }
 
-// Known issue: Some history that is set aside can only be backed up
 TEST(SetAside, WhatFollowsItsLostFirstRecordsIsServed) {
   WithRig([](RangeRig& rig) {
     rig.node.options().tuning.logged_versions = 0;
@@ -222,8 +221,10 @@ TEST(SetAside, WhatFollowsItsLostFirstRecordsIsServed) {
     ASSERT_OK(rig.engine().Discard(Keeping::kWhatIsWhole));
     ASSERT_OK(rig.Hold(14, 14));
     ASSERT_OK(rig.Bridge());
-    const bool is_served = rig.engine().ReadAt(Version{6}).ok();
-    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_served), "is_served");
+    EXPECT_EQ(rig.engine().held(), (Spans{Span(3, 8), Span(14, 14)}));
+    EXPECT_EQ(rig.statistics().set_aside, Spans{Span(0, 3)});
+    for (Version version{4}; version <= Version{8}; version = Next(version))
+      EXPECT_TRUE(MatchesAt(rig.engine(), rig.ledger->model(), version));
   });
 }
 

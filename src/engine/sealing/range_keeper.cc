@@ -29,8 +29,20 @@ namespace {
 // Parts are chosen to be far smaller.
 constexpr std::size_t kMostExportBytes = 256 << 20;
 
-bool HasStart(const sealed::Catalog& catalog, const OlderRange& range) {
-  return ShardsWithNoStart(catalog, range).empty();
+constexpr Duration kPauseBetweenSplits = std::chrono::minutes(1);
+
+// The first version from which the range's files give the state of every shard to its end.
+std::optional<Version> FirstWithState(const sealed::Catalog& catalog, OlderRange range) {
+  std::set<Version> candidates = {range.first};
+  for (const ListedFile& file : catalog.Part(range.id).files()) {
+    if (file.description.kind == Kind::kSnapshot && range.Holds(file.description.last))
+      candidates.insert(file.description.last);
+  }
+  for (const Version first : candidates) {
+    range.first = first;
+    if (ShardsWithNoStart(catalog, range).empty()) return first;
+  }
+  return std::nullopt;
 }
 
 void Expire(const ListedFile& file, sealed::CatalogChange& change) {
@@ -140,7 +152,12 @@ Status RangeKeeper::Publish(const sealed::CatalogChange& change, const OverallMa
     marker.KeepFrom(kept_from);
     return true;
   }));
-  return fits ? Status() : Error(Code::kPruned, "older history was dropped meanwhile");
+  if (!fits) return Error(Code::kPruned, "older history was dropped meanwhile");
+  // What Cut has listed as missing is mended once it has been looked for.
+  for (const ListedFile& file : change.added) {
+    if (file.file_bytes == 0) stores_.sealed().Suspect(file.identity);
+  }
+  return {};
 }
 
 // A repair or a discard removes every draft.
@@ -416,17 +433,24 @@ Result<bool> RangeKeeper::AdoptThrough(const OlderRange& aside, Version last, co
                                        std::span<const Hash> path) {
   const sealed::Catalog catalog = Current();
   const ListedFile* const file = catalog.Part(aside.id).Find(Kind::kRecords, 0, last);
-  if (file == nullptr || !HasStart(catalog, aside)) return false;
+  if (file == nullptr || !MayAdopt(aside, last)) return false;
   TF_ASSIGN(const auto records, workshop_.Open<sealed::Records>(*file));
   TF_ASSIGN(const auto shared,
             sealed::RecordsCursor(*records, &stores_.sealed().large_piece_turn()).Summarise(last));
-  const Status adopted =
-      last == aside.last && HeaderHash(shared.end.header) != aside.last_header
-          ? Error(Code::kMismatch, "the records do not end with the marker's header")
-          : Adopt(aside, shared.end.header, anchor, path);
-  if (adopted.code() != Code::kMismatch) TF_TRY(adopted);
-  if (!adopted.ok()) differing_.emplace(aside.id, last);
-  return adopted.ok();
+  Result<bool> adopted = Error(Code::kMismatch, "the records do not end with the marker's header");
+  if (last != aside.last || HeaderHash(shared.end.header) == aside.last_header)
+    adopted = Adopt(aside, shared.end.header, anchor, path);
+  if (adopted.status().code() != Code::kMismatch) return adopted;
+  differing_.emplace(aside.id, last);
+  return false;
+}
+
+// If its first version is held, FetchStarts gives it a start there with no need to split it.
+bool RangeKeeper::MayAdopt(const OlderRange& aside, Version last) {
+  const std::optional<Version> first = FirstWithState(Current(), aside);
+  return first == aside.first ||
+         (first && *first < last && !View{gate_.marker()}.Holds(aside.first) &&
+          site_.runtime.Now() >= split_at_[aside.id]);
 }
 
 // No peer may hold the range's last version any more.
@@ -442,14 +466,16 @@ Result<bool> RangeKeeper::CrossOwnBridge(const OlderRange& aside) {
 }
 
 Status RangeKeeper::Bridge(const Header& last, const Header& anchor, std::span<const Hash> path) {
-  // Any lower gap comes first, since an adoption keeps nothing below its own.
-  TF_TRY(Join());
+  // Any lower gap comes first, since an adoption keeps nothing below its own. Damage where a
+  // range meets what is held must not keep its earlier versions, or other ranges, from being
+  // served.
+  if (const Status joined = Join(); !IsOldDamage(joined)) TF_TRY(joined);
   const std::shared_ptr<const OverallMarker> marker = gate_.marker();
   Status outcome;
   if (View{marker}.Holds(last.version)) return outcome;
   for (const OlderRange& aside : marker->set_aside) {
     if (aside.last_header == HeaderHash(last)) {
-      return HasStart(Current(), aside) ? Adopt(aside, last, anchor, path) : Status();
+      return MayAdopt(aside, last.version) ? Adopt(aside, last, anchor, path).status() : Status();
     }
   }
   for (const OlderRange& aside : marker->set_aside) {
@@ -528,8 +554,69 @@ Status RangeKeeper::StartTheRest(const sealed::Catalog& part, Version first,
   return {};
 }
 
-Status RangeKeeper::Adopt(const OlderRange& aside, const Header& last, const Header& anchor,
-                          std::span<const Hash> path) {
+Result<sealed::CatalogChange> RangeKeeper::HandOver(const sealed::Catalog& part,
+                                                    const OlderRange& aside,
+                                                    const OlderRange& lower, bool is_set_aside) {
+  sealed::CatalogChange change;
+  const auto divide = [&]() -> Status {
+    for (const ListedFile& file : part.files()) {
+      // The discard may have deleted it, but could write no catalog.
+      if (sealed::IsOutside(part, file, aside.first, aside.last)) {
+        Expire(file, change);
+      } else if (file.description.last <= lower.last) {
+        change.moved.push_back(file);
+      } else if (file.description.first <= lower.last && file.description.kind != Kind::kMarks) {
+        TF_ASSIGN(change.added.emplace_back(), Cut(part, file, lower));
+      }
+    }
+    return {};
+  };
+  TF_TRY(run_(divide));
+  for (std::vector<ListedFile>* files : {&change.added, &change.moved}) {
+    for (ListedFile& file : *files)
+      std::tie(file.range, file.is_set_aside) = std::pair(lower.id, is_set_aside);
+  }
+  return change;
+}
+
+Result<bool> RangeKeeper::Split(const OlderRange& aside, Version at) {
+  const sealed::Catalog catalog = Current();
+  const sealed::Catalog& part = catalog.Part(aside.id);
+  const OverallMarker before = *gate_.marker();
+  OverallMarker after = before;
+  const auto rest = std::ranges::find(after.set_aside, aside);
+  if (rest == after.set_aside.end()) return false;
+  rest->first = at;
+  TF_ASSIGN(const sealed::Boundary end, BoundaryIn(workshop_, part, at));
+  const OlderRange lower{UnusedRange(catalog, before), aside.first, at, HeaderHash(end.header),
+                         end.header.accumulator_size};
+  after.set_aside.insert(rest, lower);
+
+  publisher_.ExpectDrafts();
+  std::vector<ListedFile> starts;
+  TF_TRY(run_([&] { return StartTheRest(part, at, starts); }));
+  if (starts.size() < kShardCount) return false;
+  // A file of records that ends there goes with the lower part, and both have that version.
+  if (const ListedFile* const ending = part.Find(Kind::kRecords, 0, at);
+      ending != nullptr && ending->description.last == at) {
+    OldVersions versions(site_, workshop_, {ending, 1}, nullptr,
+                         [this] { return pace_.stopping(); });
+    Result<ListedFile> own =
+        RemakeRecords(workshop_, *ending, at, sealed::Identity::Random(site_.runtime), versions);
+    if (!IsOldDamage(own.status())) {
+      TF_ASSIGN(ListedFile file, std::move(own));
+      std::tie(file.range, file.is_set_aside) = std::pair(aside.id, true);
+      starts.push_back(std::move(file));
+    }
+  }
+  TF_ASSIGN(sealed::CatalogChange change, HandOver(part, aside, lower, /*is_set_aside=*/true));
+  change.added.insert(change.added.end(), starts.begin(), starts.end());
+  TF_TRY(Publish(change, before, after));
+  return true;
+}
+
+Result<bool> RangeKeeper::Adopt(const OlderRange& aside, const Header& last, const Header& anchor,
+                                std::span<const Hash> path) {
   const sealed::Catalog catalog = Current();
   OverallMarker before;
   OlderRange range{0, aside.first, last.version, HeaderHash(last), last.accumulator_size};
@@ -538,10 +625,21 @@ Status RangeKeeper::Adopt(const OlderRange& aside, const Header& last, const Hea
     before = *pass->marker;
     TF_ASSIGN(range.bridge, ProveAncestor(*pass, last, pass->FloorAt(last.version), anchor, path));
   }
+  const std::optional<Version> first = FirstWithState(catalog, aside);
+  if (!first) return false;
+  if (*first > aside.first) {
+    Result<bool> is_split = Split(aside, *first);
+    split_at_[aside.id] = site_.runtime.Now() + kPauseBetweenSplits;
+    if (IsOldDamage(is_split.status())) return false;
+    if (!is_split.ok() || !*is_split) return is_split;
+    OlderRange upper = aside;
+    upper.first = *first;
+    return Adopt(upper, last, anchor, path);
+  }
   range.id = UnusedRange(catalog, before);
   OverallMarker after = before;
   const auto rest = std::ranges::find(after.set_aside, aside);
-  if (rest == after.set_aside.end()) return {};
+  if (rest == after.set_aside.end()) return false;
   rest->first = range.last;
   if (rest->last == range.last) after.set_aside.erase(rest);
   TF_TRY(SettleOverlap(range, after));
@@ -549,41 +647,19 @@ Status RangeKeeper::Adopt(const OlderRange& aside, const Header& last, const Hea
                      range);
 
   const sealed::Catalog& part = catalog.Part(aside.id);
-  sealed::CatalogChange change;
-  const auto divide = [&]() -> Status {
-    for (const ListedFile& file : part.files()) {
-      // The discard may have deleted it, but could write no catalog.
-      if (sealed::IsOutside(part, file, aside.first, aside.last)) {
-        Expire(file, change);
-      } else if (file.description.last <= range.last) {
-        change.moved.push_back(file);
-      } else if (file.description.first <= range.last && file.description.kind != Kind::kMarks) {
-        TF_ASSIGN(change.added.emplace_back(), Cut(part, file, range));
-      }
-    }
-    return {};
-  };
-  TF_TRY(run_(divide));
-  for (std::vector<ListedFile>* files : {&change.added, &change.moved}) {
-    for (ListedFile& file : *files)
-      std::tie(file.range, file.is_set_aside) = std::pair(range.id, false);
-  }
-  sealed::CatalogChange whole_change = change;
+  TF_ASSIGN(sealed::CatalogChange change, HandOver(part, aside, range, /*is_set_aside=*/false));
   if (range.last < aside.last)
-    TF_TRY(run_([&] { return StartTheRest(part, range.last, whole_change.added); }));
+    TF_TRY(run_([&] { return StartTheRest(part, range.last, change.added); }));
   for (const OlderRange& served : before.older) {
     if (after.RangeOf(served.id) != nullptr) continue;
     for (const ListedFile& file : catalog.Part(served.id).files())
-      whole_change.moved.emplace_back(file).is_set_aside = true;
+      change.moved.emplace_back(file).is_set_aside = true;
   }
-  TF_TRY(Publish(whole_change, before, after));
-  for (const ListedFile& file : change.added) {
-    if (file.file_bytes == 0) stores_.sealed().Suspect(file.identity);
-  }
+  TF_TRY(Publish(change, before, after));
   site_.runtime.Log(Severity::kInfo,
                     fmt::format("versions {} to {}, which were set aside, are served again",
                                 Number(range.first), Number(range.last)));
-  return {};
+  return true;
 }
 
 // The marker is the licence: only retention, an operator or a second copy takes versions out of it.

@@ -14,6 +14,7 @@
 // What a join leaves of a range stays set aside, since going back reuses version numbers. It goes
 // by itself only once the engine holds every one of its versions again.
 
+#include <map>
 #include <set>
 #include <span>
 #include <utility>
@@ -73,9 +74,16 @@ class RangeKeeper {
   Result<Version> SetAsideFrom(Version first);
   // Decides which copy serves the versions that `range` shares with the marker's older ranges.
   Status SettleOverlap(OlderRange& range, OverallMarker& marker);
-  // Serves the range from the start of the gap that `last` lies in or ends.
-  Status Adopt(const OlderRange& aside, const Header& last, const Header& anchor,
-               std::span<const Hash> path);
+  // Serves the range from the start of the gap that `last` lies in or ends. If it has lost its
+  // first state, it is served from the next that it has, and what lies below stays set aside.
+  Result<bool> Adopt(const OlderRange& aside, const Header& last, const Header& anchor,
+                     std::span<const Hash> path);
+  bool MayAdopt(const OlderRange& aside, Version last);
+  // Makes two ranges that are set aside of one, unless the upper can be given no start.
+  Result<bool> Split(const OlderRange& aside, Version at);
+  // Gives `lower` the files of its versions, from the part of the range that it begins.
+  Result<sealed::CatalogChange> HandOver(const sealed::Catalog& part, const OlderRange& aside,
+                                         const OlderRange& lower, bool is_set_aside);
   Status StartTheRest(const sealed::Catalog& part, Version first,
                       std::vector<sealed::ListedFile>& starts);
   // The part of a file that lies within the range. That of a damaged table is listed as missing,
@@ -94,7 +102,8 @@ class RangeKeeper {
   std::vector<Hash>
       certified_;  // The ranges' last headers, when their certificates were last kept.
   std::set<std::pair<std::uint64_t, Version>>
-      differing_;  // A range, and where it has another header.
+      differing_;                           // A range, and where it has another header.
+  std::map<std::uint64_t, Time> split_at_;  // When a split of each range may be tried again.
 };
 
 }  // namespace tallyfold
