@@ -12,6 +12,7 @@
 - If a line's own version is pruned, the certificate that it was proved by stands in. Otherwise a rerun, whose first lines may lie right at the nodes' floor, would often end in doubt.
 - An empty block is compared too, so that a long row of them does not leave the earlier lines behind.
 
-**Cost.** A sound run ends in doubt if it is held up until every node has pruned the version of its last request. The same command finishes a numbered file.
+**Cost.** A sound run ends in doubt if it is held up until every node has pruned the version of its last request. The same command finishes a numbered file under its default name. Under `--client` it cannot compare the pruned lines, so the error says to send the rest with their own numbers.
+Beside 500 transfers a second from others, uninterrupted runs of 60,000 lines ended well with 50 versions retained, and in doubt with 4.
 
 **Test.** `tests/e2e/test_submit_across_putting_back.py`, in which `test_so_does_one_whose_validator_is_put_back_running` was expected to fail.

@@ -209,8 +209,11 @@ class Command:
         lines = harness.block_lines([operations])
         result = self._cluster.run("submit", "-", *options, input=lines, code=None)
         outcomes = [outcome_of(**receipt) for receipt in harness.json_lines(result.stdout)]
+        if "unsigned" in outcomes:
+            assert result.returncode == harness.DENIED, result
+            return "unsigned"
         if result.returncode == 0:
-            return "unsigned" if "unsigned" in outcomes else outcomes
+            return outcomes
         # It leaves the rest of a conflicting file's numbers free, and so calls that file unsettled.
         assert result.returncode == harness.UNSETTLED and "in conflict" in result.stderr, result
         return "conflict"

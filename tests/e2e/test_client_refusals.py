@@ -267,8 +267,7 @@ def test_a_true_gap_is_reported_by_an_earlier_runs_record(view):
 
     view.relays[0].tamper = repeat_the_first
     for _ in range(2):
-        done = view.run("submit", "-", "--node", "v0", input=lines, code=harness.INVALID)
-        (line,) = json_lines(done.stdout)
+        (line,) = json_lines(view.run("submit", "-", "--node", "v0", input=lines).stdout)
         assert line["outcome"] == "out_of_order"
 
 

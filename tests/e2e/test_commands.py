@@ -131,8 +131,7 @@ def test_transactions_keep_their_own_numbers(cluster):
     def numbered(sequence):
         return open_account(f"n{sequence}", 1) | {"client": "own", "sequence": sequence}
 
-    lines = [numbered(1), open_account("x", 1), numbered(3), numbered(2)]
-    receipts = cluster.submit([lines], code=harness.INVALID)
+    receipts = cluster.submit([[numbered(1), open_account("x", 1), numbered(3), numbered(2)]])
     assert outcomes(receipts) == ["ok", "ok", "out_of_order", "ok"]
     assert outcomes(cluster.submit([[numbered(1)]], "--as-blocks")) == ["duplicate"]
 

@@ -7,6 +7,7 @@ import tomllib
 from covers import public_key, sha256
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from harness import (
+    DENIED,
     INVALID,
     MISMATCH,
     UNSETTLED,
@@ -33,7 +34,7 @@ def effect_elsewhere(own, other, key):
     signing = ("--genesis", own.directory / "genesis.toml", "--key", key)
     signed = tallyfold("sign", *signing, "-", input=mint).stdout
     assert outcomes(json_lines(own.run("submit", "-", input=signed).stdout)) == ["ok", "ok"]
-    receipts = json_lines(other.run("submit", "-", input=signed, code=None).stdout)
+    receipts = json_lines(other.run("submit", "-", input=signed, code=DENIED).stdout)
     state = json_lines(other.run("export").stdout)
     return outcomes(receipts), [line for line in state if not {"rules", "time"} & line.keys()]
 

@@ -152,8 +152,11 @@ def test_a_run_without_keys_ends_well_only_if_every_outcome_is_final(ledger, man
     assert sent([*batch, cover("A", batch, 2**62), *batch], 0) == ["unsigned", "ok", "ok"]
 
     short = transfer("bob", "A/cash", 500)
-    assert sent(own("free", 2, 1, operation=short), INVALID) == ["out_of_order", "short"]
-    assert sent(own("free", 3, 2, 3, operation=short), 0) == ["out_of_order", "short", "short"]
+    assert sent(own("free", 2, 1, operation=short), 0) == ["out_of_order", "short"]
+    for numbers, has_note in [((3, 2, 3), False), ((5,), True)]:
+        lines = block_lines([own("free", *numbers, operation=short)])
+        done = ledger.run("submit", "-", *manner, input=lines)
+        assert ("were out of order" in done.stderr) == has_note
 
 
 def test_sign_prints_no_line_of_a_file_that_it_refuses(ledger):

@@ -12,6 +12,7 @@ from client_drivers import Go, Python
 from harness import (
     EXISTS,
     PATIENCE_SECONDS,
+    PRUNED,
     UNAVAILABLE,
     block_lines,
     json_lines,
@@ -117,6 +118,17 @@ def test_the_same_command_finishes_such_a_run_if_it_is_numbered(begin, tmp_path)
     assert run.returncode == UNAVAILABLE
     again = cluster.run("submit", tmp_path / "file", code=None)
     assert again.returncode in (0, EXISTS) and len(json_lines(again.stdout)) == 5001
+    assert (cluster.balance("bob"), cluster.balance("last")) == (5000, 0)
+
+
+def test_one_that_has_a_chosen_name_says_how_to_finish(begin, tmp_path):
+    named = ("--client", "c")
+    cluster, run = begin("--retain", 4, manner=named)
+    prune(cluster, "v0")
+    errors = run.communicate(timeout=PATIENCE_SECONDS)[1]
+    assert run.returncode == UNAVAILABLE and 'their own "sequence"' in errors
+    cluster.run("submit", tmp_path / "file", *named, code=PRUNED)
+    cluster.submit([[open_account("last", 0) | {"client": "c", "sequence": 5001}]], code=None)
     assert (cluster.balance("bob"), cluster.balance("last")) == (5000, 0)
 
 

@@ -423,9 +423,9 @@ void PaymentRun::Report(std::string_view transaction, const Receipt& receipt, bo
   const Outcome outcome = receipt.outcome;
   AddLine(receipt, OutcomeName(outcome), replayed);
   if (UsesSequence(outcome)) {
-    if (!tally_.not_final.empty()) tally_.not_final.erase(Sha256(transaction));
+    if (!tally_.left_free.empty()) tally_.left_free.erase(Sha256(transaction));
   } else if (outcome != Outcome::kDuplicate && !IsCover(transaction)) {
-    tally_.not_final[Sha256(transaction)] = outcome;
+    tally_.left_free[Sha256(transaction)] = outcome;
   }
 }
 

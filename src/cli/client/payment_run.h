@@ -57,7 +57,7 @@ class PaymentRun {
     std::uint64_t pruned = 0;   // Replayed, with an outcome that no node holds.
     std::uint64_t unknown = 0;  // Their own numbers are used, and the caller vouches for them.
     // Those that used no number and so may yet run, unless a later copy of them has.
-    std::map<Hash, Outcome> not_final;
+    std::map<Hash, Outcome> left_free;
     // Which numbers were found to be used for other transactions.
     bool conflict_under_name = false;     // One that the run gave.
     bool conflict_of_own_number = false;  // One that a line came with.

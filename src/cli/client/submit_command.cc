@@ -195,18 +195,26 @@ Exit AfterRefusal(const Status& refusal) {
   return Status(Code::kUnavailable, refusal.message());
 }
 
-// A run ends well only if each line's outcome is final. An error of its own comes first.
+// An unsigned line is not final, since a signed copy can still run. An error of the run's own comes
+// first. A line that is out of order has failed like any other, so it only gets a note.
 Status RequireFinal(const Status& status, const PaymentRun::Tally& tally) {
-  if (tally.not_final.empty()) return status;
-  const auto outcomes = std::views::values(tally.not_final);
-  const bool any_unsigned = std::ranges::count(outcomes, Outcome::kUnsigned) > 0;
+  const auto count = [&](Outcome outcome) {
+    return std::ranges::count(std::views::values(tally.left_free), outcome);
+  };
+  if (const auto lines = count(Outcome::kOutOfOrder); lines > 0) {
+    PrintNote(fmt::format(
+        "{} transactions were out of order, and used no number. If they are sent again after the "
+        "missing numbers, they will run.",
+        lines));
+  }
+  const auto lines = count(Outcome::kUnsigned);
+  if (lines == 0) return status;
   const std::string message = fmt::format(
-      "{} transactions have not run, and can yet run while their numbers are free. {}",
-      tally.not_final.size(),
-      any_unsigned ? "A line is unsigned if its client is owned and it has no good cover. --sign "
-                     "covers none that is out of order, and replaces no cover"
-                   : "A line is out of order if the number before its own is unused");
-  if (status.ok()) return {any_unsigned ? Code::kDenied : Code::kInvalid, message};
+      "{} transactions have not run, and can yet run while their numbers are free. A line is "
+      "unsigned if its client is owned and it has no good cover. --sign covers none that is out of "
+      "order, and replaces no cover",
+      lines);
+  if (status.ok()) return {Code::kDenied, message};
   PrintNote(message + ".");
   return status;
 }
@@ -279,8 +287,12 @@ Exit SubmitNumbered(const SubmitArguments& arguments, BlockSpool& spool, const C
   if (status.ok() && tally.printed == 0) PrintNote("The file holds no transactions.");
   if (tally.refused && status.code() != Code::kUnavailable) return AfterRefusal(status);
   if (status.code() == Code::kUnavailable) {
-    return Error(status.code(), "{}. The same command finishes the file, and pays nobody twice",
-                 status.message());
+    return Error(status.code(), "{}. The same command finishes the file, and pays nobody twice{}",
+                 status.message(),
+                 is_default_name || *count == 0
+                     ? ""
+                     : ". But under --client it refuses once earlier lines are pruned: then send "
+                       "the rest with that \"client\" and their own \"sequence\" in each line");
   }
   if (tally.conflict_under_name && status.code() == Code::kMismatch) {
     return WithFreeNumbers(status, run.used(), *count);
