@@ -16,29 +16,27 @@ namespace {
 constexpr std::uint64_t kMostFillings = 64;
 constexpr Duration kLongestLull = std::chrono::seconds(4);  // Between two moves.
 
-std::string ImportedFolderOf(const EngineOptions& options) {
-  return JoinPath(ArchiveOptions(options).directory, "imported");
-}
-
 }  // namespace
 
 EngineOptions NodeUpgrade::OptionsToOpen() {
   EngineOptions options = options_;
   const EngineOptions inner = ArchiveOptions(options_);
   if (!disk_.Stat(inner.directory).ok()) return options;
-  const std::string imported = ImportedFolderOf(options_);
-  const auto archives = FindArchives(disk_, options.directory);
-  if (archives.ok() && !archives->empty()) {
+  const std::string imported = JoinPath(inner.directory, "imported");
+  const Result<MarkerFiles> own = MarkerFiles::Read(disk_, options.directory);
+  bool uses_imported = own.ok() && own->found() ? ParentOf(own->found()->cold.path) == imported
+                                                : disk_.List(imported).ok();
+  if (const auto archives = FindArchives(disk_, options.directory);
+      archives.ok() && !archives->empty()) {
     // The engine sets the filler's share aside by itself, unless it prunes.
     const std::uint64_t bytes = inner.memory_bytes + (options.prunes() ? FillingBytes(options) : 0);
     options.memory_bytes -= std::min(bytes, options.memory_bytes / 2);
-    may_use_cold_ = FitsOnlyItsOwnVolume(archives->front());
     options.clears_older_files = [this] { return is_moving_.load(); };
+    may_use_cold_ = uses_imported || FitsOnlyItsOwnVolume(archives->front());
+    if (may_use_cold_ && !uses_imported && options.cold_directory.empty())
+      may_use_cold_ = uses_imported = CreateDirectories(disk_, imported).ok();
   }
-  const Result<MarkerFiles> own = MarkerFiles::Read(disk_, options.directory);
-  const bool has_used = own.ok() && own->found() ? ParentOf(own->found()->cold.path) == imported
-                                                 : disk_.List(imported).ok();
-  if (options.cold_directory.empty() && (may_use_cold_ || has_used)) {
+  if (uses_imported && options.cold_directory.empty()) {
     options.cold_directory = imported;
     options.hot_versions = UINT64_MAX;
   }
@@ -47,6 +45,8 @@ EngineOptions NodeUpgrade::OptionsToOpen() {
 
 // Sealed files are smaller than the archive's logs, so this errs towards the larger volume.
 bool NodeUpgrade::FitsOnlyItsOwnVolume(const FoundArchive& archive) const {
+  if (!archive.marker || archive.marker->identity != Identity{options_.ledger, options_.validators})
+    return false;
   const Result<PathFacts> own = disk_.Stat(archive.holder);
   const Result<PathFacts> other = disk_.Stat(archive.directory);
   if (!own.ok() || !other.ok() || own->volume() == other->volume()) return false;
@@ -79,9 +79,7 @@ Status NodeUpgrade::Import(Engine& engine, const SessionMaker& new_session) {
     is_moving_ = false;
     imported = ImportArchives(engine, options_, disk_, runtime_, begin_session);
     // The last files move too, or commits would be left no more than their margin.
-    is_moving_ = may_use_cold_ && (imported.ok() || imported.code() == Code::kDiskFull) &&
-                 (!options_.cold_directory.empty() ||
-                  CreateDirectories(disk_, ImportedFolderOf(options_)).ok());
+    is_moving_ = may_use_cold_ && (imported.ok() || imported.code() == Code::kDiskFull);
   } while (!imported.ok() && is_moving_ && AwaitMoves(engine, *begin_session({})));
   Review(&engine);
   return WithAdvice(imported);

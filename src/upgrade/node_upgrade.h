@@ -20,7 +20,8 @@ class NodeUpgrade {
   NodeUpgrade(const EngineOptions& options, Disk& disk, Runtime& runtime)
       : options_(options), disk_(disk), runtime_(runtime) {}
 
-  // The node's options, with what an import needs, or an earlier one has left to be served.
+  // The node's options, with what an import needs, or an earlier one has left to be served. It
+  // may make the folder `imported`.
   EngineOptions OptionsToOpen();
 
   // Deletes the archives that retention has passed, and looks at the rest. Without an engine it

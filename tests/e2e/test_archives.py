@@ -159,6 +159,9 @@ def test_one_that_fits_only_its_own_volume_is_imported_there(make_cluster, mount
     (data / "archive").symlink_to(volume)
     assert shutil.disk_usage(data).free < 20_000_000
 
+    cluster.start("f0")
+    wait_for(lambda: any(volume.glob("imported/*/*.sealed")), "the first files to move")
+    cluster.kill("f0")
     for _ in range(2):
         cluster.up()
         wait_for(lambda: not any(volume.glob("marker.*")), "the import")

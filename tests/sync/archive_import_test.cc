@@ -2,9 +2,11 @@
 
 #include "base/check.h"
 #include "disk/files.h"
+#include "engine/directory/folders.h"
 #include "engine/marker.h"
 #include "merkle/verify.h"
 #include "settlement/ledger_view.h"
+#include "settlement/transaction.h"
 #include "support/sampling.h"
 #include "support/sweep.h"
 #include "support/test_ledger.h"
@@ -143,6 +145,46 @@ TEST_P(ImportSweep, TheLastCopyIsNeverLostOrCalledPruned) {
       ASSERT_OK(Import(node));
       ASSERT_TRUE(ArchiveGoes(node));
       ASSERT_OK(node.PowerCycle());
+      EXPECT_TRUE(HoldsFrom(node, ledger.model(), Version{0}));
+    });
+  });
+}
+
+// What a node does when its volume fills: the range goes on growing from files that have all moved.
+TEST_P(ImportSweep, NorWhileItsFilesMoveToTheColdDirectory) {
+  Simulate(1, [&](Runtime& runtime) {
+    ServingLedger ledger(runtime, {.accounts = 20, .versions = 5});
+    TestNode image(runtime, 1);
+    ASSERT_OK(OpenArchived(image, ledger, {Version{4}, Version{0}}));
+    SyncSession session(runtime, ledger.Peers(1), {});
+    ASSERT_OK(FillSpan(session, image.engine(), {Version{0}, Version{2}}));
+    image.Close();
+    Sweep([&](Fault fault, bool& struck) {
+      fault.after *= kSamplesLongSweeps ? 71 : 11;  // Each step has a full sweep of its own.
+      TestNode node(runtime, fault.after);
+      EngineOptions& options = node.options();
+      ASSERT_OK(CopyAll(image.disk(), options.directory, node.disk(), options.directory));
+      options.cold_directory = ArchiveOf(node) + "/imported";
+      options.hot_versions = UINT64_MAX;
+      options.clears_older_files = [] { return true; };
+      ASSERT_OK(CreateDirectories(node.disk(), options.cold_directory));
+      ASSERT_OK(node.Open());
+      const auto all_move = [&] {
+        return Eventually(runtime, [&] {
+          const SealedStatistics files = node.engine().statistics().sealed;
+          return files.cold_bytes > 0 && files.cold_bytes == files.older_bytes;
+        });
+      };
+      ASSERT_NO_FATAL_FAILURE(RunStruck(node, fault, struck, [&] {
+        all_move();
+        return Import(node);
+      }));
+      EXPECT_NE(node.engine().ReadAt(Version{3}).status().code(), Code::kPruned);
+      ASSERT_TRUE(all_move());
+      ASSERT_OK(Import(node));
+      ASSERT_TRUE(all_move());
+      ASSERT_OK(node.PowerCycle());
+      EXPECT_FALSE(*HasArchiveFiles(options, node.disk()));
       EXPECT_TRUE(HoldsFrom(node, ledger.model(), Version{0}));
     });
   });
@@ -308,6 +350,26 @@ TEST(ArchiveImport, ABackupReadsNoneOfAnotherHistory) {
     ASSERT_OK(OpenArchived(node, ledger, {Version{4}}));
     ASSERT_OK(Build(node, ArchiveOptions(node.options()), other, Version{0}, Version{6}));
     EXPECT_EQ(BackupSourceOf(node)->Describe({})->spans(), node.engine().held());
+  });
+}
+
+TEST(ArchiveImport, ASearchNeverCallsItPruned) {
+  Simulate(1, [&](Runtime& runtime) {
+    ServingLedger ledger(runtime, {.accounts = 20, .versions = 0});
+    for (std::uint64_t sequence = 1; sequence <= 8; ++sequence) {
+      ByteList block;
+      block.Add(EncodeTransaction({WriteRecords{}, Sender{"teller", sequence}}));
+      ledger.Commit(std::move(block));
+    }
+    TestNode node(runtime, 1);
+    ASSERT_OK(OpenArchived(node, ledger, {Version{6}, Version{0}}));
+    const ReceiptFinder finder(node.engine(), Version{8});
+    EXPECT_TRUE(HasCode(finder.Find({"teller", 3}), Code::kUnavailable));
+    EXPECT_OK(finder.Find({"teller", 7}));
+    ASSERT_OK(Import(node));
+    const auto receipt = finder.Find({"teller", 3});
+    ASSERT_OK(receipt);
+    EXPECT_EQ(receipt->value().version, Version{3});
   });
 }
 
