@@ -14,6 +14,7 @@ CRASH_SIGNS = ("check failed", "Sanitizer", "runtime error:", "terminate called"
 # Tests whose file or name holds one of these words take half a minute or more. They begin first, so
 # that no worker is left alone with one at the end. A word that matches nothing does no harm.
 LONG = (
+    "its_own_volume",
     "filling_in",
     "block_limit",
     "TestMemory",

@@ -176,7 +176,9 @@ TEST(History, ANodeThatCannotSealIsStrandedUntilItCan) {
     EXPECT_EQ(s.StatusOf(kA).history.ranges.front(), (HeldRange{{Version{0}, Version{3}}, 1}));
     s.disk(kD).ClearFaults();
     s.AwaitServing({kD}, last);
-    EXPECT_EQ(SetAsideBy(s, kD).size(), 1);
+    // No peer has these versions, so it can only have set them aside and proved them again.
+    s.Await([&] { return SetAsideBy(s, kD).empty(); });
+    ExpectOldVersionReadable(s, kD, Version{2});
   });
 }
 
