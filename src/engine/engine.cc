@@ -73,7 +73,7 @@ class LocalEngine final : public Engine {
     TF_ASSIGN(const Gate::Pass pass, gate().Enter());
     const Site& site = lifecycle_.site();
     Result<Landmarks> kept = ReadLandmarks(site.disk, site.options.directory);
-    if (kept.ok() && pass->Holds(anchor)) kept = MoveAnchor(*pass, *kept, anchor);
+    if (kept.ok()) kept = MoveAnchor(*pass, *kept, anchor);
     if (!IsLostForGood(kept.status())) TF_TRY(kept.status());
     if (!kept.ok() || kept->marks.empty()) return Error(Code::kPruned, "it has no landmarks");
     if (kept->anchor.version < anchor)

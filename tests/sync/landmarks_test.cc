@@ -231,6 +231,30 @@ TEST(Landmarks, TheyOutlastAGoingBackToWhereTheyAreThin) {
   EXPECT_EQ(HeldAfterAPeerGoesBack(ThinOutTheNewest), (Spans{Span(0, 3), Span(9, 9)}));
 }
 
+TEST(Landmarks, TheyNeedNoPruningAfterAGoingBack) {
+  for (const std::uint64_t newest : {6, 9}) {
+    const auto body = [&](RangeRig& rig) {
+      ServingLedger given_up(rig.node.runtime(),
+                             {.seed = 1 + ExtraSeed(), .accounts = 10, .versions = 7});
+      ByteList block;
+      block.Add(EncodeTransaction({WriteRecords{}, Sender{"given up", 1}}));
+      given_up.Commit(std::move(block));
+      ASSERT_OK(rig.Hold(0, 2));
+      ASSERT_OK(rig.Rejoin(4, newest));
+      PruningPeer peer(rig.node.runtime(), given_up);
+      ASSERT_NO_FATAL_FAILURE(peer.PruneUpTo(8));
+      peer.ledger = rig.ledger;
+      peer.node.options().retained_versions = 100;
+      ASSERT_OK(peer.node.Open());
+      ASSERT_OK(peer.engine().Discard(Keeping::kOlderHistory));
+      ASSERT_OK(peer.Hold(6, newest));
+      ASSERT_OK(peer.ProveFor(rig));
+      rig.ExpectHolds({Span(0, 2), Span(4, newest)});
+    };
+    WithRig(body, {.accounts = 10, .versions = 9});
+  }
+}
+
 TEST(Landmarks, APeersPoorerOnesReplaceNoneThatStillLeadToTheLedger) {
   for (const bool is_same_ledger : {true, false}) {
     WithRig([&](RangeRig& rig) {

@@ -282,6 +282,15 @@ Status AdoptLandmarks(Disk& disk, const std::string& directory, const Landmarks&
 }
 
 Result<Landmarks> MoveAnchor(const View& view, const Landmarks& kept, Version anchor) {
+  if (!view.Holds(anchor)) {
+    bool is_given_up = kept.anchor.version > view.marker->version();
+    if (view.Holds(kept.anchor.version)) {
+      const Result<VersionSummary> own = SummaryAt(view, kept.anchor.version);
+      is_given_up = own.ok() && own->header != kept.anchor;
+    }
+    if (kept.marks.empty() || !is_given_up) return kept;
+    anchor = view.marker->floor;
+  }
   Runtime& runtime = view.stores->site().runtime;
   const Time deadline = runtime.Now() + kReplyTime;
   return Extend(view, kept, anchor, anchor, Thinning::kNone, [&] {

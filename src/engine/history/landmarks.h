@@ -52,8 +52,9 @@ Status WriteLandmarks(Disk& disk, const std::string& directory, const Landmarks&
 // Writes a peer's landmarks, with any older ones of the file's that lead to the same anchor.
 Status AdoptLandmarks(Disk& disk, const std::string& directory, const Landmarks& theirs);
 
-// The same landmarks under another version that the view holds, with those in between that it can
-// read in a moment.
+// The same landmarks under another version, with those in between that the view can read in a
+// moment. If it lacks that version they stay as they are, unless their own anchor has been given
+// up: its floor then takes that place.
 Result<Landmarks> MoveAnchor(const View& view, const Landmarks& kept, Version anchor);
 // Those for a new floor, from the ones that are kept and from the versions that are about to go. It
 // leaves out any that damage hides, and all that are kept if they do not lead to this history.
