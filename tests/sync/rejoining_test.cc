@@ -246,6 +246,32 @@ void GiveUpWithNoStart(RangeRig& rig, const LedgerShape& shape, std::string_view
   ASSERT_OK(rig.node.Open());
 }
 
+TEST(Rejoining, ALostStartOfGivenUpHistoryIsMadeAgain) {
+  const LedgerShape shape{.accounts = 10, .versions = 14};
+  const auto body = [&](RangeRig& rig) {
+    ASSERT_OK(rig.Hold(0, 6));
+    ASSERT_NO_FATAL_FAILURE(HoldAnotherHistory(rig, shape, 6, 10));
+    ASSERT_OK(rig.Rejoin(6, 14));
+    ASSERT_OK(rig.engine().JoinSetAside());
+    rig.node.Close();
+    const sealed::Catalog catalog = rig.Catalog();
+    for (const sealed::ListedFile& file : catalog.listed()) {
+      if (file.is_set_aside && file.description.kind == Kind::kSnapshot &&
+          file.description.shard % 4 == 0)
+        rig.Remove(NameOf(file.identity));
+    }
+    rig.node.options().scrub_bytes_per_second = 1 << 20;
+    ASSERT_OK(rig.node.Open());
+    ASSERT_TRUE(rig.Await([&] { return rig.statistics().scrub.passes > 0; }));
+    ASSERT_TRUE(rig.Await([&] { return !rig.statistics().lost_history.empty(); }));
+    ASSERT_OK(rig.FetchLost());
+    EXPECT_TRUE(rig.Await([&] { return rig.statistics().lost_history.empty(); }));
+    EXPECT_EQ(rig.statistics().set_aside, Spans{Span(6, 10)});
+    rig.ExpectHolds({Span(0, 14)});
+  };
+  WithRig(body, shape);
+}
+
 TEST(Rejoining, GivenUpHistoryWithNoStartStopsNoDiscard) {
   const LedgerShape shape{.accounts = 10, .versions = 14};
   for (const std::string_view lost : {"/base_", "/state_03/base_"}) {

@@ -236,11 +236,15 @@ Status FetchStarts(const Site& site, Gate& gate, std::uint64_t margin_bytes, Rep
   };
   const auto fetch = [&](const OlderRange& range) -> Status {
     TF_ASSIGN(const sealed::Catalog catalog, read_catalog());
-    for (const std::uint8_t shard : ShardsWithNoStart(catalog, range)) {
+    const sealed::Catalog& part = catalog.Part(range.id);
+    for (std::uint8_t shard = 0; shard < std::uint8_t{kShardCount}; ++shard) {
+      if (sealed::StandsAlone(part, shard, range.first, range.last) &&
+          !site.lost_files.Has(part.SnapshotAt(shard, range.first)->identity))
+        continue;
       Drafts drafts(site, [&] { return peers.stopped(); });
       const sealed::Workshop& workshop = drafts.workshop();
       TF_TRY(CheckMargin(workshop.disk, workshop.table_folders[shard], margin_bytes));
-      TF_ASSIGN(const auto start, BoundaryIn(workshop, catalog.Part(range.id), range.first));
+      TF_ASSIGN(const auto start, BoundaryIn(workshop, part, range.first));
       TF_ASSIGN(const bool is_given_up, differs(start.header));
       if (is_given_up) break;
       TF_ASSIGN(ListedFile snapshot,

@@ -46,8 +46,8 @@ Result<std::vector<sealed::ListedFile>> SalvageTables(const Site& site,
                                                       const sealed::Catalog& catalog,
                                                       const OlderRange& range);
 
-// Makes them for the ranges that may start in this history: from another range that has the same
-// state, or else from peers, unless they have pruned that version.
+// Makes them for the ranges that may start in this history, and have none or have lost one: from
+// another range that has the same state, or else from peers, unless they have pruned that version.
 Status FetchStarts(const Site& site, Gate& gate, std::uint64_t margin_bytes, RepairSource& peers,
                    const std::function<Status(const sealed::ListedFile&)>& publish);
 

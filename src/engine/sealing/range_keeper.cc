@@ -170,7 +170,12 @@ Status RangeKeeper::CheckDrafts(std::span<const ListedFile> files) const {
 
 Status RangeKeeper::AddStart(const ListedFile& snapshot) {
   TF_TRY(CheckDrafts({&snapshot, 1}));
-  return publisher_.Publish({.added = {snapshot}});
+  sealed::CatalogChange change{.added = {snapshot}};
+  const sealed::Catalog catalog = Current();
+  const ListedFile* const lost = catalog.CoverOf(snapshot);
+  if (lost != nullptr && snapshot.is_set_aside && site_.lost_files.Has(lost->identity))
+    change.retired.push_back(lost->identity);
+  return publisher_.Publish(change);
 }
 
 Status RangeKeeper::Add(OlderBatch batch) {
