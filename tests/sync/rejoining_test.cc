@@ -80,10 +80,15 @@ TEST(Rejoining, AWindowThatMovesOnVoidsNoJoin) {
     runtime.Sleep(seconds(30));
     rig.node.Stall("catalog", seconds(5));
     const auto commits = runtime.Spawn("commits", [&] {
-      runtime.Sleep(seconds(1));
+      EXPECT_TRUE(rig.Await([&] { return rig.PathsWith("catalog").size() > 2; }));
       EXPECT_OK(rig.ledger->Feed(rig.engine(), Version{15}));
+      EXPECT_TRUE(rig.Await([&] { return rig.statistics().set_aside == Spans{Span(3, 10)}; }));
     });
-    ASSERT_OK(rig.Bridge());
+    ASSERT_OK(rig.WithPeer([&](SyncSession& session) -> Status {
+      const Header anchor = rig.ledger->model().header(Version{12});
+      TF_ASSIGN(const AnchoredRecords proof, FetchRecords(session, Version{10}, anchor));
+      return rig.engine().BridgeSetAside(proof.version.header, anchor, proof.path);
+    }));
     rig.node.Stall("", {});
     rig.ExpectHolds({Span(3, 10), Span(12, 15)});
   };
