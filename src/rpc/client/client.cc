@@ -73,6 +73,10 @@ Status AsFailedCheck(const Status& error) {
                                                       : error;
 }
 
+bool IsConnecting(grpc_connectivity_state state) {
+  return state == GRPC_CHANNEL_IDLE || state == GRPC_CHANNEL_CONNECTING;
+}
+
 struct Answer {
   Status status;
   bool connected = false;
@@ -160,7 +164,7 @@ class Client::Tour {
       Pause(now);
       return BeginRound();
     }
-    if (attempts_.size() > scouts_ && !MayCopy()) {
+    if (AwaitsOwnConnection() || (attempts_.size() > scouts_ && !MayCopy())) {
       start_at_ = now + Lateness() / 2;
       return;
     }
@@ -168,7 +172,7 @@ class Client::Tour {
     attempted_at_ = now;
     was_overtaken_ = false;
 
-    const std::size_t node = round_.back();
+    const std::size_t node = attempted_ = round_.back();
     round_.pop_back();
     cards_known_[node] = CardsKnown(node);
     Channel& channel = channels_[node];
@@ -189,6 +193,17 @@ class Client::Tour {
     pause_ = std::min<Duration>(2 * pause_, 250ms);
   }
 
+  // A node that answers later requests is not what holds this one up.
+  bool IsWellSince(std::size_t node, Clock::time_point time) const {
+    return options_.ranking->HasAnsweredSince(options_.nodes[node], time);
+  }
+
+  // A copy would need a connection too, and on a busy machine would only slow this one down.
+  bool AwaitsOwnConnection() const {
+    return attempts_.contains(attempted_) && IsWellSince(attempted_, attempted_at_) &&
+           IsConnecting(channels_.at(attempted_)->GetState(/*try_to_connect=*/false));
+  }
+
   // When a pause of the ledger ends, answers come in any order. So it looks twice.
   bool MayCopy() {
     Hedges& hedges = *options_.hedges;
@@ -200,9 +215,8 @@ class Client::Tour {
 
   // Nodes often die together, and a copy that went to another of them would wait as long again.
   void PreferLiveNode() {
-    const auto live = std::find_if(round_.rbegin(), round_.rend(), [this](std::size_t node) {
-      return options_.ranking->HasAnsweredSince(options_.nodes[node], began_);
-    });
+    const auto live = std::find_if(round_.rbegin(), round_.rend(),
+                                   [this](std::size_t node) { return IsWellSince(node, began_); });
     if (live != round_.rend()) std::rotate(round_.rbegin(), live, std::next(live));
   }
 
@@ -275,7 +289,8 @@ class Client::Tour {
     options_.ranking->NoteAnswered(options_.nodes[ended.node], ended.began);
     options_.hedges->NoteAnswered(ended.began);
     for (const std::size_t outrun : attempts_.BeganBefore(ended.began)) {
-      options_.ranking->NoteSlow(options_.nodes[outrun], now);
+      if (!IsWellSince(outrun, ended.began))
+        options_.ranking->NoteSlow(options_.nodes[outrun], now);
     }
     const Duration took = now - ended.began;
     client_.usual_ = client_.usual_ ? *client_.usual_ + (took - *client_.usual_) / 8 : took;
@@ -287,7 +302,11 @@ class Client::Tour {
     const Code code = answer.status.code();
     // A busy node says so at once. Moving all its clients would add their handshakes to the load.
     const bool is_busy = code == Code::kOverloaded && answer.from_node;
-    if (!IsAboutTheLedger(code) && !is_busy) {
+    const bool is_own_delay =
+        ended.status.error_code() == grpc::DEADLINE_EXCEEDED &&
+        IsWellSince(ended.node, ended.began) &&
+        IsConnecting(channels_.at(ended.node)->GetState(/*try_to_connect=*/false));
+    if (!IsAboutTheLedger(code) && !is_busy && !is_own_delay) {
       options_.ranking->NoteSlow(options_.nodes[ended.node], now);
       // A new connection is tried at once, where an old one would wait before it reconnects.
       channels_.erase(ended.node);
@@ -347,6 +366,7 @@ class Client::Tour {
   Clock::time_point start_at_ = began_;  // Of the next attempt.
   Duration timeout_ = options_.attempt_timeout;
   Duration pause_ = 10ms;
+  std::size_t attempted_ = 0;  // The node of the latest attempt.
   Clock::time_point attempted_at_;
   bool was_overtaken_ = false;  // That attempt, at the last look.
   std::size_t scouts_ = 0;
@@ -378,8 +398,7 @@ void Client::Connect() {
   const gpr_timespec deadline = DeadlineAfter(options_.attempt_timeout);
   for (;;) {
     const grpc_connectivity_state state = channel->GetState(/*try_to_connect=*/true);
-    const bool is_pending = state == GRPC_CHANNEL_IDLE || state == GRPC_CHANNEL_CONNECTING;
-    if (!is_pending || !channel->WaitForStateChange(state, deadline)) return;
+    if (!IsConnecting(state) || !channel->WaitForStateChange(state, deadline)) return;
   }
 }
 

@@ -127,6 +127,28 @@ TEST(Client, ALateRequestIsCopiedToANodeThatHasAnsweredOthersSince) {
   EXPECT_EQ(client.current_node().address, options.nodes[57].address);
 }
 
+// The script dials nobody, so its channels never get connected.
+TEST(Client, ARequestThatAwaitsItsConnectionToAWellNodeOpensNoOther) {
+  const ClientOptions options{
+      .nodes = Nodes(5), .attempt_timeout = 1h, .patience = 1h, .hedge = true};
+  options.ranking->NoteAnswered(options.nodes[0], NodeRanking::Clock::now() + 1h);
+  Client client(options);
+  ASSERT_OK(client.Call(&ScriptedStub::Call, Script{[](int) {
+    std::this_thread::sleep_for(800ms);
+    return grpc::Status::OK;
+  }}));
+  EXPECT_EQ(client.retries(), 0U);
+}
+
+TEST(Client, OneThatRunsOutOfTimeThereDrivesNoOtherClientFromThatNode) {
+  const ClientOptions options{.nodes = Nodes(5), .patience = 1h};
+  options.ranking->NoteAnswered(options.nodes[0], NodeRanking::Clock::now() + 1h);
+  ASSERT_OK(Client(options).Call(&ScriptedStub::Call, Script{[](int attempt) {
+    return attempt == 0 ? grpc::Status(grpc::DEADLINE_EXCEEDED, "late") : grpc::Status::OK;
+  }}));
+  EXPECT_EQ(options.ranking->Order(options.nodes, 0, NodeRanking::Clock::now()).front(), 0U);
+}
+
 TEST(Client, PausesAmongOverloadedNodesAndDrivesNoOtherClientFromThem) {
   const ClientOptions options{.nodes = Nodes(9), .patience = 1h};
   Client client(options);
