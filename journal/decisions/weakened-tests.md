@@ -55,3 +55,13 @@ Three needed better tests. One of those tests had never let its healer's first r
 
 The dropped mutant of a key's changes across a gap between tables stays out. A second try to reach that guard, with a middle table and both catalogs lost, did not reach it either.
 The mutant of the room that filling leaves is back. Two others went with the code that they quoted, and their successors are killed.
+
+## Three more, in 0.4.1
+
+A model's review of 0.4.1 found three tests that had been loosened with no reason given. The backlog's sizes below come from a copy of its arithmetic in a script.
+
+| Test | In its old form | Now |
+|---|---|---|
+| `SealingBacklog.EvenIfOneBlockTakesTheSealerManyIntervals`, 1 MB raised to 4 | Ends with 2.55 MB | 1 MB, since [commits are slowed sooner](../bugs/large-blocks-outrun-a-slow-sealer.md). Slowing them more instead also met it, but left the peak at 3.1 MB, where it is now 1.4 |
+| `test_the_ledger_goes_on_after_a_resync`, 15 s raised to 60 | Passed, in 11 s. Ten of those are the rounds in which validators make sure that nobody holds the certificate | 15 s. A case that was added later holds the resync up for 5 s and misses 15 s by that, so it gets those 5 s more |
+| `WithoutLogs.NoReadTakesALargeValueThatItDoesNotGive`, `Get` replaced by `Peek` | Failed, with 2.0 MB read where 0.3 is allowed | A known issue, with the old bound. A [checked value](../bugs/a-changed-sealed-value-is-served.md) is hashed with its neighbours, and tables hold no hash of a large value, so the fix needs a new format. Another test bounds `Get` to one read of each |

@@ -49,13 +49,14 @@ def contradict(make_cluster, *odd, followers=0):
     return cluster
 
 
+@pytest.mark.quiet
 @pytest.mark.parametrize("discards_slowly", [False, True])
 def test_the_ledger_goes_on_after_a_resync(make_cluster, discards_slowly):
     cluster = contradict(make_cluster, "v3")
     if discards_slowly:
         cluster.fault("v3", "slow delay=5s op=write path=.sealed times=1")
     cluster.run("resync", "--node", "v3", "--last-copy", "--yes")
-    assert commits(cluster, 60)
+    assert commits(cluster, 15 + (5 if discards_slowly else 0))
     cluster.wait_for_state("v3", "serving")
     assert cluster.balance("last", "--node", "v3") == 1
 

@@ -43,7 +43,7 @@ bool Backlog::Observe(const Sample& now, bool has_caught_up) {
   // A sealer that is far slower than commits frees too little to be counted, but that adds up.
   const bool frees =
       freeings_ >= kFreeingsBeforeSlowing ||
-      (Freed(*shortest_, now) > kFreeingsBeforeSlowing * static_cast<double>(long_bytes_) &&
+      (Freed(*shortest_, now) > static_cast<double>(long_bytes_) &&
        5 * Freed(*shortest_, now) < Growth(shortest_->written_bytes, now.written_bytes));
   if (frees && now.kept_bytes > long_bytes_) {
     allowed_bytes_per_second_ = kAllowedShare * std::max(Freed(*shortest_, now), 0.0) /

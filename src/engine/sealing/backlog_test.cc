@@ -47,7 +47,7 @@ TEST(SealingBacklog, CommitsOfLargeBlocksSlowDownToo) {
 
 TEST(SealingBacklog, EvenIfOneBlockTakesTheSealerManyIntervals) {
   const Backlog::Sample end = Race(10, 0, 80'000);
-  EXPECT_LT(end.kept_bytes, 4'000'000);
+  EXPECT_LT(end.kept_bytes, 1'000'000);
   EXPECT_GT(end.written_bytes, 5'750'000);
 }
 
