@@ -29,6 +29,9 @@ The cure is to keep two ledgers from getting one id:
 A genesis may be written with a used id and the same first validators, after their data, pins and notes were deleted. The old ledger's handover then halts the new one, and moves no money.
 Its founders hold exactly what those of a new ledger hold, so they cannot refuse. Nor can the handover be ignored: stubs and clients never compute version 0, and would follow it.
 
+The genesis of a local cluster with no rules may likewise be edited to add a registrar, and be founded again after its data and pins are deleted. It keeps the line with `tallyfold-dev`, and reads exactly like one whose maker chose that id.
+A key that marked the choice would tell them apart, but 0.4.1 refuses a genesis with an unknown key, and its own ledgers lack the mark.
+
 ## Two ledgers that already have one id
 
 Nothing can keep them apart. Each has committed versions whose headers and covers name only that id, and must go on accepting such signatures, or its history would no longer verify.

@@ -260,6 +260,11 @@ class ThreadedOrderer final : public Orderer {
       status.obstacle =
           "it sees no stub that a quorum can vote for, and nothing commits without one";
     }
+    if (status.obstacle.empty() && !context_.options.orphans.is_known()) {
+      status.obstacle =
+          "while it orders, it refuses every hold, since it has not read the genesis's opening "
+          "file: give it that file, and restart it";
+    }
     const std::lock_guard lock(mutex_);
     published_ = std::move(status);
   }

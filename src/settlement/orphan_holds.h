@@ -30,6 +30,7 @@ class OrphanHolds {
   explicit OrphanHolds(HoldKeys keys) : keys_(std::move(keys)) {}
   static OrphanHolds Unknown();
 
+  bool is_known() const { return keys_.has_value(); }
   bool MayInclude(std::string_view key) const { return !keys_ || keys_->contains(key); }
   // kInvalid, with the way out, if a transaction places or ends a hold that may be an orphan.
   // Placing counts, since the money could not be released.

@@ -5,9 +5,10 @@ import hashlib
 import json
 
 import pytest
-from harness import INVALID, MISMATCH, NOT_FOUND, json_lines, tallyfold, transfer
+from harness import INVALID, MISMATCH, NOT_FOUND, json_lines, tallyfold, transfer, wait_for
 from test_opening_lists import name, with_opening
 from test_readers import SANITIZED, Connection
+from test_sync import status_of
 
 ALICE = b'{"account":"alice","balance":7}\n'
 
@@ -57,6 +58,24 @@ def test_an_export_opens_a_ledger_that_then_needs_no_file(bank, make_cluster):
     new.file.unlink()
     new.cluster.up()
     assert new.cluster.get("account", "bob", "--prove")["balance"] == bank.balance("bob") - 3
+
+
+def test_a_standby_that_would_refuse_every_hold_says_so_in_its_status(make_cluster):
+    new = Ledger(lambda **options: make_cluster("--rules", 1, **options))
+    cluster = new.cluster
+    new.open_with(ALICE)
+    new.start()
+    (standby,) = {"stub0", "stub1"} - {cluster.ordering_stub()}
+    cluster.stop(standby)
+    new.file.unlink()
+    (cluster.directory / standby / f"{standby}.holds").unlink()
+    cluster.start(standby)
+    wait_for(lambda: "every hold" in status_of(cluster, standby).get("reason", ""), "its reason")
+
+    cluster.stop(standby)
+    new.file.write_bytes(ALICE)
+    cluster.start(standby)
+    wait_for(lambda: (seen := status_of(cluster, standby)) and not seen.get("reason"), "no reason")
 
 
 @pytest.mark.skipif(SANITIZED, reason="a sanitizer takes memory of its own")
