@@ -10,4 +10,4 @@ An answer with a handover asks again, and one that came just then started a look
 **Fix.** The courier stops its loop first. The other owners of a loop were read for the same mistake: `Door`, `PeerTransport`, `CallServer` and the monitor already stop theirs first.
 So were the client's attempts, which are joined before its nodes change, and the verifier, which copies the chain.
 
-**Test.** `Courier.AnAnswerMayAskAgainWhileTheCourierIsBeingDestroyed`.
+**Test.** `Courier.AnAnswerMayAskAgainWhileTheCourierIsBeingDestroyed`. Without the fix it uses the freed memory every time, but a build with no address sanitizer does not notice.
