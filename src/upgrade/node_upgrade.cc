@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "disk/files.h"
 #include "engine/sealing/sealed_files.h"
+#include "upgrade/imported_folder.h"
 #include "upgrade/removal.h"
 
 namespace tallyfold {
@@ -22,23 +23,17 @@ EngineOptions NodeUpgrade::OptionsToOpen() {
   EngineOptions options = options_;
   const EngineOptions inner = ArchiveOptions(options_);
   if (!disk_.Stat(inner.directory).ok()) return options;
-  const std::string imported = JoinPath(inner.directory, "imported");
-  const Result<MarkerFiles> own = MarkerFiles::Read(disk_, options.directory);
-  bool uses_imported = own.ok() && own->found() ? ParentOf(own->found()->cold.path) == imported
-                                                : disk_.List(imported).ok();
-  if (const auto archives = FindArchives(disk_, options.directory);
-      archives.ok() && !archives->empty()) {
-    // The engine sets the filler's share aside by itself, unless it prunes.
-    const std::uint64_t bytes = inner.memory_bytes + (options.prunes() ? FillingBytes(options) : 0);
-    options.memory_bytes -= std::min(bytes, options.memory_bytes / 2);
-    options.clears_older_files = [this] { return is_moving_.load(); };
-    may_use_cold_ = uses_imported || FitsOnlyItsOwnVolume(archives->front());
-    if (may_use_cold_ && !uses_imported && options.cold_directory.empty())
-      may_use_cold_ = uses_imported = CreateDirectories(disk_, imported).ok();
-  }
-  if (uses_imported && options.cold_directory.empty()) {
-    options.cold_directory = imported;
-    options.hot_versions = UINT64_MAX;
+  const auto archives = FindArchives(disk_, options.directory);
+  if (!archives.ok() || archives->empty()) return options;
+  // The engine sets the filler's share aside by itself, unless it prunes.
+  const std::uint64_t bytes = inner.memory_bytes + (options.prunes() ? FillingBytes(options) : 0);
+  options.memory_bytes -= std::min(bytes, options.memory_bytes / 2);
+  options.clears_older_files = [this] { return is_moving_.load(); };
+  const std::string imported = ImportedFolderOf(options);
+  may_use_cold_ = options.cold_directory == imported || FitsOnlyItsOwnVolume(archives->front());
+  if (may_use_cold_ && options.cold_directory.empty()) {
+    may_use_cold_ = CreateDirectories(disk_, imported).ok();
+    if (may_use_cold_) UseImportedFolder(options);
   }
   return options;
 }

@@ -140,9 +140,22 @@ def test_a_window_that_has_passed_one_deletes_it(network, archive):
     wait_for(is_gone_after_more, "the archive to go")
 
 
-def test_one_that_fits_only_its_own_volume_is_imported_there(make_cluster, mount, tmp_path):  # noqa: F811
+def large_value(version):
+    return base64.b64encode(random.Random(version - 1).randbytes(200_000)).decode()
+
+
+def serves_large_values(cluster):
+    for version in (1, 50, 99):
+        got = cluster.get("record", "k", "--node", "f0", "--version", version, "--prove")
+        assert got["value"] == large_value(version)
+        cluster.run("transaction", version, 0, "--prove", "--node", "f0")
+
+
+@pytest.fixture
+def cramped(make_cluster, mount, tmp_path):  # noqa: F811
+    """A stopped network. The archive of f0 is the last copy, and fits only on its own volume."""
     cluster = make_cluster("--segment-size", "1MiB", validators=1, followers=1)
-    values = [base64.b64encode(random.Random(n).randbytes(200_000)).decode() for n in range(100)]
+    values = map(large_value, range(1, 101))
     blocks = [[{"write": {"puts": [{"key": "k", "value": value}]}}] for value in values]
     cluster.submit(blocks, "--as-blocks")
     cluster.run("backup", "create", "--to", tmp_path / "all", "--since", 0)
@@ -158,22 +171,66 @@ def test_one_that_fits_only_its_own_volume_is_imported_there(make_cluster, mount
     (volume / "is-archive").touch()
     (data / "archive").symlink_to(volume)
     assert shutil.disk_usage(data).free < 20_000_000
+    yield cluster
+    cluster.down()
 
+
+def test_one_that_fits_only_its_own_volume_is_imported_there(cramped, tmp_path):
+    cluster, data, volume = cramped, data_of(cramped, "f0"), tmp_path / "volume"
     cluster.start("f0")
     wait_for(lambda: any(volume.glob("imported/*/*.sealed")), "the first files to move")
     cluster.kill("f0")
     for _ in range(2):
         cluster.up()
         wait_for(lambda: not any(volume.glob("marker.*")), "the import")
-        for version in (1, 50, 99):
-            got = cluster.get("record", "k", "--node", "f0", "--version", version, "--prove")
-            assert got["value"] == values[version - 1]
-            cluster.run("transaction", version, 0, "--prove", "--node", "f0")
+        serves_large_values(cluster)
         cluster.submit([[]], "--as-blocks")
         cluster.converge()
         cluster.down()
     assert [path.name for path in volume.iterdir() if path.is_dir()] == ["imported"]
     assert "versions 0 to 102" in tallyfold("verify", "--data", data).stdout
+
+
+@pytest.fixture
+def imported(cramped, tmp_path):
+    """The same after the import. Only f0 is stopped."""
+    cramped.up()
+    wait_for(lambda: not any(tmp_path.glob("volume/marker.*")), "the import")
+    cramped.stop("f0")
+    return cramped
+
+
+def test_what_was_imported_there_outlasts_lost_markers_and_catalog(imported, tmp_path):
+    data, volume = data_of(imported, "f0"), tmp_path / "volume"
+    for command in (("restore", "--from", tmp_path / "newest"), ("resync",)):
+        for path in [*data.glob("marker.*"), *data.glob("catalog-*")]:
+            path.unlink()
+        if command[0] == "restore":
+            volume.rename(tmp_path / "away")
+            assert "archive/imported" in imported.run(*command, *AGREED, code=UNAVAILABLE).stderr
+            (tmp_path / "away").rename(volume)
+        imported.run(*command, *AGREED)
+        imported.up()
+        wait_for(lambda: floor_of(imported, "f0") == 0, "its history to be served again")
+        serves_large_values(imported)
+        imported.stop("f0")
+
+
+def test_what_was_imported_there_follows_its_data_directory(imported):
+    old, new = data_of(imported, "f0"), imported.directory / "f0/moved"
+    shutil.copytree(old, new, symlinks=True)
+    (old / "archive").unlink()
+    config = imported.directory / "f0/node.toml"
+    config.write_text(config.read_text().replace('data_dir = "data"', 'data_dir = "moved"'))
+    imported.up()
+
+    def asked():
+        return re.search(r"to be moved to (\S+),", imported.run("status", "--node", "f0").stdout)
+
+    (folder,) = new.glob("archive/imported/*")
+    folder.rename(wait_for(asked, "status to name the folder")[1])
+    wait_for(lambda: not asked(), "it to find the folder")
+    serves_large_values(imported)
 
 
 def test_an_unfinished_one_is_kept_and_reported_until_a_window_passes_it(saved, network, archive):

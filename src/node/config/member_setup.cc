@@ -12,6 +12,7 @@
 #include "node/host/member_table.h"
 #include "node/host/process.h"
 #include "settlement/transaction.h"
+#include "upgrade/imported_folder.h"
 
 namespace tallyfold {
 namespace {
@@ -160,6 +161,7 @@ Result<EngineOptions> EngineOptionsOf(const NodeConfig& config) {
   options.tuning.segment_bytes = SegmentBytesOf(config);
   options.tuning.seal_interval_ms = config.seal_interval / std::chrono::milliseconds(1);
   options.scrub_bytes_per_second = config.scrub_bytes_per_second;
+  if (NeedsImportedFolder(options, *NewRealDisk())) UseImportedFolder(options);
   return options;
 }
 
