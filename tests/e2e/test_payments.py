@@ -414,13 +414,15 @@ def test_the_python_client_does_not_wait_for_a_frozen_node(cluster):
 
 
 def test_a_file_of_blocks_goes_on_after_a_pause_that_outlasts_retention(make_cluster, tmp_path):
-    """The validator, which takes the blocks, prunes. The follower proves that the first is kept."""
+    """The follower takes the blocks, and prunes. The validator, which would know whose they are,
+    takes none, and proves that the first is kept."""
     cluster = make_cluster("--retain", 5, validators=1, followers=1)
-    config = cluster.directory / "f0/node.toml"
-    cluster.stop("f0")
-    config.write_text(config.read_text().replace("retain_versions", "# retain_versions"))
-    cluster.start("f0")
-    cluster.wait_for_state("f0", "serving")
+    config = cluster.directory / "v0/node.toml"
+    cluster.down()
+    text = config.read_text().replace("retain_versions", "# retain_versions")
+    text = re.sub("(?m)^(submit|admin) = .*", "", text)
+    config.write_text(text.replace("read = []", 'read = "anyone"'))
+    cluster.up("--followers", 1)
     many = [open_account(f"a{number}", 1) for number in range(5_000)]
     (tmp_path / "file").write_text(block_lines([many, [open_account("last", 1)]]))
     options = ("--cluster", cluster.directory, "--timeout", "30s")
@@ -429,13 +431,12 @@ def test_a_file_of_blocks_goes_on_after_a_pause_that_outlasts_retention(make_clu
     assert run.stdout.buffer.peek(1)
 
     def is_pruned():
-        cluster.submit([[open_account("x" * 4000, 1)] * 20] * 4, "--as-blocks")
-        cluster.converge()
+        cluster.submit([[open_account("x" * 4000, 1)] * 20] * 10, "--as-blocks")
         return (
-            cluster.run("transaction", "--node", "v0", 3, 0, code=None).returncode == harness.PRUNED
+            cluster.run("transaction", "--node", "f0", 3, 0, code=None).returncode == harness.PRUNED
         )
 
-    wait_for(is_pruned, "the validator to prune")
+    wait_for(is_pruned, "the follower to prune")
     cluster.stop("f0")
     cluster.start("f0")
     cluster.wait_for_state("f0", "serving")
