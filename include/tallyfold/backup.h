@@ -55,7 +55,7 @@ struct CreateOptions {
   // Leaves a snapshot of the newest version, so that restores replay less.
   bool full = false;
   // Starts a directory's first backup at this version, and not at the newest. A later run fills any
-  // gap from this version on, and fails with kPruned if the source cannot.
+  // gap from this version on that the source can.
   std::optional<Version> since;
   // A source that has not reached this version is out of date, and is not backed up.
   Version minimum_version{};
@@ -66,6 +66,9 @@ struct CreateOptions {
 // Finishes an interrupted backup, then backs up whatever the source has committed since the last.
 // On success every file that a restore of that version needs has been read back, and any that was
 // bad has been made needless. The summary's `oldest` claims no more than those files restore.
+//
+// It saves both sides of any versions that the source cannot give, and then fails and names them:
+// with kCorrupt if some are damaged, kUnavailable if some may yet come, or else kPruned.
 //
 // If the source no longer holds some versions since the last backup, nothing shows that it has the
 // same history. So the rest is saved in a new backup directory, `after-gap` inside this one, and

@@ -3,6 +3,7 @@
 // What an engine says about itself: what recovery did, how it stands, and what is damaged.
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -71,10 +72,44 @@ struct VersionSpan {
   Version first{};
   Version last{};
 
+  bool Has(Version version) const { return first <= version && version <= last; }
+  bool Meets(const VersionSpan& other) const { return first <= other.last && other.first <= last; }
   friend bool operator==(const VersionSpan&, const VersionSpan&) = default;
 };
 // What is left of the spans, in their order.
 std::vector<VersionSpan> Without(const std::vector<VersionSpan>& spans, VersionSpan removed);
+// The same versions, oldest first, in spans that do not touch.
+std::vector<VersionSpan> Joined(std::vector<VersionSpan> spans);
+
+// Versions that an engine cannot give whole.
+struct Hole {
+  // Each is worse than the one before. The numbers are sent to peers.
+  enum class Kind : std::uint8_t {
+    kStateless,  // Their records can be read, but not all of their state.
+    kAbsent,     // They lie in a gap between versions that it holds.
+    kAway,       // Their records are on a volume that is out of reach.
+    kDamaged,    // Their records are lost.
+  };
+  VersionSpan versions;
+  Kind kind = Kind::kDamaged;
+  // The volume may come back, or the engine has yet to look for another copy.
+  bool may_close = false;
+
+  friend bool operator==(const Hole&, const Hole&) = default;
+};
+
+// Which versions an engine can give. Status, offers to peers, backups and sealing all go by it.
+struct HistoryMap {
+  std::vector<VersionSpan> held;  // Oldest first, whatever their condition.
+  std::vector<Hole> holes;        // They may overlap.
+
+  // The versions that others may rely on the engine for.
+  std::vector<VersionSpan> Whole() const;
+  // Those whose records can be read, which is enough for whoever has the state before them.
+  std::vector<VersionSpan> Readable() const;
+  // The worst that has any of these versions.
+  std::optional<Hole> HoleIn(VersionSpan versions) const;
+};
 
 // The sealed files, which are copies of old versions that are quick to read.
 struct SealedStatistics {
@@ -91,8 +126,6 @@ struct SealedStatistics {
   std::uint64_t repairs = 0;      // Files that were mended or made again since the engine opened.
   // The versions of cold files whose volume is away, or whose folder is another engine's.
   std::vector<VersionSpan> out_of_reach;
-  // The versions whose state rests on a lost file or a damaged base. They may overlap.
-  std::vector<VersionSpan> stateless;
   bool lacks_marks = false;  // Some versions are slow to read until peers have given theirs.
 };
 
@@ -129,6 +162,7 @@ struct EngineStatistics {
   CommitPoint committed;
   CommitPoint prepared;
   std::vector<VersionSpan> held;       // As Engine::held.
+  std::vector<Hole> holes;             // As in HistoryMap.
   std::vector<VersionSpan> set_aside;  // See Engine::Discard.
   CommitPoint floor;
   // It has yet to import an earlier release's archive, which may hold any version below `floor`.
@@ -149,9 +183,7 @@ struct EngineStatistics {
 
   // Of what is served. Damage to history that is set aside does not count.
   bool is_whole() const;
-  // The versions that others may rely on this engine for: `held`, without those whose records or
-  // state are lost, or that are out of reach.
-  std::vector<VersionSpan> Dependable() const;
+  HistoryMap map() const { return {held, holes}; }
 };
 
 }  // namespace tallyfold

@@ -6,8 +6,6 @@
 
 **Cause.** Every source with a gap offered that it may yet gain versions.
 
-**Fix.** A stopped directory no longer offers that for a gap. It still does for damage, and for an archive that is away.
+**Fix.** A wrong `pruned` would tell an operator to give up versions that can still be saved, and a running node may be filling its gap from a member that the job does not ask. So the node's [map](../decisions/one-map-of-history.md) says that a gap may close until a search has ended in which every peer answered and none had any of it. A stopped directory's gaps never close. The error names every gap.
 
-**Still open** for running nodes, where no fix was built. Such a node may be filling the gap from a member that the job does not ask, so only the node can say that nobody holds it. Its offers come from its engine, which does not know that. A wrong `pruned` would tell an operator to give up versions that can still be saved.
-
-**Tests.** `test_a_backup_of_a_stopped_node_calls_its_gap_pruned`, which failed before. `test_so_does_one_of_a_running_node` is expected to fail.
+**Tests.** `test_a_backup_of_a_stopped_node_calls_its_gap_pruned`, `test_so_does_one_of_a_running_node` and `Holes.ABackupWaitsOnlyForThoseThatMayClose`.

@@ -21,6 +21,6 @@ A discard of a last copy now first copies every whole frame that it has not seal
 Sealing them with blank roots would have made files that every reader calls damaged. Moving the logs aside would have left a live marker without them after a crash.
 `DamagedDiscard.RecordsThatCannotBeProvedStayUntilAWindowPassesThem` and `test_records_that_a_resync_cannot_prove_go_only_when_dropped` show it.
 
-**Still open.** If a shard's base is lost, and neither the genesis nor a peer has the range's first state, its records stay but cannot be backed up. The shard's pages hold only the hashes of long keys and large values, so they could give its newest state only if it has none of those from before the base.
+**A limit.** If a shard's base is lost, and neither the genesis nor a peer has the range's first state, its records stay but cannot be backed up. The shard's pages hold only the hashes of long keys and large values, so they could give its newest state only if it has none of those from before the base.
 We looked for anything to rebuild it from, in directories that were restored with accounts of 64 hex digits. With 200 accounts a shard had no pages at all, since a small one is built from its base at each start. With 40,000 it had pages, but each of 200 sampled names was in a base and in no other file.
-So the base is the only copy of each key that has not been written since, and no fix is possible on that node alone. What is left to try is matching the pages' hashes with a peer's present keys, which would miss every key deleted since, and one missing key fails the root. `SetAside.TheNewestStateOfAShardOutlastsItsBase` is expected to fail.
+So the base is the only copy of each key that has not been written since, and no fix is possible on that node alone. What is left to try is matching the pages' hashes with a peer's present keys, which would miss every key deleted since, and one missing key fails the root. The records still continue an earlier backup that reaches them: `Holes.RecordsThatAreSetAsideWithNoStartContinueAnEarlierBackup`.

@@ -113,9 +113,14 @@ Result<Version> AccumulatorNodes::VersionOf(std::uint64_t leaf_index) {
 
 Status AccumulatorNodes::Probe(Version version) {
   Ledger& ledger = view_.stores->ledger();
-  TF_ASSIGN(const VersionSummary summary,
-            view_.IsLogged(version) ? ledger.UncheckedSummary(version) : SummaryAt(view_, version));
-  return Learn(version, summary.header.accumulator_size);
+  const bool is_logged = view_.IsLogged(version);
+  const Result<VersionSummary> summary =
+      is_logged ? ledger.UncheckedSummary(version) : SummaryAt(view_, version);
+  if (summary.ok()) return Learn(version, summary->header.accumulator_size);
+  // A search may pass any version, so one bad frame of metadata must not end it.
+  if (!is_logged || summary.status().code() != Code::kCorrupt) return summary.status();
+  TF_ASSIGN(const AccumulatorFrame frame, ledger.Accumulator(version));
+  return Learn(version, frame.lead().header.accumulator_size);
 }
 
 Status AccumulatorNodes::Learn(Version version, std::uint64_t size) {

@@ -8,11 +8,11 @@
 #include "disk/files.h"
 #include "engine/directory/folders.h"
 #include "engine/directory/restore_record.h"
+#include "engine/history/history_map.h"
 #include "engine/history/range_starts.h"
 #include "engine/history/set_aside.h"
 #include "engine/history/set_aside_view.h"
 #include "engine/repair/frame_source.h"
-#include "engine/repair/stateless.h"
 #include "engine/sealing/missing_marks.h"
 #include "engine/sealing/sealed_ledger.h"
 
@@ -508,7 +508,7 @@ EngineStatistics Lifecycle::statistics() const {
   statistics.lost_history = site_->lost_files.Ranges();
   if (seen.committed) statistics.key_count = session_->stores->state().key_count();
   if (const View view{marker, session_->stores.get()}; marker->commit_point()) {
-    statistics.sealed.stateless = StatelessSpans(view, statistics.damage);
+    statistics.holes = MapHistory(view, access_).holes;
     statistics.sealed.lacks_marks = !FindMissingMarks(view).empty();
   }
   if (const Committer* committer = session_->committer.get()) {

@@ -17,19 +17,40 @@ std::vector<VersionSpan> Without(const std::vector<VersionSpan>& spans, VersionS
   return left;
 }
 
-bool EngineStatistics::is_whole() const {
-  return damage.empty() && std::ranges::all_of(lost_history, &LostHistory::is_set_aside);
+std::vector<VersionSpan> Joined(std::vector<VersionSpan> spans) {
+  std::ranges::sort(spans, {}, &VersionSpan::first);
+  std::vector<VersionSpan> joined;
+  for (const VersionSpan& span : spans) {
+    if (joined.empty() || Next(joined.back().last) < span.first) joined.push_back(span);
+    joined.back().last = std::max(joined.back().last, span.last);
+  }
+  return joined;
 }
 
-std::vector<VersionSpan> EngineStatistics::Dependable() const {
+std::vector<VersionSpan> HistoryMap::Whole() const {
   std::vector<VersionSpan> spans = held;
-  for (const VersionSpan& span : sealed.out_of_reach) spans = Without(spans, span);
-  for (const VersionSpan& span : sealed.stateless) spans = Without(spans, span);
-  for (const LostHistory& lost : lost_history) {
-    if (lost.what == LostHistory::kRecords && !lost.is_set_aside)
-      spans = Without(spans, {lost.first, lost.last});
+  for (const Hole& hole : holes) spans = Without(spans, hole.versions);
+  return spans;
+}
+
+std::vector<VersionSpan> HistoryMap::Readable() const {
+  std::vector<VersionSpan> spans = held;
+  for (const Hole& hole : holes) {
+    if (hole.kind != Hole::Kind::kStateless) spans = Without(spans, hole.versions);
   }
   return spans;
+}
+
+std::optional<Hole> HistoryMap::HoleIn(VersionSpan versions) const {
+  std::optional<Hole> worst;
+  for (const Hole& hole : holes) {
+    if (hole.versions.Meets(versions) && (!worst || hole.kind > worst->kind)) worst = hole;
+  }
+  return worst;
+}
+
+bool EngineStatistics::is_whole() const {
+  return damage.empty() && std::ranges::all_of(lost_history, &LostHistory::is_set_aside);
 }
 
 std::string_view PhaseName(Phase phase) {

@@ -20,6 +20,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <utility>
 
 #include "log/progress.h"
 #include "tallyfold/disk.h"
@@ -203,6 +204,9 @@ class Log {
     std::optional<FrameInfo> after;  // Empty if it reaches the end of the flushed frames.
   };
   Result<Damage> Surround(std::uint64_t damaged_position) const;
+  // The first and last version of the frames in the patch of damage that an error or Locate has
+  // placed there. Nothing if that is no sector of this log, or reads whole now.
+  std::optional<std::pair<Version, Version>> LostAt(const Location& location) const;
   // Writes again in place, durably, the frame that follows `before`, or the log's first. The caller
   // has encoded the payload from data that it has proved, and must know to repeat the call after a
   // crash, which may tear the frame. Missing segments are made again. Returns the frame's end,

@@ -143,6 +143,20 @@ Result<Log::Damage> Log::Surround(std::uint64_t damaged_position) const {
   return damage;
 }
 
+std::optional<std::pair<Version, Version>> Log::LostAt(const Location& location) const {
+  const std::optional<std::uint64_t> sector = parts_->segments.SectorAt(location);
+  const std::optional<Progress> flushed = parts_->Flushed();
+  if (!sector || !flushed) return std::nullopt;
+  const Result<Scrubbed> scrubbed = Scrub(PositionOf(*sector), 1);
+  if (!scrubbed.ok() || !scrubbed->damaged_position) return std::nullopt;
+  const Result<Damage> around = Surround(*scrubbed->damaged_position);
+  if (!around.ok()) return std::nullopt;
+  const Version first = around->before ? Next(around->before->version) : horizon().version;
+  const Version end = around->after ? around->after->version() : Next(flushed->version);
+  if (first >= end) return std::nullopt;
+  return std::pair(first, Previous(end));
+}
+
 // The marker vouches for the log's end, so what follows the last broken seam is this log's own.
 Result<std::optional<std::uint64_t>> Log::FindStraySegment() const {
   Segments& segments = parts_->segments;

@@ -50,6 +50,13 @@ Location Segments::Locate(std::uint64_t sector) const {
   return {options_.store, PathOf(IndexOf(sector)), OffsetOf(sector), kSectorBytes};
 }
 
+std::optional<std::uint64_t> Segments::SectorAt(const Location& location) const {
+  const std::string_view path = location.file;
+  const std::optional<Range> range = ParseName(path.substr(path.rfind('/') + 1));
+  if (!range || path != PathOf(IndexOf(range->first))) return std::nullopt;
+  return range->first + (location.offset - std::min(location.offset, kLabelBytes)) / kSectorBytes;
+}
+
 Status Segments::Unreadable(std::uint64_t sector) const {
   if (sector < begin()) {
     return Error(Code::kPruned, "position {} of {} has been dropped", PositionOf(sector),

@@ -38,6 +38,7 @@ class Segments {
   // The sectors below this one count as dropped, whatever files are left.
   void set_horizon(std::uint64_t sector) { horizon_ = sector; }
   Location Locate(std::uint64_t sector) const;
+  std::optional<std::uint64_t> SectorAt(const Location& location) const;  // The reverse.
   // Why a sector failed its checks: kPruned or kCorrupt.
   Status Unreadable(std::uint64_t sector) const;
 

@@ -37,11 +37,12 @@ class ChunkWorkers {
     WorkerPool workers(session_.runtime(), "chunks", session_.requests());
     workers.ForEach(session_.requests(), [this](std::size_t) {
       while (const std::optional<Prefix> asked = Take()) {
-        if (const Status status = Transfer(*asked); !status.ok()) Fail(status);
+        if (const Status status = Transfer(*asked); !status.ok()) Fail(*asked, status);
       }
     });
     return error_;
   }
+  const std::vector<Prefix>& failed() const { return failed_; }
 
  private:
   // An answer in flight may leave more to take, so an empty plan is not yet the end.
@@ -78,8 +79,9 @@ class ChunkWorkers {
                             static_cast<std::uint64_t>(total));
   }
 
-  void Fail(const Status& error) {
+  void Fail(const Prefix& asked, const Status& error) {
     const std::lock_guard lock(mutex_);
+    failed_.push_back(asked);
     if (error_.ok()) error_ = error;
     changed_->NotifyAll();
   }
@@ -93,6 +95,7 @@ class ChunkWorkers {
   ChunkPlan plan_;
   std::size_t asking_ = 0;
   Status error_;
+  std::vector<Prefix> failed_;
   const double share_before_;
   double share_ = 0;
   std::uint64_t bytes_ = 0;
@@ -114,9 +117,12 @@ Result<Chunk> FetchChunk(SyncSession& session, const Header& header, const Prefi
 }
 
 Status FetchChunks(SyncSession& session, const Header& header, std::span<const Prefix> done,
-                   const ChunkSink& sink) {
+                   const ChunkSink& sink, std::vector<Prefix>* failed) {
   session.meter().Begin(SyncPhase::kSnapshot, header.version);
-  return ChunkWorkers(session, header, done, sink).Run();
+  ChunkWorkers workers(session, header, done, sink);
+  Status status = workers.Run();
+  if (failed != nullptr) *failed = workers.failed();
+  return status;
 }
 
 }  // namespace tallyfold

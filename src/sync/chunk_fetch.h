@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <span>
+#include <vector>
 
 #include "sync/session.h"
 
@@ -18,8 +19,8 @@ Result<Chunk> FetchChunk(SyncSession& session, const Header& header, const Prefi
 using ChunkSink = std::function<Status(const Chunk&)>;
 
 // Gives the sink all of the state that `done` does not cover, and returns when every call of the
-// sink has. Each prefix is kShardBits or longer.
+// sink has. Each prefix is kShardBits or longer. `failed` is given those that it could not get.
 Status FetchChunks(SyncSession& session, const Header& header, std::span<const Prefix> done,
-                   const ChunkSink& sink);
+                   const ChunkSink& sink, std::vector<Prefix>* failed = nullptr);
 
 }  // namespace tallyfold

@@ -5,7 +5,6 @@
 
 #include "base/check.h"
 #include "merkle/sparse_tree.h"
-#include "sync/spans.h"
 
 namespace tallyfold {
 namespace {
@@ -44,14 +43,21 @@ Status SetPaths(std::span<HistoryVersion> versions, const Snapshot& anchor) {
 Result<Offer> EngineSource::Describe(Duration) {
   const EngineStatistics statistics = engine_.statistics();
   const std::optional<Committed> newest = engine_.committed();
-  const std::vector<VersionSpan> spans = ReadableSpans(statistics);
-  if (!newest || spans.empty()) return Error(Code::kNotReady, "no version is committed");
-  const auto offered = std::span(spans).last(std::min(spans.size(), kMostOfferedSpans));
-  return Offer{.floor = spans.back().first,
-               .newest = *newest,
-               .may_gain = statistics.archive_unopened || (spans.size() > 1 && !is_stopped_) ||
-                           spans != statistics.held,
-               .older = {offered.begin(), std::prev(offered.end())}};
+  const std::vector<VersionSpan>& held = statistics.held;
+  if (!newest || held.empty()) return Error(Code::kNotReady, "no version is committed");
+  const auto latest = [](const auto& all) {
+    return std::vector(all.end() - std::min(all.size(), kMostOfferedSpans), all.end());
+  };
+  Offer offer{held.back().first, *newest, latest(held), latest(statistics.holes)};
+  offer.older.pop_back();
+  // An earlier release's archive may have whatever the engine lacks.
+  if (statistics.archive_unopened) {
+    std::vector<VersionSpan> lacking{{Version{0}, offer.floor}};
+    for (const VersionSpan& span : held) lacking = Without(lacking, span);
+    for (const VersionSpan& span : lacking) offer.holes.push_back({span, Hole::Kind::kAway, true});
+    offer.holes = latest(offer.holes);
+  }
+  return offer;
 }
 
 Result<SnapshotHead> EngineSource::Lease(const VersionRequest& request, Duration) {

@@ -18,9 +18,6 @@ class EngineSource final : public Source {
   EngineSource(std::string name, const Engine& engine, std::optional<ReplyRoom> room = std::nullopt)
       : name_(std::move(name)), engine_(engine), room_(room) {}
 
-  // For the engine of a stopped node, which fills none of its gaps meanwhile.
-  void MarkStopped() { is_stopped_ = true; }
-
   std::string name() const override { return name_; }
   Result<Offer> Describe(Duration timeout) override;
   Result<SnapshotHead> Lease(const VersionRequest& request, Duration timeout) override;
@@ -51,7 +48,6 @@ class EngineSource final : public Source {
   const std::string name_;
   const Engine& engine_;
   const std::optional<ReplyRoom> room_;
-  bool is_stopped_ = false;
   // An estimate of the whole state's EntryBytes, from the chunks read so far.
   std::atomic<double> state_bytes_ = 0;
 };

@@ -263,6 +263,15 @@ Status FillGap(SyncSession& session, Engine& engine, Intake& intake, const Gap& 
                survey.error.message());
 }
 
+void NoteWhatIsLeft(const Engine& engine, Intake& intake, const Gap& gap, bool was_in_vain) {
+  const Version first = gap.after ? Next(*gap.after) : Version{0};
+  if (first >= gap.before) return;
+  std::vector<VersionSpan> left{{first, Previous(gap.before)}};
+  intake.NoteSearch(left.front(), false);
+  for (const VersionSpan& held : engine.held()) left = Without(left, held);
+  for (const VersionSpan& span : left) intake.NoteSearch(span, was_in_vain);
+}
+
 }  // namespace
 
 Status FillHistory(SyncSession& session, Engine& engine, FillOptions options) {
@@ -278,6 +287,7 @@ Status FillHistory(SyncSession& session, Engine& engine, FillOptions options) {
     }
     const CommitPoint floor = engine.floor();
     const Status status = FillGap(session, engine, *intake, *gap, options);
+    NoteWhatIsLeft(engine, *intake, *gap, /*was_in_vain=*/status.ok());
     // The next attempt may find the sources back, and their versions kept.
     if (status.code() != Code::kUnavailable && !session.pool().cancelled()) session.ReleaseLease();
     if (const CommitPoint now = engine.floor(); now && now < floor) {

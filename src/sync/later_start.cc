@@ -34,24 +34,31 @@ Status Probe(Source& source, const FailedStart& failed, Version version) {
 
 }  // namespace
 
-CommitPoint FindLaterStart(Source& source, const FailedStart& failed) {
-  const auto [first, last] = failed.span;
-  const std::uint64_t stride = (Number(last) - Number(first)) / kStrides + 1;
-  if (Probe(source, failed, first).code() != Code::kCorrupt) return std::nullopt;
+Result<Version> FindFirstWhole(VersionSpan span, const std::function<Status(Version)>& probe) {
+  const std::uint64_t longest_stride = (Number(span.last) - Number(span.first)) / kStrides + 1;
+  std::uint64_t stride = 1;
   CommitPoint whole;
-  for (Version damaged = first; Next(damaged) < whole.value_or(last);) {
+  for (Version damaged = span.first; Next(damaged) < whole.value_or(span.last);) {
     const Version next{whole ? std::midpoint(Number(damaged), Number(*whole))
-                             : std::min(Number(damaged) + stride, Number(last) - 1)};
-    const Status status = Probe(source, failed, next);
+                             : std::min(Number(damaged) + stride, Number(span.last) - 1)};
+    stride = std::min(2 * stride, longest_stride);
+    const Status status = probe(next);
     if (status.ok()) {
       whole = next;
     } else if (status.code() == Code::kCorrupt) {
       damaged = next;
     } else {
-      return std::nullopt;
+      return status;
     }
   }
-  return whole;
+  return whole.value_or(span.last);
+}
+
+CommitPoint FindLaterStart(Source& source, const FailedStart& failed) {
+  const auto probe = [&](Version version) { return Probe(source, failed, version); };
+  if (probe(failed.span.first).code() != Code::kCorrupt) return std::nullopt;
+  const Result<Version> whole = FindFirstWhole(failed.span, probe);
+  return whole.ok() && *whole < failed.span.last ? CommitPoint(*whole) : std::nullopt;
 }
 
 }  // namespace tallyfold

@@ -17,6 +17,10 @@ struct FailedStart {
   std::function<bool()> given_up;
 };
 
+// About the lowest version of the span that passes the probe, or else its last, which is not tried.
+// Its first is known to fail. Any other error than kCorrupt ends the search.
+Result<Version> FindFirstWhole(VersionSpan span, const std::function<Status(Version)>& probe);
+
 // About the lowest version at which the source gives that part. There is none unless it says itself
 // that the first is damaged, so a slow source costs no second copy of the state.
 CommitPoint FindLaterStart(Source& source, const FailedStart& failed);

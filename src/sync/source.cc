@@ -2,10 +2,10 @@
 
 namespace tallyfold {
 
-std::vector<VersionSpan> Offer::spans() const {
-  std::vector<VersionSpan> all = older;
-  all.push_back({floor, newest.header.version});
-  return all;
+HistoryMap Offer::map() const {
+  HistoryMap map{older, holes};
+  map.held.push_back({floor, newest.header.version});
+  return map;
 }
 
 std::size_t HistoryVersion::content_bytes() const {

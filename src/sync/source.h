@@ -16,17 +16,18 @@
 
 namespace tallyfold {
 
-// The versions that a source can read.
+// The map of a source's history.
 struct Offer {
-  Version floor{};  // It can read every version from this one to the newest.
+  Version floor{};  // It holds every version from this one to the newest.
   Committed newest;
-  bool may_gain = false;  // It may yet get more: by filling a gap, mending, or from an archive.
-  std::vector<VersionSpan> older;  // What it can read below the floor, oldest first.
+  std::vector<VersionSpan> older;  // What it holds below the floor, oldest first.
+  std::vector<Hole> holes;
 
-  std::vector<VersionSpan> spans() const;  // All of them, oldest first.
+  HistoryMap map() const;
+  std::vector<VersionSpan> spans() const { return map().Readable(); }
 };
 
-// A source with more offers its newest.
+// A source with more spans, or more holes, tells of its newest.
 inline constexpr std::size_t kMostOfferedSpans = 1024;
 
 // An anchor is a version whose header the asker already trusts. Every earlier header is a leaf of

@@ -266,11 +266,17 @@ std::string Encode(const Offer& offer) {
   std::string out;
   PutVersion(out, offer.floor);
   PutCommitted(out, offer.newest);
-  PutByte(out, offer.may_gain);
   PutVarint(out, offer.older.size());
   for (const auto& [first, last] : offer.older) {
     PutVersion(out, first);
     PutVersion(out, last);
+  }
+  PutVarint(out, offer.holes.size());
+  for (const auto& [versions, kind, may_close] : offer.holes) {
+    PutVersion(out, versions.first);
+    PutVersion(out, versions.last);
+    PutByte(out, static_cast<std::uint8_t>(kind));
+    PutByte(out, may_close);
   }
   return out;
 }
@@ -280,13 +286,21 @@ Result<Offer> DecodeOffer(std::string_view bytes) {
   Offer offer;
   offer.floor = ReadVersion(reader);
   offer.newest = ReadCommitted(reader);
-  offer.may_gain = reader.ReadBool();
   const std::size_t count = reader.ReadCount();
   if (count > kMostOfferedSpans) reader.Fail();
   for (CommitPoint below; offer.older.size() < count && reader.ok();) {
     const VersionSpan span{ReadVersion(reader), ReadVersion(reader)};
     if (span.first <= below || span.last < span.first || offer.floor <= span.last) reader.Fail();
     below = offer.older.emplace_back(span).last;
+  }
+  const std::size_t hole_count = reader.ReadCount();
+  if (hole_count > kMostOfferedSpans) reader.Fail();
+  while (offer.holes.size() < hole_count && reader.ok()) {
+    const Hole hole{{ReadVersion(reader), ReadVersion(reader)},
+                    Hole::Kind{reader.ReadByte()},
+                    reader.ReadBool()};
+    if (hole.versions.last < hole.versions.first || hole.kind > Hole::Kind::kDamaged) reader.Fail();
+    offer.holes.push_back(hole);
   }
   TF_TRY(reader.Finish("offer"));
   return offer;

@@ -14,7 +14,7 @@ namespace tallyfold::wire {
 
 // Every exchange starts with this request, so it names the protocol that its sender speaks.
 // Releases up to 0.4.0 named none, which is read as zero.
-inline constexpr std::uint8_t kSyncProtocol = 1;
+inline constexpr std::uint8_t kSyncProtocol = 2;
 struct DescribeRequest {
   std::uint8_t protocol = kSyncProtocol;
 };

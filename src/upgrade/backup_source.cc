@@ -30,8 +30,24 @@ class JoinedSource final : public Source {
   Result<Offer> Describe(Duration timeout) override {
     TF_ASSIGN(Offer offer, newer_->Describe(timeout));
     TF_ASSIGN(const Offer archived, older_.Describe(timeout));
-    std::vector<VersionSpan> spans = offer.spans();
-    for (const auto& [first, last] : archived.spans()) {
+    const HistoryMap own = offer.map();
+    const HistoryMap other = archived.map();
+    const VersionSpan above{Next(seam_.version), Version{UINT64_MAX}};
+    offer.holes.clear();
+    const auto add = [&](const Hole& hole, const std::vector<VersionSpan>& given) {
+      std::vector<VersionSpan> left{hole.versions};
+      for (const VersionSpan& span : given) left = Without(left, span);
+      for (const VersionSpan& span : left) offer.holes.push_back({span, hole.kind, hole.may_close});
+    };
+    for (const Hole& hole : own.holes) {
+      // Only the archive can tell of what lies below all that the newer source holds.
+      if (hole.versions.last >= own.held.front().first) add(hole, Without(other.Readable(), above));
+    }
+    std::vector<VersionSpan> given = own.Readable();
+    given.push_back(above);
+    for (const Hole& hole : other.holes) add(hole, given);
+    std::vector<VersionSpan> spans = own.held;
+    for (const auto& [first, last] : other.held) {
       if (first < seam_.version) spans.push_back({first, std::min(last, seam_.version)});
     }
     std::ranges::sort(spans, {}, &VersionSpan::first);

@@ -19,7 +19,6 @@ import shutil
 
 import pytest
 from harness import DENIED, LOCKED, NOT_FOUND, PRUNED, UNAVAILABLE, json_lines, tallyfold, wait_for
-from known_issues import known_issue, promised
 from machine import mount_until
 from saved_data import inspect, install, network_of, unpack
 from test_permits import set_option
@@ -374,14 +373,15 @@ def test_a_backup_of_the_archive_itself_is_certified(saved, network, tmp_path, s
     tallyfold("restore", "--from", backups, *drill)
 
 
-@known_issue("A bad frame in a log that no peer can mend blocks backups and copies above it")
 def test_a_bad_frame_in_one_costs_a_backup_only_its_version(saved, tmp_path):
     data, backups = saved / "nested", tmp_path / "backups"
     log = min(data.glob("archive/archive/transactions/*.log"))
     log.write_bytes(log.read_bytes().replace(b"alice", b"ALICE", 1))  # In version 1.
     for _ in range(2):
-        tallyfold("backup", "create", "--to", backups, "--data", data, "--since", 0, code=None)
-    drill = ("--data", tmp_path / "drill", "--version", 300, "--accept-unproved-gap")
-    above = tallyfold("restore", "--from", backups, *drill, code=None)
-    with promised():
-        assert above.returncode == 0, above.stderr
+        made = tallyfold(
+            "backup", "create", "--to", backups, "--data", data, "--since", 0, code=None
+        )
+        assert "versions 1 to 1 are not backed up, because the source has damage" in made.stderr
+    for version in (0, 2, 300):
+        drill = ("--data", tmp_path / f"drill{version}", "--version", version)
+        tallyfold("restore", "--from", backups, *drill)

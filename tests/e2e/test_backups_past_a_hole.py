@@ -1,12 +1,13 @@
-"""A lost file in the middle of history costs a backup only its own versions."""
+"""Damage in the middle of history costs a backup only its own versions."""
 
 import shutil
 
 import pytest
 from harness import open_account, tallyfold, wait_for
-from known_issues import known_issue, promised
 from test_sync import data_of, status_of
 from test_volumes import add_below
+
+CORRUPT = 10
 
 
 @pytest.fixture
@@ -66,25 +67,60 @@ def test_a_backup_past_the_file_restores_with_no_override(holed, tmp_path):
     tallyfold(*restore, tmp_path / "drill", "--genesis", holed.directory / "genesis.toml")
 
 
-@known_issue("A bad frame in a log that no peer can mend blocks backups and copies above it")
-def test_a_bad_frame_in_a_log_costs_a_backup_only_its_version(make_cluster, tmp_path):
-    cluster, backups = make_cluster(validators=1), tmp_path / "backups"
+@pytest.fixture
+def spoilt(make_cluster):
+    """A stopped cluster in which only v0 has any history, and a bad frame at version 21 of 121."""
+    cluster = make_cluster(validators=1, followers=1)
+    cluster.stop("f0")
+    shutil.rmtree(data_of(cluster, "f0"))
+    data_of(cluster, "f0").mkdir()
     cluster.stop("v0")
     add_below(cluster.directory / "v0/node.toml", "data_dir =", 'seal_interval = "3600s"')
     cluster.start("v0")
     names = [f"a{i}" for i in range(20)] + ["spoilt"] + [f"b{i}" for i in range(100)]
-    cluster.submit([[open_account(name, 1)] for name in names], "--as-blocks")
+    cluster.submit([[open_account(name, 1)] for name in names], "--as-blocks", "--node", "v0")
     cluster.down()
     data = data_of(cluster, "v0")
     (log,) = (log for log in data.glob("transactions/*.log") if b"spoilt" in log.read_bytes())
     with log.open("r+b") as file:
         file.seek(log.read_bytes().index(b"spoilt"))
         file.write(b"broken")
+    return cluster
 
+
+def expect_all_but_the_bad_frame(made, backups, tmp_path):
+    assert "versions 21 to 21 are not backed up" in made.stderr
+    for version in (0, 20, 22, 121):
+        drill = ("--data", tmp_path / f"drill{version}", "--version", version)
+        tallyfold("restore", "--from", backups, *drill)
+
+
+def test_a_bad_frame_in_a_log_costs_a_backup_only_its_version(spoilt, tmp_path):
+    backups = tmp_path / "backups"
+    source = ("--data", data_of(spoilt, "v0"), "--since", 0)
     for _ in range(2):
-        tallyfold("backup", "create", "--to", backups, "--data", data, "--since", 0, code=None)
-    restore = ("restore", "--from", backups, "--accept-unproved-gap", "--data")
-    tallyfold(*restore, tmp_path / "below", "--version", 0)
-    above = tallyfold(*restore, tmp_path / "above", "--version", 100, code=None)
-    with promised():
-        assert above.returncode == 0, above.stderr
+        made = tallyfold("backup", "create", "--to", backups, *source, code=CORRUPT)
+    expect_all_but_the_bad_frame(made, backups, tmp_path)
+
+
+def test_so_it_does_on_a_running_node_whose_peer_then_copies_both_sides(spoilt, tmp_path):
+    def held_by(name):
+        history = status_of(spoilt, name)["history"]
+        spans = [*history.get("older", []), history.get("held", {})]
+        return [(int(span.get("first", 0)), int(span.get("last", 0))) for span in spans]
+
+    backups = tmp_path / "backups"
+    for member in ("stub0", "v0"):
+        spoilt.start(member)
+    spoilt.wait_for_state("v0", "serving")
+    source = ("--node", "v0", "--since", 0)
+    made = spoilt.run("backup", "create", "--to", backups, *source, code=CORRUPT)
+    expect_all_but_the_bad_frame(made, backups, tmp_path)
+    assert held_by("v0") == [(0, 20), (22, 121)]
+
+    spoilt.stop("v0")
+    spoilt.start("v0")
+    spoilt.wait_for_state("v0", "serving")
+    assert held_by("v0") == [(0, 20), (22, 121)]
+    spoilt.start("f0")
+    wait_for(lambda: held_by("f0") == [(0, 20), (22, 121)], "f0 to copy both sides")

@@ -4,7 +4,6 @@ import shutil
 
 import pytest
 from harness import PRUNED, json_lines, tallyfold, transfer, wait_for
-from known_issues import known_issue, promised
 from test_history import lose_landmarks
 from test_keeping_history import set_aside
 from test_permits import set_option
@@ -111,13 +110,12 @@ def test_a_backup_of_a_stopped_node_calls_its_gap_pruned(cluster, tmp_path):
         tallyfold("restore", "--from", backups, *drill, "--accept-unproved-gap")
 
 
-@known_issue("A backup waits for a running node's gap that nobody can fill")
 def test_so_does_one_of_a_running_node(cluster, tmp_path):
-    leave_a_gap(cluster)
-    options = ("--since", 0, "--to", tmp_path / "backups", "--timeout", "5s")
-    made = cluster.run("backup", "create", *options, code=None)
-    with promised():
-        assert made.returncode == PRUNED, made.stderr
+    last = leave_a_gap(cluster)
+    # The harness would give up long before this timeout.
+    options = ("--since", 0, "--to", tmp_path / "backups", "--timeout", "3600s")
+    made = cluster.run("backup", "create", *options, code=PRUNED)
+    assert f"versions {last + 1} to" in made.stderr
 
 
 def test_versions_that_an_old_image_replaced_are_not_served(cluster, tmp_path):

@@ -27,12 +27,12 @@ void RestartWithWindow(CrashRig& rig, std::uint64_t versions) {
 TEST(ColdOwner, AnotherNodeDoesNotVouchForTheFilesThatItBorrows) {
   RunWithColdFiles([](CrashRig& rig) {
     EXPECT_EQ(ReadBack(rig), ReadBackProgress::Stage::kWhole);
-    EXPECT_EQ(rig.engine().statistics().Dependable(), rig.engine().held());
+    EXPECT_EQ(rig.engine().statistics().map().Whole(), rig.engine().held());
     rig.Stop();
     rig.engine_options().cold_directory = "";
     rig.engine_options().cold_owner = "other";
     ASSERT_OK(rig.Recover());
-    EXPECT_GT(rig.engine().statistics().Dependable().back().first, Version{5});
+    EXPECT_GT(rig.engine().statistics().map().Whole().back().first, Version{5});
     EXPECT_EQ(ReadBack(rig), ReadBackProgress::Stage::kFailed);
     EXPECT_TRUE(HasCode(SealedOf(rig).cold_error, Code::kMismatch));
   });

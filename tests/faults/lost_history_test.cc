@@ -50,7 +50,7 @@ void RunBesidePeer(const std::function<void(CrashRig&, RepairSource&)>& body) {
 
 void ExpectFetched(CrashRig& rig, RepairSource& peer) {
   ASSERT_THAT(LostOf(rig), Not(IsEmpty()));
-  EXPECT_NE(rig.engine().statistics().Dependable(), rig.engine().held());
+  EXPECT_NE(rig.engine().statistics().map().Whole(), rig.engine().held());
   ASSERT_OK(rig.engine().FetchLostHistory(peer));
   rig.runtime().Sleep(3min);
   EXPECT_THAT(LostOf(rig), IsEmpty());

@@ -91,7 +91,7 @@ TEST(Ranges, RecordsThatAreNotEvenListedAreReportedAndFetched) {
       ASSERT_OK(rig.node.Open());
       ASSERT_TRUE(rig.Await([&] { return !rig.statistics().is_whole(); }));
       const Spans held = {Span(0, 6), Span(9, 10)};
-      EXPECT_EQ(rig.statistics().Dependable(), Without(held, Span(last - 1, last)));
+      EXPECT_EQ(rig.statistics().map().Whole(), Without(held, Span(last - 1, last)));
       ASSERT_TRUE(rig.Mend());
       rig.ExpectHolds(held);
     });

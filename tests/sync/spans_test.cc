@@ -1,7 +1,5 @@
 // Whatever one member can serve, a peer can copy and a backup can save.
 
-#include "sync/spans.h"
-
 #include <gmock/gmock.h>
 
 #include "base/check.h"
@@ -90,17 +88,25 @@ void LoseRecords(ServingLedger& ledger, std::size_t kept = 0) {
   ASSERT_TRUE(Eventually(node.runtime(), [&] { return !node.engine().statistics().is_whole(); }));
 }
 
-TEST(Spans, LostRecordsAreLeftOutUnlessTheLogsHaveThem) {
-  const auto lost = [](std::string_view what, VersionSpan span) {
-    return LostHistory{.what = std::string(what), .first = span.first, .last = span.last};
+TEST(Spans, AVersionWithNoStateIsReadableButNotWhole) {
+  const HistoryMap map{.held = {Span(0, 20), Span(30, 90)},
+                       .holes = {{Span(5, 9), Hole::Kind::kDamaged},
+                                 {Span(8, 12), Hole::Kind::kStateless},
+                                 {Span(50, 59), Hole::Kind::kAway}}};
+  EXPECT_EQ(map.Readable(), (Spans{Span(0, 4), Span(10, 20), Span(30, 49), Span(60, 90)}));
+  EXPECT_EQ(map.Whole(), (Spans{Span(0, 4), Span(13, 20), Span(30, 49), Span(60, 90)}));
+  EXPECT_EQ(map.HoleIn(Span(9, 10)), map.holes[0]);
+  EXPECT_EQ(map.HoleIn(Span(13, 20)), std::nullopt);
+}
+
+TEST(Spans, AnOfferWithAnUnknownHoleIsMalformed) {
+  const auto decode = [](Hole hole) {
+    return wire::DecodeOffer(wire::Encode(Offer{.holes = {hole}}));
   };
-  const EngineStatistics statistics{
-      .held = {Span(0, 20), Span(30, 90)},
-      .sealed = {.horizon = Version{60}},
-      .lost_history = {lost(LostHistory::kRecords, Span(5, 9)), lost("marks", Span(31, 40)),
-                       lost(LostHistory::kRecords, Span(50, 70))}};
-  EXPECT_EQ(ReadableSpans(statistics),
-            (Spans{Span(0, 4), Span(10, 20), Span(30, 49), Span(60, 90)}));
+  const Hole away{Span(2, 7), Hole::Kind::kAway, true};
+  EXPECT_EQ(decode(away)->holes, std::vector{away});
+  for (const Hole& hole : {Hole{Span(3, 2)}, Hole{Span(2, 3), Hole::Kind{4}}})
+    EXPECT_TRUE(HasCode(decode(hole), Code::kCorrupt));
 }
 
 TEST(Spans, AnOfferWhoseSpansAreOutOfOrderIsMalformed) {
@@ -183,9 +189,10 @@ TEST(Spans, ALostFileCostsAPeerAndABackupOnlyItsOwnVersions) {
     TestNode keeper(runtime, 2);
     const Status made =
         CreateBackup(ContextOf(keeper), Serve({&ledger.node()}), {.since = Version{0}}).status();
-    EXPECT_THAT(made.message(), HasSubstr("The next that it holds is 101"));
-    ASSERT_OK(CreateBackup(ContextOf(keeper), Serve({&ledger.node()}), {.since = Version{101}}));
+    EXPECT_TRUE(HasCode(made, Code::kCorrupt));
+    EXPECT_THAT(made.message(), HasSubstr("versions 0 to 100 are not backed up"));
     ExpectToRestore(keeper, ledger.model(), {Span(101, 300)});
+    ASSERT_OK(CreateBackup(ContextOf(keeper), Serve({&ledger.node()}), {.since = Version{101}}));
   });
 }
 
@@ -308,7 +315,7 @@ TEST(Spans, ALostStartDoesNotKeepABackupFromTheNewestVersion) {
 
 TEST(Spans, ALostStartDoesNotKeepAPeerFromTheVersionsThatAreWhole) {
   WithALostStart([&](ServingLedger& ledger, TestNode& keeper, TestNode& other) {
-    EXPECT_EQ(keeper.engine().statistics().Dependable(), Spans{Span(30, 40)});
+    EXPECT_EQ(keeper.engine().statistics().map().Whole(), Spans{Span(30, 40)});
     ASSERT_OK(Hold(other, ledger, {Span(40, 40)}));
     ASSERT_OK(FillFrom(other, {&keeper}));
     EXPECT_FALSE(FillFrom(other, {&keeper}).ok());
@@ -344,7 +351,7 @@ TEST(Spans, DamagedBasesCostAPeerOnlyTheVersionsBeforeEveryShardHasASnapshot) {
     ASSERT_OK(Hold(other, ledger, {Span(80, 80)}));
     ASSERT_OK(FillFrom(other, {&keeper}));
     ExpectToHold(other, ledger.model(), {Span(20, 80)});
-    EXPECT_EQ(keeper.engine().statistics().Dependable(), Spans{Span(20, 80)});
+    EXPECT_EQ(keeper.engine().statistics().map().Whole(), Spans{Span(20, 80)});
   });
 }
 

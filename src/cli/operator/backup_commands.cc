@@ -204,7 +204,6 @@ class BackupCommand {
     context_.sync.pool.patience = Duration::zero();
     const ReplyRoom room(arguments_.memory_bytes);
     auto source = std::make_unique<EngineSource>(arguments_.data, *engine, room);
-    source->MarkStopped();
     return CreateFrom(OneSource(WithArchives(std::move(source), data, *disk_, *runtime_, room)),
                       options);
   }

@@ -126,7 +126,11 @@ Result<Comparison> CompareLedgers(Source& here, Source& there) {
   TF_ASSIGN(const Offer ours, here.Describe(kTimeout));
   TF_ASSIGN(const Offer theirs, there.Describe(kTimeout));
   Comparison comparison{ours.newest.header.version, theirs.newest.header.version};
-  const std::uint64_t oldest = Number(std::max(ours.floor, theirs.floor));
+  const auto floor_of = [](const Offer& offer) {
+    const std::vector<VersionSpan> spans = offer.spans();
+    return spans.empty() ? offer.floor : spans.back().first;
+  };
+  const std::uint64_t oldest = Number(std::max(floor_of(ours), floor_of(theirs)));
   const std::uint64_t newest = Number(std::min(comparison.newest_here, comparison.newest_there));
   if (oldest > newest) return Error(Code::kPruned, "the two sides hold no version in common");
 

@@ -1,6 +1,7 @@
 #include "engine/repair/damage_log.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/check.h"
 
@@ -8,6 +9,7 @@ namespace tallyfold {
 namespace {
 
 constexpr std::size_t kMaxLedgerDamage = 64;
+constexpr std::size_t kMostUnlistedSpans = 1024;
 
 Damage DamageAt(const Location& location, std::string store, std::string cause) {
   return {.store = std::move(store),
@@ -22,6 +24,11 @@ Damage Describe(const LedgerDamage& damage) {
                   damage.cause);
 }
 
+bool IsSame(const LedgerDamage& damage, const LedgerDamage& other) {
+  return other.part == damage.part && other.version == damage.version &&
+         other.position == damage.position;
+}
+
 // A read knows only the version and a scrub only the position, so some pairs have no order.
 bool IsNoNewer(const LedgerDamage& damage, const LedgerDamage& other) {
   if (damage.version && other.version) return *damage.version <= *other.version;
@@ -32,10 +39,7 @@ bool IsNoNewer(const LedgerDamage& damage, const LedgerDamage& other) {
 }  // namespace
 
 bool KnownDamage::Lists(const LedgerDamage& damage) const {
-  return std::ranges::any_of(ledger, [&](const LedgerDamage& other) {
-    return other.part == damage.part && other.version == damage.version &&
-           other.position == damage.position;
-  });
+  return std::ranges::any_of(ledger, std::bind_front(IsSame, std::cref(damage)));
 }
 
 bool KnownDamage::Lists(const Status& state_error) const {
@@ -98,9 +102,11 @@ void DamageLog::AddLedger(LedgerDamage damage) {
   {
     const std::lock_guard lock(mutex_);
     const bool hopeless = std::ranges::any_of(
-        left_, [&](const LedgerDamage& other) { return IsNoNewer(damage, other); });
+        left_.ledger, [&](const LedgerDamage& other) { return IsNoNewer(damage, other); });
     const std::size_t room = hopeless ? kMaxLedgerDamage / 2 : kMaxLedgerDamage;
-    if (known_.Lists(damage) || known_.ledger.size() >= room) return;
+    if (known_.Lists(damage)) return;
+    if (known_.ledger.size() >= room) return NoteUnlisted(damage);
+    if (!damage.lost) ++changes_;
     known_.ledger.push_back(std::move(damage));
   }
   runtime_.Log(Severity::kError, fmt::format("damage in {}: {}", described.store, described.cause));
@@ -109,8 +115,16 @@ void DamageLog::AddLedger(LedgerDamage damage) {
 void DamageLog::AddState(const Status& error) {
   {
     const std::lock_guard lock(mutex_);
-    if (known_.Lists(error)) return;
+    const Location location = error.location();
+    const auto listed = std::ranges::find(known_.state, location.store,
+                                          [](const Status& one) { return one.location().store; });
+    if (listed != known_.state.end()) {
+      // What was recalled does not say which bytes are bad.
+      if (!listed->location().file.empty() || location.file.empty()) return;
+      known_.state.erase(listed);
+    }
     known_.state.push_back(error);
+    ++changes_;
   }
   runtime_.Log(Severity::kError, "damage in the state: " + error.message());
 }
@@ -120,18 +134,87 @@ KnownDamage DamageLog::known() const {
   return known_;
 }
 
+std::vector<LostFrames> DamageLog::lost_frames() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<LostFrames> frames = state_frames_;
+  std::vector<VersionSpan> left;
+  for (const LedgerDamage& damage : known_.ledger) {
+    if (damage.lost && left_.Lists(damage)) left.push_back(*damage.lost);
+  }
+  // Each read of a patch is listed by itself.
+  const auto add = [&](VersionSpan lost) {
+    const auto meets = std::bind_front(&VersionSpan::Meets, lost);
+    frames.push_back({.versions = lost, .is_left = std::ranges::any_of(left, meets)});
+  };
+  for (const LedgerDamage& damage : known_.ledger) {
+    if (damage.lost) add(*damage.lost);
+  }
+  for (const auto& [part, spans] : unlisted_) std::ranges::for_each(spans, add);
+  return frames;
+}
+
+void DamageLog::FindFrames(Ledger& ledger, std::span<Store* const> stores) {
+  std::unique_lock lock(mutex_);
+  if (std::exchange(changes_searched_, changes_) == changes_) return;
+  const KnownDamage known = known_;
+  const KnownDamage left = left_;
+  lock.unlock();
+
+  std::vector<LostFrames> state_frames;
+  for (const Status& error : known.state) {
+    for (Store* const store : stores.subspan(kLedgerParts.size())) {
+      const Log* const log = store->commit_log();
+      if (const auto lost = log != nullptr ? log->LostAt(error.location()) : std::nullopt)
+        state_frames.push_back({{lost->first, lost->second}, false, left.Lists(error)});
+    }
+  }
+  for (const LedgerDamage& damage : known.ledger) {
+    const std::optional<VersionSpan> lost = ledger.FindLost(damage);
+    lock.lock();
+    for (LedgerDamage& listed : known_.ledger) {
+      if (IsSame(listed, damage)) listed.lost = lost;
+    }
+    lock.unlock();
+  }
+  lock.lock();
+  state_frames_ = std::move(state_frames);
+}
+
+void DamageLog::NoteUnlisted(const LedgerDamage& damage) {
+  std::vector<VersionSpan>& spans = unlisted_[damage.part];
+  if (!damage.lost || spans.size() >= kMostUnlistedSpans) return;
+  spans.push_back(*damage.lost);
+  spans = Joined(std::move(spans));
+}
+
+// Once none of a store's damage is listed, there is room for whatever is found again.
+void DamageLog::ForgetUnlistedWith(const LedgerDamage& mended) {
+  std::vector<VersionSpan>& spans = unlisted_[mended.part];
+  if (mended.lost) spans = Without(spans, *mended.lost);
+  if (std::ranges::count(known_.ledger, mended.part, &LedgerDamage::part) == 0) spans.clear();
+}
+
 void DamageLog::ForgetLedgerIf(const std::function<bool(const LedgerDamage&)>& is_mended) {
   const std::lock_guard lock(mutex_);
+  const std::vector<LedgerDamage> before = known_.ledger;
   std::erase_if(known_.ledger, is_mended);
-  std::erase_if(left_, is_mended);
+  std::erase_if(left_.ledger, is_mended);
+  for (const LedgerDamage& damage : before) {
+    if (is_mended(damage)) ForgetUnlistedWith(damage);
+  }
 }
 
 void DamageLog::Replace(KnownDamage left) {
   const std::lock_guard lock(mutex_);
-  left_ = left.ledger;
-  known_ = std::move(left);
-  if (known_.ledger.size() <= kMaxLedgerDamage / 2) return;
-  known_.ledger.erase(known_.ledger.begin(), known_.ledger.end() - kMaxLedgerDamage / 2);
+  const KnownDamage before = std::exchange(known_, left);
+  left_ = std::move(left);
+  state_frames_.clear();
+  ++changes_;
+  for (const LedgerDamage& damage : before.ledger) {
+    if (!left_.Lists(damage)) ForgetUnlistedWith(damage);
+  }
+  for (; known_.ledger.size() > kMaxLedgerDamage / 2; known_.ledger.erase(known_.ledger.begin()))
+    NoteUnlisted(known_.ledger.front());
 }
 
 }  // namespace tallyfold

@@ -1,8 +1,10 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <mutex>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -25,6 +27,13 @@ struct KnownDamage {
   std::vector<DamageNote> Notes() const;
 };
 
+// Versions whose frames in one log are damaged.
+struct LostFrames {
+  VersionSpan versions;
+  bool are_records = true;  // Otherwise they are the state's.
+  bool is_left = false;     // A repair has had to leave them.
+};
+
 // The damage that reads and the scrub have met in one directory, which outlasts rollbacks until a
 // repair. It keeps a bounded amount, since the scrub finds the rest again. Any thread may call it.
 class DamageLog {
@@ -35,6 +44,11 @@ class DamageLog {
   void AddState(const Status& error);
   void Recall(const std::vector<DamageNote>& notes);
   KnownDamage known() const;
+  // A ledger store's are known as soon as its damage is, even beyond the bound. The state's, and
+  // those of damage that was recalled or left, are known after the next call of FindFrames.
+  std::vector<LostFrames> lost_frames() const;
+  // Reads the logs, unless it has looked for the frames of all the damage that it knows.
+  void FindFrames(Ledger& ledger, std::span<Store* const> stores);
   void ForgetLedgerIf(const std::function<bool(const LedgerDamage&)>& is_mended);
   void Clear() { Replace({}); }
   // With what a repair had to leave. That, and damage to still older versions, may then take only
@@ -42,10 +56,19 @@ class DamageLog {
   void Replace(KnownDamage left);
 
  private:
+  // These need mutex_.
+  void NoteUnlisted(const LedgerDamage& damage);
+  void ForgetUnlistedWith(const LedgerDamage& mended);
+
   Runtime& runtime_;
-  mutable std::mutex mutex_;
-  KnownDamage known_;               // Guarded by mutex_.
-  std::vector<LedgerDamage> left_;  // Guarded by mutex_.
+  mutable std::mutex mutex_;  // Guards the rest.
+  KnownDamage known_;
+  KnownDamage left_;
+  // The frames of the damage that found no room, by store.
+  std::map<std::optional<LedgerPart>, std::vector<VersionSpan>> unlisted_;
+  std::vector<LostFrames> state_frames_;
+  std::uint64_t changes_ = 0;  // Those after which frames must be looked for.
+  std::uint64_t changes_searched_ = 0;
 };
 
 }  // namespace tallyfold

@@ -204,4 +204,16 @@ std::vector<LostHistory> LostFiles::Ranges() const {
   return ranges;
 }
 
+void LostFiles::NoteSearch(VersionSpan versions, bool was_in_vain) {
+  const std::lock_guard lock(mutex_);
+  std::vector<VersionSpan> spans = Without(sought_in_vain_, versions);
+  if (was_in_vain) spans.push_back(versions);
+  sought_in_vain_ = Joined(std::move(spans));
+}
+
+std::vector<VersionSpan> LostFiles::sought_in_vain() const {
+  const std::lock_guard lock(mutex_);
+  return sought_in_vain_;
+}
+
 }  // namespace tallyfold

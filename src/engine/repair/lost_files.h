@@ -68,6 +68,10 @@ class LostFiles {
   // Neighbours are joined.
   std::vector<LostHistory> Ranges() const;
 
+  // How the last search among peers ended, for versions that are lost or lie in a gap.
+  void NoteSearch(VersionSpan versions, bool was_in_vain);
+  std::vector<VersionSpan> sought_in_vain() const;
+
  private:
   Runtime& runtime_;
   std::atomic<std::uint64_t> repairs_ = 0;
@@ -78,6 +82,7 @@ class LostFiles {
   std::map<sealed::Identity, const void*> drafts_;
   bool have_drafts_ended_ = false;
   std::map<sealed::Identity, Lost> lost_;
+  std::vector<VersionSpan> sought_in_vain_;
 };
 
 }  // namespace tallyfold

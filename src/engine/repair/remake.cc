@@ -391,6 +391,9 @@ Status FetchLostFiles(const Site& site, Gate& gate, std::uint64_t margin_bytes,
     const std::optional<Version> first = FirstKept(*marker, lost.file);
     if (lost.replacement || !first || !MayNeed(*marker, lost.file)) continue;
     const Status fetched = fetch(lost.file, *first);
+    if (const sealed::Description& file = lost.file.description;
+        file.kind == sealed::Kind::kRecords)
+      site.lost_files.NoteSearch({file.first, file.last}, LacksSource(fetched));
     if (fetched.ok()) continue;
     obstacle = fetched;
     // Peers that lack these versions may have those of the next file.

@@ -31,6 +31,10 @@ class Intake {
   Status PublishMarks(const sealed::ListedFile& file);
   // Gives up all that has been written and not published.
   void EndDrafts() { site_.lost_files.EndDrafts(&drafts_); }
+  // For the map of the engine's history, which says whether a gap may yet close.
+  void NoteSearch(VersionSpan versions, bool was_in_vain) {
+    site_.lost_files.NoteSearch(versions, was_in_vain);
+  }
 
   // The memory for one thread's work.
   std::uint64_t share_bytes() const { return memory_bytes_ / most_threads_; }

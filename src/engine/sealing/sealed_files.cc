@@ -26,13 +26,7 @@ std::vector<VersionSpan> ColdSpans(const sealed::Catalog& catalog) {
     if (file.is_cold() && !file.is_set_aside)
       files.push_back({file.description.first, file.description.last});
   }
-  std::ranges::sort(files, {}, &VersionSpan::first);
-  std::vector<VersionSpan> spans;
-  for (const VersionSpan& file : files) {
-    if (spans.empty() || Next(spans.back().last) < file.first) spans.push_back(file);
-    spans.back().last = std::max(spans.back().last, file.last);
-  }
-  return spans;
+  return Joined(std::move(files));
 }
 
 }  // namespace

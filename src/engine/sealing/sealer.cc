@@ -59,6 +59,7 @@ std::vector<std::span<const ListedFile>> AllSeries(const sealed::Catalog& catalo
 
 std::unique_ptr<Sealer> Sealer::Start(StoreSet& stores, Gate& gate, Committer& committer) {
   if (stores.state().HistoryOf(0) == nullptr) return nullptr;
+  stores.site().damage.FindFrames(stores.ledger(), stores.stores());
   return std::unique_ptr<Sealer>(new Sealer(stores, gate, committer));
 }
 
@@ -252,6 +253,7 @@ Status Sealer::Bridge(const Header& last, const Header& anchor, std::span<const 
 }
 
 Status Sealer::Mend() {
+  site_.damage.FindFrames(stores_.ledger(), stores_.stores());
   if (turns_of_mending_ == kMostTurnsOfMending) return {};
   ++turns_of_mending_;
   Status status = MendForATurn();

@@ -101,7 +101,7 @@ Census::Own Lifecycle::inventory() const {
       IsOpen(state_) ? storage_.engine()->statistics() : EngineStatistics{};
   if (IsOpen(state_) && committer_.committed()) {
     const Version last = committer_.committed()->header.version;
-    own = {opening_root(), HoldingOf(statistics.Dependable(), statistics.held, last)};
+    own = {opening_root(), HoldingOf(statistics.map().Whole(), statistics.held, last)};
   }
   Custody& custody = own.holding.custody;
   if (resync_ || drop_.under_way() || Is<state::Vetting>() || Is<state::Discarding>()) {

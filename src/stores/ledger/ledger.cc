@@ -210,16 +210,16 @@ Result<State::ScrubStep> Ledger::Scrub(std::uint64_t budget_bytes) {
                         .pass_ended = false};
   scrub_position_ = scrubbed.next_position;
   if (scrubbed.damaged_position) {
-    options_.on_damage({.part = part,
-                        .position = scrubbed.damaged_position,
-                        .cause = fmt::format("the scrub found bad bytes at position {}",
-                                             *scrubbed.damaged_position),
-                        .location = log.Locate(*scrubbed.damaged_position)});
+    Report({.part = part,
+            .position = scrubbed.damaged_position,
+            .cause =
+                fmt::format("the scrub found bad bytes at position {}", *scrubbed.damaged_position),
+            .location = log.Locate(*scrubbed.damaged_position)});
     // A repair goes on to the next whole frame, so one patch of bad sectors is reported once.
     TF_ASSIGN(const Log::Damage around, log.Surround(*scrubbed.damaged_position));
     scrub_position_ = around.after ? around.after->position : end;
   } else if (!labels.ok()) {
-    options_.on_damage(
+    Report(
         {.part = part, .position = from, .cause = labels.message(), .location = labels.location()});
   }
   if (scrub_position_ >= end) {
@@ -240,9 +240,32 @@ void Ledger::StartScrubAt(LedgerPart part, std::uint64_t offset_bytes) {
   }
 }
 
+std::optional<VersionSpan> Ledger::FindLost(const LedgerDamage& damage) {
+  if (damage.part) {
+    const Log& log = store(*damage.part).log();
+    Location location = damage.location;
+    // A note from before the last start has no location.
+    if (location.file.empty()) {
+      location = damage.position ? log.Locate(*damage.position)
+                                 : log.ReadVersion(*damage.version).status().location();
+    }
+    if (const auto frames = log.LostAt(location)) {
+      const VersionSpan lost{frames->first, frames->second};
+      if (lost.Has(damage.version.value_or(lost.first))) return lost;
+    }
+  }
+  if (!damage.version) return std::nullopt;
+  return VersionSpan{*damage.version, *damage.version};
+}
+
+void Ledger::Report(LedgerDamage damage) {
+  damage.lost = FindLost(damage);
+  options_.on_damage(std::move(damage));
+}
+
 Status Ledger::Disagreement(Version version, std::string_view what) {
   Status error = Error(Code::kCorrupt, "at version {} {}", Number(version), what);
-  options_.on_damage({.version = version, .cause = error.message()});
+  Report({.version = version, .cause = error.message()});
   return error;
 }
 
@@ -274,10 +297,10 @@ Status Ledger::Blame(LedgerPart part, Version version, const Status& status) {
   const Code code = status.code();
   const bool damaged = code == Code::kCorrupt || code == Code::kPruned || code == Code::kNotFound;
   if (damaged) {
-    options_.on_damage({.part = part,
-                        .version = version,
-                        .cause = status.message(),
-                        .location = status.location()});
+    Report({.part = part,
+            .version = version,
+            .cause = status.message(),
+            .location = status.location()});
   }
   return Error(damaged ? Code::kCorrupt : code, "reading version {} of {}: {}", Number(version),
                store(part).name(), status.message())

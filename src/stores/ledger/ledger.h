@@ -13,6 +13,7 @@
 #include "stores/ledger/ledger_store.h"
 #include "stores/ledger/ledger_version.h"
 #include "stores/state.h"
+#include "tallyfold/report.h"
 
 namespace tallyfold {
 
@@ -26,6 +27,7 @@ struct LedgerDamage {
   std::optional<std::uint64_t> position;  // Known to a scrub.
   std::string cause;
   Location location;
+  std::optional<VersionSpan> lost;  // The frames that it takes, once they have been looked for.
 };
 
 struct LedgerOptions {
@@ -114,6 +116,9 @@ class Ledger {
   // Makes the next Scrub go on from this far into a store.
   void StartScrubAt(LedgerPart part, std::uint64_t offset_bytes);
 
+  // Reads around the damage for LedgerDamage::lost.
+  std::optional<VersionSpan> FindLost(const LedgerDamage& damage);
+
   // Reports that the stores' contents, though whole, contradict the version's header.
   Status Disagreement(Version version, std::string_view what);
 
@@ -123,6 +128,7 @@ class Ledger {
   Result<PayloadReader> OpenFrame(LedgerPart part, Version version);
   Status ReadRecordFrame(LedgerPart part, Version version, BlockRecords& records);
   Result<VersionSummary> SummaryWithRecords(Version version);
+  void Report(LedgerDamage damage);
   // Names the store in an error, and reports it if it means damage.
   Status Blame(LedgerPart part, Version version, const Status& status);
   template <typename T>

@@ -31,13 +31,15 @@ Status CopyRecords(Disk& disk, SyncSession& session, const Folder& folder, const
   return WriteFile(disk, folder.PathOf(kRecordsFile), wire::Encode(records));
 }
 
-Status CopySnapshot(Disk& disk, SyncSession& session, const Folder& folder) {
+Status CopySnapshot(Disk& disk, Origin& origin, const Folder& folder) {
+  SyncSession& session = origin.session();
   const Header& header = folder.manifest->snapshot->header;
   session.HoldLease(header.version);
   TF_TRY(CopyRecords(disk, session, folder, header));
-  return FetchChunks(session, header, folder.chunks, [&](const Chunk& chunk) {
+  const auto write = [&](const Chunk& chunk) {
     return WriteFile(disk, folder.PathOf(NameOf(chunk.prefix)), wire::Encode(chunk));
-  });
+  };
+  return FetchChunks(session, header, folder.chunks, write, &origin.failed_chunks());
 }
 
 }  // namespace
@@ -48,10 +50,10 @@ Status CopyMissing(Disk& disk, Origin& origin, const Folder& folder) {
   const std::optional<SnapshotHead>& snapshot = folder.manifest->snapshot;
   const bool snapshot_leads = snapshot && snapshot->header.version == folder.manifest->after;
   if (snapshot_leads && !folder.snapshot_usable) {
-    TF_TRY(CopySnapshot(disk, origin.session(), folder));
+    TF_TRY(CopySnapshot(disk, origin, folder));
   }
   TF_TRY(CopyHistory(disk, origin, folder));
-  if (snapshot && !snapshot_leads) TF_TRY(CopySnapshot(disk, origin.session(), folder));
+  if (snapshot && !snapshot_leads) TF_TRY(CopySnapshot(disk, origin, folder));
   // A run that resumes may cut its files differently from the one that was interrupted.
   return RemoveHalfWritten(disk, folder);
 }

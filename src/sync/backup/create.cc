@@ -2,7 +2,9 @@
 //
 // A run ends only when the source's newest version has a route (catalog.h) whose files it has read
 // back. Until then it adds a backup, which takes up from the newest version that does have one. A
-// source with gaps gives one backup for each span, whose blocks end where the span does.
+// source with holes gives one backup for each span, whose blocks end where the span does. A plan
+// that meets damage is made again, since the source's map may then show it. If the same plan meets
+// it twice, probes find the versions to pass over. The run then fails, and names every gap.
 //
 //   stopped during          the folder holds       the next run
 //   planning                it has no name yet     plans again
@@ -73,7 +75,7 @@ class Writer {
   Status SaveApart(const Status& refusal) {
     const std::string apart = directory_ = JoinPath(directory_, kAfterGap);
     options_.since.reset();
-    gaps_.clear();
+    owed_from_.reset();
     TF_TRY(HoldAndSave().status().During(refusal.message()));
     return Error(Code::kMismatch,
                  "{}. The versions up to {} were saved in {}: move that directory out, and use it "
@@ -89,16 +91,17 @@ class Writer {
 
     if (options_.since) {
       TF_TRY(BringUpToDate().status());
-      if (gaps_.empty()) TF_TRY(FillGapsSince(*options_.since));
+      TF_TRY(FillGapsSince(*options_.since));
+      Owe(*options_.since);
     }
     TF_ASSIGN(const Route route, BringUpToDate());
-    if (!gaps_.empty()) return origin_.holder_away() ? HolderAway(gaps_.front().first) : Pruned();
     if (FindUnprovedOpening(context_, folders_, std::array<const Folder*, 1>{route.start}) !=
         nullptr) {
       context_.runtime->Log(Severity::kWarning,
                             "backup: the source gave no proof of version 0, so verifying and "
                             "restoring this will need --accept-unproved-opening");
     }
+    if (owed_from_) TF_TRY(origin_.causes().Report(GapsFrom(*owed_from_), directory_));
     BackupSummary summary = Summarize(folders_)[&route.end() - folders_.data()];
     summary.oldest = std::min(route.snapshot().header.version, options_.since.value_or(version()));
     summary.bytes = BytesOf(disk_, route.end());
@@ -134,15 +137,12 @@ class Writer {
     const Folder& last = folders_.back();
     if (last.manifest) TF_TRY(disk_.SyncDirectory(last.path));
     if (last.version > version()) return origin_.SourceBehind(last);
-    if (const std::optional<Manifest>& first = folders_.front().manifest;
-        options_.since && first && *options_.since < first->after) {
-      return Error(Code::kExists, "{} already starts at version {}: use another directory",
-                   directory_, Number(first->after));
-    }
     if (last.finished) return {};
 
+    OweWhatFollows();
     Status resumed = last.manifest ? origin_.Continues(last.manifest->newest.header) : last.damage;
     if (resumed.ok()) resumed = Finish(/*is_resumed=*/true);
+    if (!resumed.ok() && origin_.TakeBackDamaged()) resumed = {Code::kCorrupt, resumed.message()};
     if (last.manifest) resumed = origin_.AsTheRestSeeIt(resumed);
     if (!IsWorthAnotherPlan(resumed)) return resumed;
     TF_TRY(CheckOpenings());
@@ -263,9 +263,12 @@ class Writer {
         TF_ASSIGN(const bool has_handovers, HasEveryHandover());
         if (has_handovers) return *best;
       }
-      const Status attempted = Attempt(base, attempts, failure);
+      OweWhatFollows();
+      const Status attempted = Attempt(base, options_.since, attempts, failure);
       if (attempted.ok()) continue;
-      // A holder may go on offering versions that it cannot read, as while its cold volume is away.
+      if (std::exchange(lacks_the_rest_, false) && best && best->version() < version())
+        return *best;
+      // A holder may not know yet that it cannot read what it offers, as when a volume hangs.
       if (!base || attempted.code() != Code::kUnavailable || attempts + 1 == kMostAttempts ||
           std::exchange(has_skipped, true) ||
           !IsWorthAnotherPlan(origin_.AsTheRestSeeIt(attempted))) {
@@ -276,25 +279,25 @@ class Writer {
     }
   }
 
-  // A backup that takes up from below the lowest gap closes them all.
+  // A backup that takes up from below a gap closes all those in its span.
   Status FillGapsSince(Version since) {
     Status failure;
-    for (int attempts = 0;; ++attempts) {
+    for (int attempts = 0;;) {
       TF_ASSIGN(const std::optional<Version> missing, LowestMissing(since));
       if (!missing) return {};
-      TF_ASSIGN(const VersionSpan span, origin_.BestSpan(*missing, missing));
-      if (span.first > *missing && origin_.holder_away()) return HolderAway(*missing);
-      if (span.first > *missing) {
-        return Error(Code::kPruned,
-                     "no backup in {} restores version {}, and the source holds only versions from "
-                     "{} on. Its newest version was saved",
-                     directory_, Number(*missing), Number(span.first));
-      }
       std::optional<Base> base;
       if (*missing > since) {
         TF_ASSIGN(base, BaseOf(*FindRoute(folders_, Previous(*missing))));
       }
-      TF_TRY(Attempt(base, attempts, failure));
+      TF_ASSIGN(const VersionSpan span,
+                base ? origin_.BestSpan(base->version, missing)
+                     : origin_.BestSpan(*missing, missing, Origin::Start::kNeeded));
+      if (span.first > *missing) {
+        since = std::min(span.first, Next(GapsFrom(*missing).front().last));
+        continue;
+      }
+      TF_TRY(Attempt(base, missing, attempts, failure));
+      ++attempts;
     }
   }
 
@@ -319,28 +322,63 @@ class Writer {
   }
 
   // Adds a backup. Succeeds also if that fails and another plan may do better, and notes why.
-  Status Attempt(const std::optional<Base>& base, int& attempts, Status& failure) {
+  Status Attempt(const std::optional<Base>& base, std::optional<Version> since, int& attempts,
+                 Status& failure) {
     const CommitPoint cut = std::exchange(planned_cut_, std::nullopt);
-    if (base && base->version == cut) attempts = 0;
+    const bool has_reached_cut = cut && failure.ok() && FindRoute(folders_, *cut).ok();
+    if (std::exchange(has_met_new_damage_, false) || has_reached_cut) attempts = 0;
     if (attempts == kMostAttempts) {
       return failure.ok() ? Error(Code::kIo, "{} does not keep what is written to it", directory_)
                           : failure;
     }
     const bool outrun = attempts + 1 == kMostAttempts && IsWorthAnotherPlan(failure);
     const Result<VersionSpan> span =
-        origin_.SpanFor(base, follows_gap() ? Version{0} : options_.since, outrun);
-    failure = span.ok() ? AddBackup(base, *span) : span.status();
+        origin_.SpanFor(base, follows_gap() ? Version{0} : since, outrun);
+    failure = span.status();
+    if (span.ok()) {
+      TF_ASSIGN(const Contents contents, ContentsOf(base, since, *span));
+      failure = AddBackup(base, *span, contents);
+      if (!failure.ok() && origin_.TakeBackDamaged() && GetsPastDamage(contents, span->last)) {
+        has_met_new_damage_ = true;
+        failure = {Code::kCorrupt, failure.message()};
+      }
+    }
     // Each wait for a source that fails takes the whole patience, so only one leads to a new plan.
     const Status cause =
         attempts == 0 || IsWorthAnotherPlan(failure) ? origin_.AsTheRestSeeIt(failure) : failure;
     if (!IsWorthAnotherPlan(cause)) return failure;
     origin_.NotePlanFailed();
-    // A running source offers a damaged file until it has checked it, which it begins within a
-    // second.
-    if (failure.code() == Code::kCorrupt && context_.sync.pool.patience > Duration::zero())
-      context_.runtime->Sleep(std::chrono::seconds(1));
-    if (planned_cut_ && failure.code() == Code::kCorrupt) origin_.PassOver(*planned_cut_);
     return !folders_.empty() && !folders_.back().finished ? GiveUpLast() : Status();
+  }
+
+  // Whether the next plan may do better than this one, at which a source has met damage.
+  bool GetsPastDamage(const Contents& contents, Version last) {
+    if (!damaged_plans_.insert({contents.after, contents.snapshot, last}).second)
+      return origin_.PassOverDamage(contents, last);
+    // A running source begins within a second to check what a read has met.
+    if (context_.sync.pool.patience > Duration::zero())
+      context_.runtime->Sleep(std::chrono::seconds(1));
+    return true;
+  }
+
+  Result<Contents> ContentsOf(const std::optional<Base>& base, std::optional<Version> since,
+                              VersionSpan span) {
+    if (span.first > span.last) {
+      lacks_the_rest_ = true;
+      return Error(Code::kCorrupt,
+                   "version {} is damaged at the source. Give --since to save earlier ones",
+                   Number(version()));
+    }
+    if (follows_gap()) since = std::min(span.first, version());
+    if (!base && since && since < span.first) {
+      if (origin_.causes().Of(*since) == Code::kPruned) {
+        return Error(Code::kPruned, "the source lacks version {}. The next that it holds is {}",
+                     Number(*since), Number(span.first));
+      }
+      since = span.first;
+    }
+    return PlanContents(base, span.first, version(),
+                        {.full = options_.full && span.last >= version(), .since = since});
   }
 
   bool Suffices(const Route& route) const {
@@ -415,45 +453,35 @@ class Writer {
     return std::nullopt;
   }
 
-  Status Pruned() const {
-    std::vector<std::string> gaps;
-    gaps.reserve(gaps_.size());
-    for (const auto& [first, last] : gaps_)
-      gaps.push_back(fmt::format("{} to {}", Number(first), Number(last)));
-    return Error(Code::kPruned,
-                 "versions {} are not backed up, because the source has pruned them. "
-                 "Versions {} to {} were saved in {}",
-                 fmt::join(gaps, " and "), Number(Next(gaps_.back().last)), Number(version()),
-                 directory_);
+  // The run fails unless every version from this one on can be restored.
+  void Owe(Version first) { owed_from_ = std::min(first, owed_from_.value_or(first)); }
+
+  void OweWhatFollows() {
+    const std::optional<Base> base = LastFinished();
+    if (!base) return;
+    const std::vector<VersionRange> ranges = RestorableRanges(folders_);
+    Owe(Next(ranges.empty() ? base->version : ranges.back().last));
   }
 
-  Status HolderAway(Version missing) const {
-    return Error(
-        Code::kUnavailable,
-        "the newest versions were saved in {}, but version {} was not. A node that is away, or "
-        "is filling in history, may yet have it. Once one does, run this again with --since {}",
-        directory_, Number(missing), Number(missing));
+  std::vector<VersionSpan> GapsFrom(Version first) const {
+    if (first > version()) return {};
+    std::vector<VersionSpan> gaps{{first, version()}};
+    for (const VersionRange& saved : RestorableRanges(folders_))
+      gaps = Without(gaps, {saved.first, saved.last});
+    return gaps;
   }
 
   bool follows_gap() const { return directory_ != context_.directory; }
 
-  Result<Manifest> Plan(const std::optional<Base>& base, VersionSpan span) {
+  Result<Manifest> Plan(const std::optional<Base>& base, VersionSpan span,
+                        const Contents& contents) {
     const Version floor = span.first;
     TF_ASSIGN(Manifest plan, BareManifest());
     plan.piece_bytes = origin_.session().piece_bytes();
     plan.with_records = !context_.execute;
     plan.source_had_eras = source_has_eras_;
-    CreateOptions options = options_;
-    if (follows_gap()) options.since = std::min(floor, version());
-    if (!base && options.since && options.since < floor) {
-      return Error(Code::kPruned, "the source lacks version {}. The next that it holds is {}",
-                   Number(*options.since), Number(floor));
-    }
-    if (span.last < version()) {
-      plan.cut_at = planned_cut_ = span.last;
-      options.full = false;
-    }
-    const auto [after, snapshot] = PlanContents(base, floor, version(), options);
+    if (span.last < version()) plan.cut_at = planned_cut_ = span.last;
+    const auto& [after, snapshot] = contents;
     plan.after = after;
     // A backup above the base restores nothing now, but will again if its files are put back.
     for (const Folder& folder : folders_) {
@@ -471,7 +499,7 @@ class Writer {
         plan.snapshot->header.parent != HeaderHash(*base->header)) {
       return origin_.OtherHistory(base->version);
     }
-    if (snapshot && floor == Version{0}) {
+    if (snapshot && floor == Version{0} && damaged_plans_.empty()) {
       origin_.session().pool().Reconsider();
       TF_ASSIGN(AnchoredRecords genesis,
                 FetchRecords(origin_.session(), Version{0}, origin_.newest().header));
@@ -507,13 +535,13 @@ class Writer {
                  last->path);
   }
 
-  Status AddBackup(const std::optional<Base>& base, VersionSpan span) {
+  Status AddBackup(const std::optional<Base>& base, VersionSpan span, const Contents& contents) {
     Folder folder{.version = version()};
     if (!folders_.empty() && folders_.back().version == version()) {
       folder.number = folders_.back().number + 1;
     }
     folder.path = JoinPath(directory_, folder.name());
-    TF_ASSIGN(folder.manifest, Plan(base, span));
+    TF_ASSIGN(folder.manifest, Plan(base, span, contents));
     TF_TRY(MakeFolder(disk_, folder));
     folders_.push_back(std::move(folder));
     return Finish(/*is_resumed=*/false);
@@ -530,26 +558,11 @@ class Writer {
     TF_TRY(is_resumed ? CheckFolder(context_, written) : written.damage);
     TF_TRY(disk_.Rename(folder.PathOf(kPlanFile), folder.PathOf(kManifestFile)));
     TF_TRY(disk_.SyncDirectory(folder.path));
-    NoteGapBefore(after);
     folder = std::move(written);
     folder.finished = true;
-    // A resumed backup may have left a gap that this one fills.
-    for (const VersionRange& saved : RestorableRanges(folders_)) {
-      std::erase_if(gaps_, [&](const VersionRange& gap) {
-        return saved.first <= gap.first && gap.last <= saved.last;
-      });
-    }
     snapshots_read_.insert(folder.path);
     blocks_read_.insert({folder.path, after, folder.history_end});
     return {};
-  }
-
-  void NoteGapBefore(Version saved) {
-    const std::optional<Base> base = LastFinished();
-    if (!base) return;
-    const std::vector<VersionRange> ranges = RestorableRanges(folders_);
-    const Version reached = ranges.empty() ? base->version : ranges.back().last;
-    if (saved > Next(reached)) gaps_.push_back({Next(reached), Previous(saved)});
   }
 
   const BackupContext& context_;
@@ -561,8 +574,13 @@ class Writer {
   // What this run has read back, by folder. Blocks count from one version to another.
   std::set<std::string> snapshots_read_;
   std::set<std::tuple<std::string, Version, Version>> blocks_read_;
-  std::vector<VersionRange> gaps_;
-  CommitPoint planned_cut_;  // A backup that reaches the end of its span was no failed attempt.
+  CommitPoint owed_from_;
+  // Where each began, its snapshot, and where it was to end.
+  std::set<std::tuple<Version, CommitPoint, Version>> damaged_plans_;
+  // A backup that reaches the end of its span was no failed attempt, nor one that showed damage.
+  CommitPoint planned_cut_;
+  bool has_met_new_damage_ = false;
+  bool lacks_the_rest_ = false;
   bool source_has_eras_ = false;
   bool met_unproved_gap_ = false;
 };

@@ -1,11 +1,13 @@
 #include "sync/backup/origin.h"
 
 #include <algorithm>
+#include <array>
 #include <tuple>
 #include <utility>
 
 #include "base/check.h"
 #include "merkle/ledger_leaves.h"
+#include "sync/backup/probes.h"
 
 namespace tallyfold::backup {
 namespace {
@@ -46,7 +48,27 @@ Result<SnapshotHead> Origin::Lease(Version leased) {
   return LeaseSnapshot(*session_, leased, newest_.header);
 }
 
-Result<VersionSpan> Origin::BestSpan(Version wanted, std::optional<Version> needed) {
+// A map does not know how far the loss of a state reaches, so only a probe rules out a start there.
+std::vector<VersionSpan> Origin::SpansOf(const Offer& offer, Version wanted, Start start) const {
+  std::vector<VersionSpan> spans = offer.spans();
+  for (const VersionSpan& span : unreadable_) spans = Without(spans, span);
+  std::vector<VersionSpan> startless = startless_;
+  for (const Hole& hole : offer.holes) {
+    if (hole.kind == Hole::Kind::kStateless && hole.may_close) startless.push_back(hole.versions);
+  }
+  for (const VersionSpan& passed : Joined(std::move(startless))) {
+    for (VersionSpan& span : spans) {
+      if ((start == Start::kNeeded || span.first > wanted) &&
+          passed.Has(std::max(span.first, wanted))) {
+        span.first = Next(passed.last);
+      }
+    }
+  }
+  std::erase_if(spans, [](const VersionSpan& span) { return span.first > span.last; });
+  return spans;
+}
+
+Result<VersionSpan> Origin::BestSpan(Version wanted, std::optional<Version> needed, Start start) {
   const auto rank = [&](const VersionSpan& span) {
     return std::tuple(std::max(span.first, wanted), ~Number(std::min(span.last, version())),
                       span.first);
@@ -55,9 +77,9 @@ Result<VersionSpan> Origin::BestSpan(Version wanted, std::optional<Version> need
     std::optional<VersionSpan> best;
     for (const Offer& offer : offers) {
       if (!CanServe(offer)) continue;
-      for (const VersionSpan& span : offer.spans()) {
+      for (const VersionSpan& span : SpansOf(offer, wanted, start)) {
         const bool reaches = span.last >= std::min(needed.value_or(wanted), version());
-        if (reaches && span.last > passed_over_ && (!best || rank(span) < rank(*best))) best = span;
+        if (reaches && (!best || rank(span) < rank(*best))) best = span;
       }
     }
     return best;
@@ -66,21 +88,30 @@ Result<VersionSpan> Origin::BestSpan(Version wanted, std::optional<Version> need
     const std::optional<VersionSpan> span = best_of(offers);
     return span && span->first <= wanted && span->last >= version();
   };
-  const auto may_hold = [&](const Offer& offer) { return offer.may_gain || offer.floor <= needed; };
+  const auto is_behind = [&](const Offer& offer) {
+    return offer.floor <= needed && (offer.newest.header.version < needed || !CanServe(offer));
+  };
   const Time deadline = context_.runtime->Now() + context_.sync.pool.patience;
   while (true) {
     const SourcePool::Survey survey =
         session_->pool().AskForOffers([](const Offer&) { return Status(); }, enough);
     if (survey.offers.empty()) return survey.error;
-    const std::optional<VersionSpan> span = best_of(survey.offers);
-    const bool away = survey.silent > 0 || std::ranges::any_of(survey.offers, may_hold);
-    if (span && (!needed || span->first <= needed || !away)) return *span;
+    for (const Offer& offer : survey.offers) causes_.NoteDamage(offer.holes);
+    std::optional<VersionSpan> span = best_of(survey.offers);
+    if (!span && causes_.Of(version()) == Code::kCorrupt) span = {Next(version()), version()};
     const bool waited = context_.runtime->Now() >= deadline;
-    if (span && (holder_away_ || waited)) {
-      holder_away_ = true;
-      return *span;
-    }
-    if (waited) {
+    if (span) {
+      const Version least = needed.value_or(wanted);
+      if (span->first <= least) return *span;
+      const bool may_close = causes_.NoteLacking({least, Previous(span->first)}, survey.offers);
+      const bool away = survey.silent > 0 || std::ranges::any_of(survey.offers, is_behind);
+      if (!needed || (!away && !may_close)) return *span;
+      if (has_waited_ || waited) {
+        has_waited_ = true;
+        if (away) causes_.NoteHolderAway();
+        return *span;
+      }
+    } else if (waited) {
       return Error(Code::kUnavailable, "no source offers version {} any more", Number(version()));
     }
     context_.runtime->Sleep(kAskAgainAfter);
@@ -91,8 +122,9 @@ Result<VersionSpan> Origin::SpanFor(const std::optional<Base>& base, std::option
                                     bool outrun) {
   const auto best = [&] {
     // A snapshot of the version after the base leaves no gap.
-    return base ? BestSpan(base->version, Next(base->version))
-                : BestSpan(since.value_or(version()), std::nullopt);
+    return base ? BestSpan(base->version, Next(base->version),
+                           base->restores ? Start::kNotAtWanted : Start::kNeeded)
+                : BestSpan(since.value_or(version()), std::nullopt, Start::kNeeded);
   };
   TF_ASSIGN(const VersionSpan span, best());
   const bool newest_only =
@@ -105,8 +137,24 @@ Result<VersionSpan> Origin::SpanFor(const std::optional<Base>& base, std::option
 
 Status Origin::AsTheRestSeeIt(const Status& error) {
   if (error.ok() || !session_->pool().gave_up_on_pruned()) return error;
-  if (!IsWorthAnotherPlan(error)) holder_away_ = true;
+  if (!IsWorthAnotherPlan(error)) {
+    has_waited_ = true;
+    causes_.NoteHolderAway();
+  }
   return {Code::kPruned, error.message()};
+}
+
+bool Origin::PassOverDamage(const Contents& contents, Version last) {
+  session_->pool().Reconsider();
+  last = std::min(last, version());
+  const bool starts = contents.snapshot == contents.after;
+  const std::optional<VersionSpan> found =
+      starts ? FindStartless(*session_, newest_.header, {contents.after, last}, failed_chunks_)
+             : FindUnreadable(*session_, newest_.header, {contents.after, last}, !context_.execute);
+  if (!found) return false;
+  (starts ? startless_ : unreadable_).push_back(*found);
+  causes_.NoteDamage(std::array{Hole{*found}});
+  return true;
 }
 
 Status Origin::Continues(const Header& header) {

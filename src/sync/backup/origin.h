@@ -5,7 +5,9 @@
 
 #include <optional>
 #include <string>
+#include <vector>
 
+#include "sync/backup/gaps.h"
 #include "sync/backup/plan.h"
 #include "sync/backup/reader.h"
 
@@ -20,11 +22,11 @@ class Origin {
   SyncSession& session() { return *session_; }
   const Committed& newest() const { return newest_; }
   Version version() const { return newest_.header.version; }
-  // Whether a source that was waited for in vain may hold what the others have pruned.
-  bool holder_away() const { return holder_away_; }
+  // Why the sources have not given some versions.
+  const GapCauses& causes() const { return causes_; }
   void NotePlanFailed() { a_plan_failed_ = true; }
-  // The proofs of the spans up to there need a file that the source has lost.
-  void PassOver(Version last) { passed_over_ = last; }
+  // What the last copy of a snapshot could not get.
+  std::vector<Prefix>& failed_chunks() { return failed_chunks_; }
   // The next span is only the newest version, since the holder of older ones does not give them.
   void SkipHolder() { skips_holder_ = true; }
 
@@ -33,8 +35,12 @@ class Origin {
   Result<SnapshotHead> Lease(Version leased);
   // The offered span that starts nearest above `wanted`, or else reaches furthest from it, of those
   // that reach `needed`. Before it gives one that starts above `needed` it waits, once in a run,
-  // for sources that may hold that, and are away or behind.
-  Result<VersionSpan> BestSpan(Version wanted, std::optional<Version> needed);
+  // for sources that may hold that and are away or behind, or whose hole may close. The span has a
+  // state to start from, unless it reaches back to `wanted` and the caller needs none there. If
+  // damage takes all the rest, it starts above the version that is being saved.
+  enum class Start : std::uint8_t { kNeeded, kNotAtWanted };
+  Result<VersionSpan> BestSpan(Version wanted, std::optional<Version> needed,
+                               Start start = Start::kNotAtWanted);
   // The span to plan from. It raises the version that is being saved, if that has been pruned. A
   // run that pruning has `outrun` at each floor, or that meets damage there, gives up the rest of
   // the window to save anything.
@@ -43,6 +49,12 @@ class Origin {
   // A source that fails may hold what the rest have pruned. It has been waited for, and what they
   // still hold must be saved before they prune that too.
   Status AsTheRestSeeIt(const Status& error);
+  // Whether a source has met damage since the last call. The error of a copy may be that of another
+  // source, which was tried last.
+  bool TakeBackDamaged() { return !session_->pool().TakeBackDamaged().empty(); }
+  // For damage that the sources' maps do not show. Finds the versions that stop a copy of these
+  // contents, up to `last`, and leaves them out of later spans. Says whether it found any.
+  bool PassOverDamage(const Contents& contents, Version last);
 
   // Succeeds if the source has the header in its history.
   Status Continues(const Header& header);
@@ -64,13 +76,18 @@ class Origin {
   // Whether the source can prove what it holds against the version that is being saved. Asking what
   // was given up takes a while, so that waits until some plan has failed.
   bool CanServe(const Offer& offer) const;
+  std::vector<VersionSpan> SpansOf(const Offer& offer, Version wanted, Start start) const;
 
   const BackupContext& context_;
   const std::string& directory_;
   BackupSession session_;
   Committed newest_;
-  CommitPoint passed_over_;
-  bool holder_away_ = false;
+  GapCauses causes_;
+  std::vector<Prefix> failed_chunks_;
+  // What probes have found: versions that no source gives, and those at which no copy can start.
+  std::vector<VersionSpan> unreadable_;
+  std::vector<VersionSpan> startless_;
+  bool has_waited_ = false;
   bool skips_holder_ = false;
   bool a_plan_failed_ = false;
 };
