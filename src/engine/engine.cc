@@ -200,8 +200,9 @@ class LocalEngine final : public Engine {
 
   Status FetchLostHistory(RepairSource& peers) override {
     TF_TRY(lifecycle_.CheckWritable());
-    const std::uint64_t margin_bytes = MarginBytes(0, statistics().stores);
-    const Status mended = FetchLostFiles(lifecycle_.site(), gate(), margin_bytes, peers);
+    const EngineStatistics now = statistics();
+    const std::uint64_t margin_bytes = MarginBytes(0, now.stores);
+    const Status mended = FetchLostFiles(lifecycle_.site(), gate(), MendingMarginBytes(now), peers);
     // After a restore, the sealer may not have read the catalog yet.
     if (!gate().marker()->set_aside.empty()) std::ignore = JoinSetAside();
     const auto publish = [this](const sealed::ListedFile& snapshot) {

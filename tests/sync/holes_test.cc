@@ -2,6 +2,7 @@
 
 #include <regex>
 
+#include "engine/history/space_margin.h"
 #include "log/log.h"
 #include "sync/backup/catalog.h"
 #include "sync/backup_rig.h"
@@ -435,6 +436,36 @@ TEST(Holes, ABackupWaitsForDamageThatItsSourceThenMends) {
     EXPECT_OK(CreateBackup(ContextOf(keeper), OneSource(Serve(node)), kEverything));
     EXPECT_EQ(Saved(keeper), AllBut({}));
   });
+}
+
+TEST(Holes, ALostFileIsFetchedWithLessRoomThanTheStateTakes) {
+  WithRig(
+      [](RangeRig& rig) {
+        ASSERT_OK(rig.Hold(6, 8));
+        ASSERT_OK(rig.Fill());
+        rig.node.Close();
+        const sealed::Catalog catalog = rig.Catalog();
+        rig.Remove(NameOf(catalog.Part(catalog.listed().back().range)
+                              .Series(sealed::Kind::kRecords)
+                              .back()
+                              .identity));
+        ASSERT_OK(rig.node.Open());
+        EXPECT_TRUE(HasCode(ReadRecords(rig.node, 3), Code::kCorrupt));
+        ASSERT_TRUE(rig.Await([&] { return !rig.statistics().is_whole(); }));
+
+        const auto leave_free = [&](std::uint64_t bytes) {
+          constexpr std::uint64_t kAmple = 1 << 30;
+          ASSERT_OK(rig.node.disk().SetQuota({.bytes = kAmple}));
+          const std::uint64_t used_bytes = kAmple - *rig.node.disk().FreeBytes("/data");
+          ASSERT_OK(rig.node.disk().SetQuota({.bytes = used_bytes + bytes}));
+        };
+        const std::uint64_t state_bytes = MarginBytes(0, rig.statistics().stores);
+        leave_free(rig.statistics().disk_bytes / 20);
+        EXPECT_TRUE(HasCode(rig.FetchLost(), Code::kDiskFull));
+        leave_free(state_bytes * 3 / 4);
+        EXPECT_TRUE(rig.Mend());
+      },
+      {.accounts = 10000, .versions = 8});
 }
 
 // Nothing else has that shard's state, so only an earlier backup can give its records a start.

@@ -6,14 +6,22 @@
 #include "base/text.h"
 
 namespace tallyfold {
+namespace {
+
+constexpr std::uint64_t kShare = 10;
+
+}  // namespace
 
 std::uint64_t MarginBytes(std::uint64_t usable_bytes, std::span<const StoreStatistics> stores) {
-  constexpr std::uint64_t kShare = 10;
   std::uint64_t state_bytes = 0;
   for (std::size_t store = kFirstStateStore; store < stores.size(); ++store) {
     state_bytes += stores[store].disk_bytes;
   }
   return std::max(usable_bytes / kShare, state_bytes);
+}
+
+std::uint64_t MendingMarginBytes(const EngineStatistics& statistics) {
+  return std::min(statistics.disk_bytes / (kShare - 1), MarginBytes(0, statistics.stores));
 }
 
 Status LacksRoom(std::uint64_t needed_bytes) {

@@ -16,6 +16,10 @@ namespace tallyfold {
 // so the margin does not shrink as it grows.
 std::uint64_t MarginBytes(std::uint64_t usable_bytes, std::span<const StoreStatistics> stores);
 
+// For putting back a lost file, which only takes the space that the file had. It need not leave the
+// state room to double, but a lost cold volume must not fill the disk.
+std::uint64_t MendingMarginBytes(const EngineStatistics& statistics);
+
 // kDiskFull, naming the free space that would do.
 Status LacksRoom(std::uint64_t needed_bytes);
 Status CheckMargin(Disk& disk, const std::string& volume, std::uint64_t margin_bytes);
