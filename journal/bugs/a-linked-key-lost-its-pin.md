@@ -11,6 +11,6 @@ The link's folder may be the one that deployments replace. And a start that was 
 
 **Fix.** Nothing shows which of the two folders lasts. So `config check`, a start and a newcomer's signature refuse a validator's linked key until `keys.pin` is set, and name the present pin. Nothing is moved.
 
-**Cost.** Such a validator needs that setting before it is upgraded. A key that is a plain file in a folder that gets replaced still cannot be noticed, and the manual says to set `keys.pin` for it.
+**Cost.** Such a validator needs that setting before it is upgraded. A key that is a plain file in a folder that gets replaced still cannot be noticed, and the manual says to set `keys.pin` for it. That is superseded: [it is noticed now](a-lost-pin-went-unnoticed.md).
 
 **Test.** `test_a_linked_key_needs_a_place_for_its_pin`.

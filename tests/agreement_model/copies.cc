@@ -14,6 +14,7 @@ constexpr int kMostCommits = 2;
 constexpr int kMostCommands = 3;
 constexpr int kMostDamage = 2;
 constexpr std::uint8_t kPlainDamage = 1;  // All damage leaves the same bytes.
+constexpr std::uint8_t kMissing = 100;
 
 // The term's number is left out. So a healing within one era leaves the pin as it was, as the
 // node's does before the first commit.
@@ -55,7 +56,8 @@ struct World {
 
 class CopySearch {
  public:
-  explicit CopySearch(std::optional<CopyClause> without) : without_(without) {}
+  CopySearch(PinMishap mishap, std::optional<CopyClause> without)
+      : mishap_(mishap), without_(without) {}
 
   CopyFinding Run() {
     frontier_.Add({});
@@ -83,12 +85,14 @@ class CopySearch {
 
   void Damage(World world) {
     if (++world.damage > kMostDamage) return;
-    world.pin = {.damage = kPlainDamage};
+    world.pin = {.damage = mishap_ == PinMishap::kLoss ? kMissing : kPlainDamage};
     frontier_.Add(world);
   }
 
   void Stamp(World& world) const {
     if (world.pin.damage == kPlainDamage && Has(kStampDamage)) world.pin.damage += world.commands;
+    if (world.pin.damage == kMissing && Has(kStampLoss))
+      world.pin.damage = kPlainDamage + world.commands;
   }
 
   bool IsBehind(const Directory& disk, const Pin& pin) const {
@@ -123,7 +127,8 @@ class CopySearch {
   // It may stop before it writes its pin, or after any commit.
   void Start(World world) {
     Directory& disk = world.disk;
-    const bool is_damaged = world.pin.damage != 0;
+    const bool is_damaged =
+        world.pin.damage == kMissing ? Has(kLossIsDamage) : world.pin.damage != 0;
     if (is_damaged || IsBehind(disk, world.pin)) {
       disk.blank = true;
       if (disk.permit.mark != world.pin && Has(is_damaged ? kDamageOutdates : kPermitNamesPin))
@@ -156,6 +161,7 @@ class CopySearch {
     frontier_.Add(world);
   }
 
+  const PinMishap mishap_;
   const std::optional<CopyClause> without_;
   Frontier<World> frontier_;
   bool harmed_ = false;
@@ -163,6 +169,8 @@ class CopySearch {
 
 }  // namespace
 
-CopyFinding SearchCopies(std::optional<CopyClause> without) { return CopySearch(without).Run(); }
+CopyFinding SearchCopies(PinMishap mishap, std::optional<CopyClause> without) {
+  return CopySearch(mishap, without).Run();
+}
 
 }  // namespace tallyfold::agreement_model

@@ -2,8 +2,8 @@
 
 // A finite model of permits and going back in old copies of data directories (A13). It shares no
 // code with the node, and tries every schedule. All validators are treated alike, so one stands for
-// them all, and no other node holds what it has lost. Its pin may be damaged, but is never put
-// back.
+// them all, and no other node holds what it has lost. Its pin may be damaged or lost, but is
+// never put back. Every copy is from after its first pin.
 
 #include <cstddef>
 #include <cstdint>
@@ -20,6 +20,8 @@ enum class CopyClause : std::uint8_t {
   kPinBeforeReport,    // It holds a commit before that is acknowledged.
   kRivalIsBehind,      // A disk with another block at the pin's version is behind it.
   kStampDamage,        // A command makes a damaged pin unlike any other before it overrides it.
+  kLossIsDamage,       // A disk that has had a pin, and finds none, is blank.
+  kStampLoss,          // A command writes such a pin in place of a missing one too.
 };
 
 struct CopyFinding {
@@ -27,6 +29,8 @@ struct CopyFinding {
   std::size_t states = 0;
 };
 
-CopyFinding SearchCopies(std::optional<CopyClause> without = {});
+enum class PinMishap : std::uint8_t { kDamage, kLoss };
+
+CopyFinding SearchCopies(PinMishap mishap, std::optional<CopyClause> without = {});
 
 }  // namespace tallyfold::agreement_model

@@ -8,6 +8,7 @@ import harness
 import pytest
 from harness import PATIENCE_SECONDS, block_lines, json_lines, open_account, tallyfold, transfer
 from relay import in_place_of_follower
+from saved_data import rewind_pin
 from test_payments import PAYMENT, submit
 
 IO = 9
@@ -112,7 +113,7 @@ def test_an_export_keeps_to_one_history(make_cluster, tmp_path):
     def go_back():
         shutil.rmtree(data)
         shutil.copytree(tmp_path / "image", data)
-        cluster.remove_pin("v0")
+        rewind_pin(cluster, "v0")
 
     cluster.submit([[]], "--as-blocks")
     restart(lambda: shutil.copytree(data, tmp_path / "image"))

@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 from harness import DENIED, NOT_FOUND, UNAVAILABLE, open_account, tallyfold, wait_for
-from saved_data import inspect
+from saved_data import inspect, rewind_pin
 from test_sync import data_of, floor_of, resync_fully, wipe
 
 DROP = ("history", "drop", "--node", "f0", "--yes")
@@ -76,7 +76,7 @@ def test_an_archive_of_another_history_is_kept_and_never_served(make_cluster, tm
     for name in names:
         shutil.rmtree(cluster.directory / name / "data")
         shutil.copytree(tmp_path / name, cluster.directory / name / "data")
-    cluster.remove_pin("v0")
+    rewind_pin(cluster, "v0")
     cluster.up()
     pay(cluster, "kept", floor)
     cluster.run("backup", "create", "--to", tmp_path / "kept")
@@ -131,7 +131,7 @@ def test_going_back_over_damaged_stores_still_compares_histories(make_cluster, t
     for history in ("other", "own"):
         shutil.rmtree(data)
         shutil.copytree(tmp_path / "image", data)
-        cluster.remove_pin("v0")
+        rewind_pin(cluster, "v0")
         cluster.up()
         pay(cluster, f"{history} early", 3)
         cluster.run("backup", "create", "--to", tmp_path / history, "--since", 0)

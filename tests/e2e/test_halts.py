@@ -6,6 +6,7 @@ import shutil
 import harness
 import pytest
 from harness import open_account, transfer, wait_for
+from saved_data import rewind_pin
 from test_pins import set_pin
 
 ENDINGS = pytest.mark.parametrize("ending", ["kill", "power-cut"])
@@ -136,7 +137,7 @@ def test_a_restore_heeds_a_contradiction_in_the_second_place(make_cluster, tmp_p
     cluster.down()
     shutil.rmtree(data)
     (tmp_path / "image").rename(data)
-    cluster.remove_pin("v0")
+    rewind_pin(cluster, "v0")
     for name in ("v0", "stub0"):
         cluster.start(name)
     cluster.submit([[open_account("other", 1)], [open_account("more", 1)]], "--as-blocks")

@@ -4,6 +4,7 @@ import re
 import shutil
 
 from harness import DENIED, LOCKED, MISMATCH, NOT_FOUND, open_account, tallyfold, wait_for
+from saved_data import rewind_pin
 from test_sync import status_of
 
 
@@ -24,7 +25,7 @@ def test_a_peer_with_another_history_under_the_same_numbers_holds_nothing(make_c
     cluster.down()
     shutil.rmtree(data)
     (tmp_path / "image").rename(data)
-    cluster.remove_pin("v0")
+    rewind_pin(cluster, "v0")
     for name in ("v0", "stub0"):
         cluster.start(name)
     pay(cluster, "other", 4)

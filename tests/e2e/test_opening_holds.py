@@ -16,7 +16,7 @@ from harness import (
     transfer,
     wait_for,
 )
-from saved_data import install, unpack
+from saved_data import install, rewind_pin, unpack
 from test_opening_file import Ledger
 from test_operator import edit
 from test_sync import floor_of, status_of, wipe
@@ -69,7 +69,7 @@ def inherited(make_cluster, tmp_path):
     new.open_with((saved / "state.jsonl").read_bytes())
     edit(new.genesis, 'public_key = ".*"', (saved / "key.toml").read_text().strip())
     shutil.copyfile(saved / "signing.key", new.cluster.directory / "v0/signing.key")
-    new.cluster.remove_pin("v0")
+    rewind_pin(new.cluster, "v0")
     install(saved / "data", new.cluster, "v0")
     return new
 

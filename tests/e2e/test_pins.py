@@ -37,6 +37,34 @@ def test_an_old_data_directory_goes_on_only_by_a_permit(make_cluster, tmp_path):
     assert cluster.submit([[open_account("new", 1)]])[0]["version"] == 2
 
 
+@pytest.mark.parametrize("payments", [0, 1])
+def test_so_does_one_whose_pin_went_with_its_folder(make_cluster, tmp_path, payments):
+    cluster = make_cluster(validators=1)
+    data, folder = cluster.directory / "v0/data", tmp_path / "deployed"
+    for number in range(payments):
+        open_one(cluster, f"kept {number}")
+    cluster.down()
+    folder.mkdir()
+    set_pin(cluster, folder / "v0.pin")
+    cluster.up()
+    cluster.down()
+    shutil.copytree(data, tmp_path / "image")
+    cluster.up()
+    open_one(cluster, "acknowledged")
+    cluster.down()
+    shutil.rmtree(folder)
+    folder.mkdir()
+    shutil.rmtree(data)
+    shutil.move(tmp_path / "image", data)
+
+    cluster.start("v0")
+    wait_for_reason(cluster, "v0", "blank disks")
+    assert "v0.pin is missing" in cluster.log("v0")
+    cluster.manage("permit")
+    cluster.up()
+    assert open_one(cluster, "new") == payments + 1
+
+
 def test_an_unused_permit_in_an_old_copy_overrides_no_pin(make_cluster, tmp_path):
     cluster = make_cluster(validators=1)
     data = cluster.directory / "v0/data"

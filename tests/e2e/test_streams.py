@@ -9,6 +9,7 @@ import grpc
 import pytest
 from harness import PATIENCE_SECONDS
 from relay import Relay
+from saved_data import rewind_pin
 from tallyfold import (
     Client,
     DivergedError,
@@ -42,7 +43,7 @@ def test_a_stream_resumes_only_on_the_history_that_it_left(make_cluster, tmp_pat
     def go_back():
         shutil.rmtree(data)
         shutil.copytree(image, data)
-        cluster.remove_pin("v0")
+        rewind_pin(cluster, "v0")
 
     with Client(cluster.directory) as client:
         client.open("kept")

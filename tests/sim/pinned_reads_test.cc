@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "disk/files.h"
+#include "replica/voting/pin.h"
 #include "sim/revival.h"
 
 namespace tallyfold::sim {
@@ -71,13 +72,13 @@ TEST(PinnedReads, OfOlderVersionsGoOnAfterAStartAheadOfAFailingPin) {
   });
 }
 
-TEST(PinnedReads, AreNotStaleThoughThePinsHaveGone) {
+TEST(PinnedReads, AreNotStaleThoughThePinsWerePutBack) {
   Scenario::Run([](Scenario& s) {
     s.Bring({kA, kB, kC, kStub});
     s.Pay(kA);
     s.StopAll(Ending::kClean);
     for (const NodeId one : {kA, kB, kC}) {
-      ASSERT_OK(RemoveFile(s.disk(one), kPinPath));
+      ASSERT_OK(replica::WritePin(s.disk(one), kPinPath, s.genesis(), s.genesis().KeyOf(one), {}));
       s.disk(one).Inject(
           {.operations = Operations::kWrite, .path = ".pin", .times = Fault::kForever});
     }

@@ -155,8 +155,10 @@ TEST(WideArea, AStarvedStubStaysIfItsStandbyIsStarvedToo) {
   Measure(given);
 }
 
+// The p99 is here the slowest submission, which one lost packet would decide.
 TEST(WideArea, AStarvedStubGivesWay) {
-  const WideAreaCase sound{.validators = 4, .transfers_per_second = 1'000, .warm_up = 10s};
+  const WideAreaCase sound{
+      .validators = 4, .loss = 0, .transfers_per_second = 1'000, .warm_up = 10s};
   const Duration usual = Measure(sound).p99, slowed = Measure(WithStarvedStub(sound)).p99;
   EXPECT_LT(slowed, usual * 6 / 5);
 }

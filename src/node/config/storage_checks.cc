@@ -171,8 +171,9 @@ Result<Path> FindPin(const NodeConfig& config, const Network& network) {
   const Result<replica::Pin> left = read(config.default_pin());
   if (left.status().code() == Code::kMismatch) return config.pin;
   TF_TRY(left.status());
-  if (*left == replica::Pin{}) return config.pin;
+  if (!Exists(config.default_pin())) return config.pin;
   TF_ASSIGN(const replica::Pin named, read(config.pin));
+  if (!Exists(config.pin)) return config.default_pin();
   const bool is_later = named.damage_stamp == 0 && ProgressOf(*left) > ProgressOf(named);
   return is_later ? config.default_pin() : config.pin;
 }

@@ -24,10 +24,10 @@ std::string OwnerOf(const Genesis& genesis, const PublicKey& key) {
 
 }  // namespace
 
-Result<Pin> ReadPin(Disk& disk, const std::string& path, const Genesis& genesis,
-                    const PublicKey& key) {
+Result<std::optional<Pin>> ReadPinIfAny(Disk& disk, const std::string& path, const Genesis& genesis,
+                                        const PublicKey& key) {
   const Result<std::string> contents = ReadCheckedFile(disk, path);
-  if (contents.status().code() == Code::kNotFound) return Pin{};
+  if (contents.status().code() == Code::kNotFound) return std::nullopt;
   TF_TRY(contents.status());
   Reader reader(*contents);
   const std::uint8_t format = reader.ReadByte();
@@ -47,12 +47,20 @@ Result<Pin> ReadPin(Disk& disk, const std::string& path, const Genesis& genesis,
   pin.later_fields = reader.rest();
   if (!reader.ok()) return Error(Code::kCorrupt, "the pin {} is malformed", path);
   if (owner != OwnerOf(genesis, key)) {
+    // Its genesis may have been a mistake.
+    if (format == kFormatOfEpochZero && !pin.IsAheadOf(Term{0}, Version{0})) return std::nullopt;
     return Error(Code::kMismatch,
                  "the pin {} is another ledger's or another key's: give this validator its own "
                  "keys.pin, or delete that file if the other is gone for good",
                  path);
   }
   return pin;
+}
+
+Result<Pin> ReadPin(Disk& disk, const std::string& path, const Genesis& genesis,
+                    const PublicKey& key) {
+  TF_ASSIGN(const std::optional<Pin> pin, ReadPinIfAny(disk, path, genesis, key));
+  return pin.value_or(Pin{});
 }
 
 Status WritePin(Disk& disk, const std::string& path, const Genesis& genesis, const PublicKey& key,
@@ -93,11 +101,12 @@ Status WriteDamagedPin(Disk& disk, Runtime& runtime, const std::string& path) {
   std::string stamp;
   PutByte(stamp, kFormatOfEpochZero);
   PutFixed64(stamp, runtime.Random());
-  return WriteCheckedFile(disk, path, stamp).During("replacing a damaged pin");
+  return WriteCheckedFile(disk, path, stamp).During("replacing a damaged or missing pin");
 }
 
 Result<std::uint64_t> MarkPinToOverride(Disk& disk, Runtime& runtime, const std::string& path) {
-  if (ReadCheckedFile(disk, path).status().code() == Code::kCorrupt)
+  const Code found = ReadCheckedFile(disk, path).status().code();
+  if (found == Code::kCorrupt || found == Code::kNotFound)
     TF_TRY(WriteDamagedPin(disk, runtime, path));
   return MarkOfPin(disk, path);
 }

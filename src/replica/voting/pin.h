@@ -26,7 +26,7 @@ struct Pin {
   // These two may run ahead of the disk (M5.4).
   std::optional<Handover> handover;  // The newest.
   std::optional<Handover> closing;   // Its own, until a handover ends that epoch.
-  // Random if they replaced a damaged pin, and 0 once the validator has healed (A13.2).
+  // Random if they replaced a damaged or missing pin, and 0 once the validator has healed (A13.2).
   std::uint64_t damage_stamp = 0;
 
   // That of its commit point, if that was certified in this epoch, and otherwise 0.
@@ -47,8 +47,11 @@ struct Pin {
   friend bool operator==(const Pin&, const Pin&) = default;
 };
 
-// A missing file pins nothing. A damaged one is kCorrupt, a later format's is kNewerFormat, and one
-// of another ledger or validator is kMismatch.
+// A damaged file is kCorrupt, a later format's is kNewerFormat, and one of another ledger or
+// validator is kMismatch. But if that ledger never began, its file counts as missing.
+Result<std::optional<Pin>> ReadPinIfAny(Disk& disk, const std::string& path, const Genesis& genesis,
+                                        const PublicKey& key);
+// The same, where a missing file pins nothing.
 Result<Pin> ReadPin(Disk& disk, const std::string& path, const Genesis& genesis,
                     const PublicKey& key);
 // Durable on return. A crash or an error leaves the old pin or the new one. On a full disk it
@@ -61,8 +64,8 @@ Status WriteDamagedPin(Disk& disk, Runtime& runtime, const std::string& path);
 
 // Stands for the file's bytes, even if it is damaged. It is 0 for a missing one.
 Result<std::uint64_t> MarkOfPin(Disk& disk, const std::string& path);
-// The same, for a command that overrides the pin. Damage may leave the same bytes twice, so it
-// first replaces a damaged file by WriteDamagedPin.
+// The same, for a command that overrides the pin. A pin may be lost or damaged in the same way
+// twice, so it first replaces such a file by WriteDamagedPin.
 Result<std::uint64_t> MarkPinToOverride(Disk& disk, Runtime& runtime, const std::string& path);
 // Writes a permit that overrides the pin at `path` until the validator next heals, and no longer.
 Status WritePermitOverPin(Disk& disk, Runtime& runtime, const std::string& directory,

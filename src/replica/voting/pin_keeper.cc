@@ -21,6 +21,12 @@ bool HoldsRival(const Engine& stores, const Pin& pin) {
   return header.ok() && header->block != pin.block;
 }
 
+// Releases 0.4.0 and 0.4.1 did not note it, but wrote one after any commit or permit.
+bool HasHadPin(const VoteRecord& votes, Version held) {
+  if (votes.pinned_term != Term{0}) return true;
+  return !votes.blank && !votes.predates_pins && (held > Version{0} || EraOf(votes.term) > 0);
+}
+
 }  // namespace
 
 PinKeeper::PinKeeper(Context& context)
@@ -30,31 +36,43 @@ PinKeeper::PinKeeper(Context& context)
                   : std::make_shared<PinWriter>(context.disk, context.runtime)) {}
 
 void PinKeeper::Stop() {
-  if (pin_ != saved_) Save();
+  if (pin_ != saved_) {
+    Save(When::kAlways);
+  } else if (is_sound()) {
+    Save(When::kIfGone);
+  }
   writer_->Finish();
 }
 
 Status PinKeeper::Load(const Engine& stores, VoteRecord& votes) {
   const ReplicaOptions& options = context_.options;
-  const Result<Pin> found =
-      ReadPin(context_.disk, options.pin, options.genesis, options.key->public_key());
-  if (found.ok() ? found->damage_stamp != 0 : found.status().code() == Code::kCorrupt) {
-    context_.Log(Severity::kWarning, "its disk is blank until it has healed, since {}",
-                 found.ok() ? "its pin was damaged" : found.status().message());
-    loaded_ = found.ok() ? *found : Pin{.damage_stamp = context_.runtime.Random() | 1};
-    votes.blank = true;
-    return RemoveOutdatedPermit();
-  }
+  const Result<std::optional<Pin>> found =
+      ReadPinIfAny(context_.disk, options.pin, options.genesis, options.key->public_key());
+  const Code code = found.status().code();
   // Nothing is wrong with the data, so this is a mistake in the options and no reason to halt.
-  if (found.status().code() == Code::kMismatch) {
-    return Error(Code::kInvalid, "{}", found.status().message());
-  }
-  TF_ASSIGN(loaded_, found);
+  if (code == Code::kMismatch) return Error(Code::kInvalid, "{}", found.status().message());
+  if (code != Code::kCorrupt) TF_TRY(found.status());
+  loaded_ = found.ok() && *found ? **found : Pin{.damage_stamp = context_.runtime.Random() | 1};
 
   // A resync or a restore leaves the commit point in the vote log.
   const std::optional<Committed> marked = stores.committed();
   Version held = marked ? marked->header.version : Version{0};
   if (votes.committed) held = std::max(held, votes.committed->header.version);
+
+  const bool is_missing = found.ok() && !*found;
+  const bool is_lost = is_missing && HasHadPin(votes, held);
+  if (is_missing && !is_lost && !votes.blank) {
+    // It comes before the vote log is written afresh, after which a missing pin is a lost one.
+    if (writer_->Await(WriteOf({}, When::kAlways)).ok()) loaded_ = {};
+  } else if (loaded_.damage_stamp != 0) {
+    if (!votes.blank) {
+      context_.Log(Severity::kWarning, "its disk is blank until it has healed, since {} is {}",
+                   options.pin, is_missing ? "missing" : "damaged");
+    }
+    votes.blank = true;
+    return RemoveOutdatedPermit(is_lost);
+  }
+
   held_at_start_ = held;
   // A disk of a later era may have been set aside while another one moved the pin on.
   const bool is_of_later_era = EraOf(votes.term) > EraOf(loaded_.term);
@@ -69,11 +87,12 @@ Status PinKeeper::Load(const Engine& stores, VoteRecord& votes) {
                  "until it has healed",
                  Number(held), Number(loaded_.version));
   }
-  return RemoveOutdatedPermit();
+  return RemoveOutdatedPermit(/*is_lost=*/false);
 }
 
 // The last write may be only in the cache, so it writes again whatever that may have added.
 void PinKeeper::Open() {
+  is_open_ = context_.has_key();
   pin_ = saved_ = loaded_;
   saved_.version = Version{0};
   saved_.closing.reset();
@@ -81,14 +100,17 @@ void PinKeeper::Open() {
 }
 
 // A validator that has healed removes its permit, so only a copy can hold one for an earlier pin.
-Status PinKeeper::RemoveOutdatedPermit() {
+Status PinKeeper::RemoveOutdatedPermit(bool is_lost) {
   const std::string& directory = context_.options.engine.directory;
   const Result<std::optional<Permit>> permit = SideFiles(context_.disk, directory).Permission();
   if (permit.status().code() == Code::kCorrupt) return {};
   TF_TRY(permit.status());
   if (!*permit) return {};
   TF_ASSIGN(const std::uint64_t mark, MarkOfPin(context_.disk, context_.options.pin));
-  if ((*permit)->pin_mark == mark) return {};
+  // One that names no pin is from before the first.
+  if (!is_lost || mark != 0) {
+    if ((*permit)->pin_mark == mark) return {};
+  }
   context_.Log(Severity::kWarning, "removing a permit that is older than its pin, {}",
                context_.options.pin);
   return ClearPermit(context_.disk, directory);
@@ -96,11 +118,15 @@ Status PinKeeper::RemoveOutdatedPermit() {
 
 void PinKeeper::Set(Term term, const Committed& committed) {
   const Header& header = committed.header;
-  // Healing raises the term, and so outdates a permit even if nothing is committed.
-  if (header.version == pin_.version && term == pin_.term && pin_.epoch == context_.epoch()) return;
-  // No permit can give anything up before the first commit.
-  if (header.version == Version{0} && pin_.version == Version{0} && EraOf(term) == EraOf(pin_.term))
-    return;
+  if (pin_.damage_stamp == 0) {
+    // Healing raises the term, and so outdates a permit even if nothing is committed.
+    if (header.version == pin_.version && term == pin_.term && pin_.epoch == context_.epoch())
+      return;
+    // No permit can give anything up before the first commit.
+    if (header.version == Version{0} && pin_.version == Version{0} &&
+        EraOf(term) == EraOf(pin_.term))
+      return;
+  }
   pin_.damage_stamp = 0;
   pin_.epoch = context_.epoch();
   pin_.term = term;
@@ -142,7 +168,11 @@ CommitPoint PinKeeper::Vouched(const Committed& committed, bool for_fresh_read) 
 
 void PinKeeper::Drive(Time now) {
   if (!writing_since_) {
-    if (now >= retry_at_ && (failing_ || pin_ != saved_)) Save();
+    if (failing_ || pin_ != saved_) {
+      if (now >= retry_at_) Save(When::kAlways);
+    } else if (is_sound() && now >= look_at_) {
+      Save(When::kIfGone);
+    }
   } else if (!failing_ && now >= *writing_since_ + kLongestPinWrite) {
     NoteOutcome(
         Error(Code::kUnavailable, "the volume of {} does not answer", context_.options.pin));
@@ -154,29 +184,36 @@ bool PinKeeper::Probe() {
   if (writing_since_) {
     Drive(context_.runtime.Now());
   } else {
-    Save();
+    Save(When::kAlways);
   }
   return had_tried && !failing_;
 }
 
-void PinKeeper::Save() {
-  has_tried_ = true;
-  writing_since_ = context_.runtime.Now();
+std::function<Status(Disk&)> PinKeeper::WriteOf(Pin pin, When when) const {
   const ReplicaOptions& options = context_.options;
-  writer_->Post(
-      [path = options.pin, ledger_id = options.genesis.ledger_id, key = options.key->public_key(),
-       pin = pin_](Disk& disk) { return WritePin(disk, path, {.ledger_id = ledger_id}, key, pin); },
-      [this, pin = pin_](const Status& outcome) {
-        context_.loop.Post([this, pin, outcome] {
-          if (outcome.ok()) {
-            saved_ = pin;
-          } else {
-            retry_at_ = *writing_since_ + kRetryInterval;
-          }
-          writing_since_.reset();
-          NoteOutcome(outcome);
-        });
-      });
+  return [path = options.pin, ledger_id = options.genesis.ledger_id,
+          key = options.key->public_key(), pin = std::move(pin), when](Disk& disk) {
+    if (when == When::kIfGone && disk.Stat(path).status().code() != Code::kNotFound)
+      return Status();
+    return WritePin(disk, path, {.ledger_id = ledger_id}, key, pin);
+  };
+}
+
+void PinKeeper::Save(When when) {
+  has_tried_ = has_tried_ || when == When::kAlways;
+  writing_since_ = context_.runtime.Now();
+  look_at_ = *writing_since_ + kRetryInterval;
+  writer_->Post(WriteOf(pin_, when), [this, pin = pin_](const Status& outcome) {
+    context_.loop.Post([this, pin, outcome] {
+      if (outcome.ok()) {
+        saved_ = pin;
+      } else {
+        retry_at_ = *writing_since_ + kRetryInterval;
+      }
+      writing_since_.reset();
+      NoteOutcome(outcome);
+    });
+  });
 }
 
 void PinKeeper::NoteOutcome(const Status& outcome) {

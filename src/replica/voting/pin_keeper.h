@@ -2,7 +2,10 @@
 
 // Compares a validator's disk with its pin at a start, and keeps the pin up to date (A13). It
 // writes only what is durable already, and commits that come during one write share the next.
+// A pin that goes missing under it is written again.
 
+#include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 
@@ -20,8 +23,8 @@ class PinKeeper {
   // After the loop has stopped. Writes what is still unwritten, unless the volume hangs.
   void Stop();
 
-  // Blocks, and may run on any thread. If the disk is behind the pin, or the pin is damaged, it
-  // marks `votes` as blank. Open then takes what it has read.
+  // Blocks, and may run on any thread. If the disk is behind the pin, or the pin is damaged or
+  // lost, it marks `votes` as blank. Open then takes what it has read.
   Status Load(const Engine& stores, VoteRecord& votes);
   void Open();
 
@@ -38,8 +41,11 @@ class PinKeeper {
 
   const Pin& pin() const { return pin_; }
   const Pin& saved() const { return saved_; }
-  // Whether votes in this term must wait for it. One that cannot be written holds up none.
-  bool IsToNoteEra(Term term) const {
+  // Whether there is a durable pin, and it does not stand for a damaged or missing one.
+  bool is_sound() const { return is_open_ && saved_.damage_stamp == 0; }
+  // Whether votes in this term must wait for it. A sound one that cannot be written holds up none.
+  bool HoldsUpVotes(Term term) const {
+    if (!is_sound()) return true;
     return std::pair(saved_.epoch, EraOf(saved_.term)) < std::pair(context_.epoch(), EraOf(term)) &&
            !failing_;
   }
@@ -53,8 +59,11 @@ class PinKeeper {
   bool Probe();
 
  private:
-  Status RemoveOutdatedPermit();
-  void Save();
+  enum class When : std::uint8_t { kAlways, kIfGone };
+
+  Status RemoveOutdatedPermit(bool is_lost);
+  std::function<Status(Disk&)> WriteOf(Pin pin, When when) const;
+  void Save(When when);
   void NoteOutcome(const Status& outcome);
 
   Context& context_;
@@ -64,10 +73,12 @@ class PinKeeper {
   Version healed_at_{};
   Pin pin_;
   Pin saved_;
+  bool is_open_ = false;  // Never, for a node with no key.
   bool has_tried_ = false;
   bool failing_ = false;  // The last write failed, or the present one hangs.
   std::optional<Time> writing_since_;
   Time retry_at_ = Time::min();
+  Time look_at_ = Time::min();  // Whether the file is still there.
   const std::shared_ptr<PinWriter> writer_;
 };
 

@@ -171,6 +171,7 @@ void VoteRecord::Merge(const VoteRecord& later) {
   pinned_version = later.pinned_version;
   epoch = later.epoch;
   owner = later.owner;
+  predates_pins = later.predates_pins;
 }
 
 std::string EncodeVoteRecord(const VoteRecord& record) {
@@ -221,7 +222,8 @@ Result<VoteRecord> DecodeVoteRecord(std::string_view bytes) {
     record.voted[vote.block->version] = vote;
   }
   if (format > 1) record.origins = ReadOriginFacts(reader);
-  if (format > 3) {
+  record.predates_pins = format <= 3;
+  if (!record.predates_pins) {
     record.seats = ReadSeats(reader);
     record.pinned_term = Term{reader.ReadVarint()};
     record.pinned_version = Version{reader.ReadVarint()};

@@ -46,11 +46,13 @@ struct VoteRecord {
   // No promise, but it outlives a restart of every member only here.
   OriginFacts origins;
   Seats seats;
-  // How far the pin had got before this log's era, which overrides no pin beyond that (A13).
+  // How far the pin had got before this log's era, which overrides no pin beyond that (A13). Only
+  // the term's era is compared. The term is above 0 once the validator has had a pin.
   Term pinned_term{};
   Version pinned_version{};
   Epoch epoch{};    // Of its term and its seats.
   PublicKey owner;  // Only after epoch 0, since a node may then come back with another key.
+  bool predates_pins = false;  // Only reading sets this, for a release that kept no pin.
 
   // Raises `committed`, and drops the votes that it covers.
   void Commit(const Committed& newer);

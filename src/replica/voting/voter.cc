@@ -128,8 +128,9 @@ void Voter::Drive(bool may_vote, Version known) {
     failure_ = {};
     return ForgetFailures();
   }
+  // Without a sound pin it would be blank again after a crash.
   permit_.Drive(context_.runtime.Now(),
-                {blank_on_disk_ || blank(), held(), known,
+                {blank_on_disk_ || blank() || !pin_.is_sound(), held(), known,
                  fences_.durable() && !fences_.goes_back() ? heeded_ : Fence{}, record_.epoch,
                  has_entered() ? context_.view->floor() : Version{0}, KeepsPermit()});
   DriveClosing(context_.runtime.Now());
@@ -138,7 +139,7 @@ void Voter::Drive(bool may_vote, Version known) {
   wire::Ballot ballot;
   if (may_vote && healed() && takes_part() && committer_.order().term == record_.term) {
     QueueBlocks();
-    if (!pin_.IsToNoteEra(record_.term)) ballot.votes = SignVotes();
+    if (!pin_.HoldsUpVotes(record_.term)) ballot.votes = SignVotes();
   }
   if (must_write_ && !writing_ && context_.runtime.Now() >= write_at_) StartWrite();
   if (stub_ && (!ballot.votes.empty() || told_committed_ != Report())) {
@@ -154,6 +155,7 @@ void Voter::DrivePin() {
     pin_.Set(secured_term_, *record_.committed);
   }
   pin_.Drive(context_.runtime.Now());
+  if (pin_.is_sound() && record_.pinned_term == Term{0}) must_write_ = true;
 }
 
 void Voter::TrackCommitPoint() {
@@ -205,6 +207,7 @@ void Voter::StartWrite() {
     record_.pinned_term = pin().term;
     record_.pinned_version = pin().version;
   }
+  if (pin_.is_sound()) record_.pinned_term = std::max(record_.pinned_term, Term{1});
   frame.pinned_term = record_.pinned_term;
   frame.pinned_version = record_.pinned_version;
   frame.origins = context_.origins.TakeUnlogged(replace);

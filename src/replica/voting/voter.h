@@ -14,8 +14,8 @@
 //   (A12).
 // - Once it has committed a change it takes no further part in the epoch (M3), and in the next only
 //   once the handover is durable (M5). voter_epochs.cc has those rules.
-// - It votes in an era only once its pin holds that era, or cannot be written. It reports no
-//   commit that its pin lacks (A13).
+// - It votes only once it has a pin, and in an era only once that holds the era or cannot be
+//   written. It reports no commit that its pin lacks (A13).
 //
 // On a follower it keeps the term in memory, and reads the fence, and does nothing else.
 
