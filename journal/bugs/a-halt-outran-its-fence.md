@@ -12,10 +12,22 @@ made the fence again.
 **Fix.** A contradiction's record waits for the fence. If the disk refuses the fence, the halt is recorded all the same, since it needs
 no space. The next start then makes the fence from the record, if that shows a later era's certificate against this very commit point.
 
-**What remains.** It takes a disk that refuses the fence, a restart before there is space, and a record without that proof. A fence is
-not made on less, since a false one would spread and halt the network.
+**What remained.** It took a disk that refuses the fence, a restart before there is space, and a record without that proof. That is the usual record of a node
+that a fence convicts, or that differs at an earlier version than its last. A fence is not made on less, since a false one would spread and halt the network.
+
+**The second fix.** The record carries the fence, so one write keeps both. A start, `permit`, a backup and a restore read it there, in the second place, or in the request of a resync that lifted the halt.
+`halt clear` fails until the fence has its own file, and a resync that finds no durable fence forgets the commit point instead.
+
+| Option | Result |
+|---|---|
+| Record no halt until the fence is durable | A restart would then forget both |
+| Set space aside for the fence | It would not help a disk that refuses the file for another cause, when the halt goes to the second place |
+| **Put the fence in the record** | Chosen. 0.4.1 finds such a record unreadable, and stays halted. It is written before it is named, since a crash could leave the name alone |
+
+If neither place takes a byte of data, nothing can be kept. The node is then as one that has not returned yet, and its log says that it is still halting.
+The proof from an old record is still read, for halts that 0.4.1 left.
 
 **Test.** `Fence.ANodeCallsItselfContradictedOnlyOnceItsOwnFenceIsDurable` and
-`Fence.ANodeThatHadNoSpaceForItsOwnFenceHaltsAndMakesItAtItsNextStart` in the simulation.
+`Fence.ANodeThatHadNoSpaceForItsOwnFenceHaltsAndMakesItAtItsNextStart` in the simulation. For the second fix, `Fence.AHaltCarriesTheFenceThatTheDiskRefused` and the next two.
 
 **Cost.** Such a node is `halting` for one more synced write.

@@ -20,6 +20,12 @@ Status SyncHaltRecord(Disk& disk, const std::string& directory) {
   return disk.SyncDirectory(directory);
 }
 
+Status WriteBeforeNaming(Disk& disk, const std::string& directory, const HaltRecord& record) {
+  TF_ASSIGN(const std::unique_ptr<File> file, disk.Open(SparePath(directory), OpenMode::kCreate));
+  TF_TRY(OverwriteCheckedFile(*file, EncodeHaltRecord(record)));
+  return disk.Rename(SparePath(directory), HaltRecordPath(directory));
+}
+
 }  // namespace
 
 std::string_view HaltReasonName(HaltReason reason) {
@@ -48,6 +54,11 @@ std::string EncodeHaltRecord(const HaltRecord& record) {
   if (record.own) PutHeader(out, *record.own);
   PutByte(out, record.others.has_value());
   if (record.others) PutCertificate(out, *record.others);
+  if (record.has_fence()) {
+    PutVarint(out, Number(record.fence.term));
+    PutVarint(out, Number(record.fence.version));
+    PutVarint(out, Number(record.epoch));
+  }
   return out;
 }
 
@@ -60,6 +71,11 @@ Result<HaltRecord> DecodeHaltRecord(std::string_view bytes) {
   record.message = reader.ReadBytes();
   if (reader.ReadBool()) record.own = ReadHeader(reader);
   if (reader.ReadBool()) record.others = ReadCertificate(reader);
+  if (!reader.done()) {
+    record.fence = {Term{reader.ReadVarint()}, Version{reader.ReadVarint()}};
+    record.epoch = Epoch{reader.ReadVarint()};
+    if (!record.has_fence()) reader.Fail();
+  }
   TF_TRY(reader.Finish("a halt record"));
   return record;
 }
@@ -100,6 +116,8 @@ Status ReserveHaltRecord(Disk& disk, const std::string& directory, std::size_t v
 }
 
 Status WriteHaltRecord(Disk& disk, const std::string& directory, const HaltRecord& record) {
+  if (record.has_fence() && WriteBeforeNaming(disk, directory, record).ok())
+    return disk.SyncDirectory(directory);
   const std::string path = HaltRecordPath(directory);
   // If the spare is missing or will not move, opening makes a new file, or says why it cannot.
   static_cast<void>(disk.Rename(SparePath(directory), path));

@@ -9,6 +9,7 @@
 #include <string_view>
 
 #include "protocol/certificate.h"
+#include "protocol/fence.h"
 #include "tallyfold/disk.h"
 
 namespace tallyfold {
@@ -29,6 +30,11 @@ struct HaltRecord {
   std::string message;
   std::optional<Header> own;          // What this node computed.
   std::optional<Certificate> others;  // What the others signed.
+  // The fence that voids a contradicted node's commit point, in case its own file is refused (A11).
+  Fence fence;
+  Epoch epoch{};  // Of that fence.
+
+  bool has_fence() const { return fence != Fence{}; }
 
   friend bool operator==(const HaltRecord&, const HaltRecord&) = default;
 };
@@ -49,10 +55,11 @@ Status ReserveHaltRecord(Disk& disk, const std::string& directory, std::size_t v
 // Whether that file is there, which shows that a node has run on the directory.
 bool HasHaltReserve(Disk& disk, const std::string& directory);
 // The name comes first, and halts the node by itself, so a disk that takes no data still keeps the
-// halt. After a crash or an error the record may be there and unreadable.
+// halt. After a crash or an error the record may be there and unreadable. One with a fence is
+// first offered whole, since its name alone would not keep that.
 Status WriteHaltRecord(Disk& disk, const std::string& directory, const HaltRecord& record);
 // At its next start the node checks itself against the validators' certificates, as always, and
-// halts again if the cause remains.
+// halts again if the cause remains. SaveFenceOfHalt must come first.
 Status ClearHaltRecord(Disk& disk, const std::string& directory);
 
 }  // namespace tallyfold

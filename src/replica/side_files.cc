@@ -1,6 +1,7 @@
 #include "replica/side_files.h"
 
 #include "replica/lifecycle/given_up.h"
+#include "replica/lifecycle/halt_fence.h"
 
 namespace tallyfold::replica {
 
@@ -14,7 +15,9 @@ Result<std::optional<ResyncRequest>> SideFiles::Resync() const {
   return ReadResyncRequest(disk_, directory_);
 }
 
-Result<FenceRecord> SideFiles::Fences() const { return ReadFence(disk_, directory_); }
+Result<FenceRecord> SideFiles::Fences(const std::string& second) const {
+  return ReadFenceWithHalts(disk_, directory_, second);
+}
 
 Result<Version> SideFiles::GivenUp() const { return ReadGivenUp(disk_, directory_); }
 

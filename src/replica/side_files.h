@@ -32,7 +32,8 @@ class SideFiles {
   Result<RestoreRecord> Restore() const;
   Result<std::optional<HaltRecord>> Halt() const;
   Result<std::optional<ResyncRequest>> Resync() const;
-  Result<FenceRecord> Fences() const;
+  // With the fence that a halt carries, here or in the `second` place for one.
+  Result<FenceRecord> Fences(const std::string& second = {}) const;
   // These two are version 0 if there is none.
   Result<Version> GivenUp() const;
   Result<Version> Reached() const;

@@ -5,6 +5,8 @@
 #include <gmock/gmock.h>
 
 #include "disk/files.h"
+#include "replica/lifecycle/halt_fence.h"
+#include "replica/side_files.h"
 #include "sim/revival.h"
 
 namespace tallyfold::sim {
@@ -311,6 +313,81 @@ TEST(Fence, ItMakesItFromAHaltInTheSecondPlaceToo) {
     AwaitContradiction(s, kD);
     s.Sleep(seconds(1));
     EXPECT_TRUE(HasDisownedItsVersion(s));
+  });
+}
+
+Fault NoSpaceFor(const std::string& name, Operations operations = Fault{}.operations) {
+  return {.operations = operations,
+          .path = JoinPath(kData, name),
+          .times = Fault::kForever,
+          .effect = Fault::Effect::kNone,
+          .error = Code::kDiskFull};
+}
+
+// D is ahead of the network, so a fence convicts it, and no certificate of its own version.
+void HaltByAFenceThatIsRefused(Scenario& s, const std::vector<Fault>& more = {}) {
+  LoseVersionsUpTo(s, Version{9});
+  Permit(s);
+  s.Bring({kA, kB, kC, kStub});
+  Write(s, kA);
+  s.disk(kD).Inject(NoSpaceFor("fence"));
+  for (const Fault& fault : more) s.disk(kD).Inject(fault);
+  s.Start(kD);
+  s.Await([&] { return s.StatusOf(kD).halt.has_value(); });
+  s.Sleep(seconds(3));
+}
+
+void StartAloneWithNoSpaceForTheFence(Scenario& s) {
+  s.StopAll(Ending::kPowerCut);
+  s.disk(kD).Inject(NoSpaceFor("fence"));
+  s.Start(kD);
+  s.Sleep(seconds(2));
+}
+
+bool DisownsVersion9(const Fence& fence) { return fence.Voids(Version{9}, Term{100}); }
+
+TEST(Fence, AHaltCarriesTheFenceThatTheDiskRefused) {
+  Scenario::Run([](Scenario& s) {
+    HaltByAFenceThatIsRefused(s);
+    for (int start = 0; start < 2; ++start) {
+      StartAloneWithNoSpaceForTheFence(s);
+      EXPECT_TRUE(DisownsVersion9(s.StatusOf(kD).fence));
+      EXPECT_TRUE(DisownsVersion9(replica::SideFiles(s.files(kD), kData).Fences()->agreed));
+    }
+    EXPECT_TRUE(HasCode(s.replica(kD)->ClearHalt(), Code::kUnavailable));
+    s.disk(kD).ClearFaults();
+    s.Sleep(seconds(2));
+    EXPECT_OK(s.replica(kD)->ClearHalt());
+    EXPECT_TRUE(DisownsVersion9(replica::ReadFence(s.files(kD), kData)->agreed));
+  });
+}
+
+TEST(Fence, AStoppedNodeKeepsThatFenceWhenItsHaltIsLifted) {
+  Scenario::Run([](Scenario& s) {
+    HaltByAFenceThatIsRefused(s);
+    s.StopAll(Ending::kPowerCut);
+    ASSERT_OK(RequestResync(s.disk(kD), kData, {.last_copy = true}));
+    EXPECT_TRUE(DisownsVersion9(replica::SideFiles(s.disk(kD), kData).Fences()->agreed));
+    // A later fence, which lies beyond that version, does not displace it.
+    ASSERT_OK(replica::WriteFence(s.disk(kD), kData, {{NextEra(kSecondEra), Version{20}}}));
+    ASSERT_OK(replica::SaveFenceOfHalt(s.disk(kD), kData, {}));
+    EXPECT_TRUE(DisownsVersion9(replica::ReadFence(s.disk(kD), kData)->agreed));
+  });
+}
+
+TEST(Fence, TheSecondPlaceCarriesItForADiskThatTakesOnlyNames) {
+  const ClusterOptions options{
+      .stubs = 2, .followers = 1, .adjust_replica = [](ReplicaOptions& replica) {
+        replica.second_halt_directory = "/keys/halt";
+      }};
+  Scenario::Run(options, [](Scenario& s) {
+    HaltByAFenceThatIsRefused(s, {NoSpaceFor("halt", Operations::kWrite)});
+    ASSERT_EQ((*ReadHaltRecord(s.files(kD), kData))->reason, HaltReason::kDamaged);
+    for (int start = 0; start < 2; ++start) {
+      StartAloneWithNoSpaceForTheFence(s);
+      AwaitContradiction(s, kD);
+      EXPECT_TRUE(DisownsVersion9(s.StatusOf(kD).fence));
+    }
   });
 }
 

@@ -17,6 +17,7 @@
 #include "engine/history/giving_up.h"
 #include "node/config/storage_checks.h"
 #include "node/host/fault_seams.h"
+#include "replica/lifecycle/halt_fence.h"
 #include "replica/lifecycle/second_halt_record.h"
 #include "replica/side_files.h"
 #include "rpc/cards/courier.h"
@@ -82,8 +83,11 @@ class AdministeredNode {
   std::string_view when() const { return stopped_ ? "when it next starts" : "now"; }
 
   Status ClearHalt() {
-    if (stopped_) return ChangeFiles(ClearHaltRecord);
-    return Call(&v1::Admin::Stub::ClearHalt, v1::ClearHaltRequest()).status();
+    if (!stopped_) return Call(&v1::Admin::Stub::ClearHalt, v1::ClearHaltRequest()).status();
+    return ChangeFiles([&](Disk& disk, const std::string& directory) {
+      TF_TRY(replica::SaveFenceOfHalt(disk, directory, SecondHaltDirectoryOf(config_)));
+      return ClearHaltRecord(disk, directory);
+    });
   }
 
   // A running node asks its peers itself. A stopped one does when it starts, but by then nobody is
@@ -100,7 +104,7 @@ class AdministeredNode {
       if (!request.last_copy) TF_TRY(CheckPeersHoldAll());
       // A request that is withdrawn puts back only a halt that the data directory had.
       TF_ASSIGN(const std::optional<HaltRecord> first, replica::SideFiles(disk, directory).Halt());
-      if (halt && !first) TF_TRY(WriteHaltRecord(disk, directory, *halt));
+      if (halt && halt != first) TF_TRY(WriteHaltRecord(disk, directory, *halt));
       return RequestResync(disk, directory, request);
     });
   }

@@ -147,8 +147,10 @@ bool IsOfAnotherLedger(const MemberChain& chain, const Inspection& found) {
   return found.identity && *found.identity != IdentityOf(chain);
 }
 
-replica::FenceRecord StoredFences(Disk& disk, const std::string& directory, Epoch epoch) {
-  const Result<replica::FenceRecord> record = replica::SideFiles(disk, directory).Fences();
+replica::FenceRecord StoredFences(Disk& disk, const NodeConfig& config, Epoch epoch) {
+  const replica::SideFiles files(disk, config.data_dir);
+  Result<replica::FenceRecord> record = files.Fences(SecondHaltDirectoryOf(config));
+  if (!record.ok()) record = files.Fences();  // This user may not be allowed into the keys' folder.
   return record.ok() && record->epoch == epoch ? *record : replica::FenceRecord{};
 }
 
@@ -176,7 +178,7 @@ replica::FenceRecord FencesOfFiles(const MemberChain& chain, const Path& config_
   const std::unique_ptr<Disk> disk = NewRealDisk();
   const Result<Inspection> found = InspectDirectory({config->data_dir}, *disk, *NewRealRuntime());
   if (found.ok() && IsOfAnotherLedger(chain, *found)) return {};
-  replica::FenceRecord record = StoredFences(*disk, config->data_dir, chain.epoch());
+  replica::FenceRecord record = StoredFences(*disk, *config, chain.epoch());
   // A backup carries no fence.
   if (found.ok() && found->committed && IsCertifiedBy(chain.newest(), *found->committed)) {
     record.agreed = std::max(record.agreed, FenceOf(*found->committed));
@@ -277,7 +279,7 @@ Result<Reach> FindReach(const Network& network, const Sighting& sighting,
   TF_ASSIGN(const EngineOptions options, EngineOptionsOf(config));
   const std::unique_ptr<Disk> disk = NewRealDisk();
   Fences fences{.chain = chain, .network = fence};
-  const replica::FenceRecord own = StoredFences(*disk, options.directory, chain.epoch());
+  const replica::FenceRecord own = StoredFences(*disk, config, chain.epoch());
   if (own.intended <= own.agreed) fences.own = own.agreed;
   if (!reach.ok()) reach = ReachOfStores(options, fences, *disk);
   TF_TRY(reach.status());

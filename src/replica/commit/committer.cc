@@ -360,6 +360,7 @@ void Committer::ApplyFence() {
                           Number(committed_->header.version),
                           Number(is_past_handover ? context_.view->floor() : now.version)),
               committed_->header};
+  fences_.AddTo(*verdict_, *committed_);
 }
 
 void Committer::CompareWithVotes(const Certificate& votes) {
@@ -394,6 +395,7 @@ void Committer::Convict(HaltReason reason, const Header& own, const Header& sign
                           reason == HaltReason::kContradicted ? "committed" : "computed",
                           describe(own), others.votes.size(), describe(signed_header)),
               own, others};
+  if (reason == HaltReason::kContradicted) fences_.AddTo(*verdict_, *committed_);
   if (own.version == Version{1} && own.parent != signed_header.parent) {
     verdict_->message += ". Their genesis has another opening state than this node's";
   }

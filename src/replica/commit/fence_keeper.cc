@@ -13,10 +13,13 @@ void FenceKeeper::Stop() {
 }
 
 Status FenceKeeper::Load() {
+  const std::string& directory = context_.options.engine.directory;
   const Result<FenceRecord> found =
-      SideFiles(context_.disk, context_.options.engine.directory).Fences();
+      SideFiles(context_.disk, directory).Fences(context_.options.second_halt_directory);
   if (found.status().code() != Code::kCorrupt) {
     TF_ASSIGN(loaded_, found);
+    const Result<FenceRecord> filed = ReadFence(context_.disk, directory);
+    loaded_from_halt_ = !filed.ok() || *filed != loaded_;
     return {};
   }
   context_.Log(Severity::kWarning, "it must learn again from its peers what was given up: {}",
@@ -31,7 +34,7 @@ void FenceKeeper::Open(const std::optional<Committed>* own) {
   if (loaded_ != FenceRecord{} && std::exchange(epoch_, loaded_.epoch) != loaded_.epoch)
     record_ = {};
   loaded_.epoch = {};
-  saved_ = loaded_;
+  saved_ = loaded_from_halt_ ? FenceRecord{} : loaded_;
   record_.intended = loaded_.intended;
   record_.pin_mark = loaded_.pin_mark;
   const bool was_given_up = VoidsOwn(std::max(loaded_.agreed, loaded_.intended));
@@ -75,6 +78,12 @@ void FenceKeeper::GiveUp(const Committed& own) {
   // The eras of different epochs are not comparable, and the handover is fence enough.
   if (own.header.validators != context_.genesis.ValidatorsHash()) return;
   record_ = {{NextEra(TermOf(own)), Previous(own.header.version)}};
+}
+
+void FenceKeeper::AddTo(HaltRecord& halt, const Committed& own) const {
+  if (goes_back() || !agreed().Voids(own)) return;
+  halt.fence = agreed();
+  halt.epoch = epoch_;
 }
 
 void FenceKeeper::GiveUpAgain(const HaltRecord& halt) {

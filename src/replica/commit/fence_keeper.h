@@ -45,7 +45,9 @@ class FenceKeeper {
   void Intend(const Fence& intended);
   // A later era has certified another history than the one that ends in this commit point.
   void GiveUp(const Committed& own);
-  // The same, if a halt of an earlier run shows that. The disk may have refused the fence then.
+  // Gives the halt the fence that voids this commit point, if there is one.
+  void AddTo(HaltRecord& halt, const Committed& own) const;
+  // As GiveUp, if a halt shows that. Up to release 0.4.1, a halt carried no fence.
   void GiveUpAgain(const HaltRecord& halt);
   // A healer's quorum holds nothing beyond the fence, and has closed the terms before it.
   void Confirm() { record_ = {fence()}; }
@@ -61,7 +63,8 @@ class FenceKeeper {
 
   Context& context_;
   const std::optional<Committed>* own_ = nullptr;
-  FenceRecord loaded_;  // Only Load and Open use it.
+  FenceRecord loaded_;  // Only Load and Open use these two.
+  bool loaded_from_halt_ = false;
   FenceRecord record_;
   FenceRecord saved_;
   Fence permitted_;

@@ -127,6 +127,7 @@ void HaltKeeper::Save() {
     if (forgotten != lifted_) return Error(Code::kCancelled, "the halt has been lifted");
     if (!may_overwrite_) {
       TF_ASSIGN(*earlier, RecoverHaltRecord(context_.disk, directory()));
+      if (*earlier && halt.has_fence() && !(*earlier)->has_fence()) earlier->reset();
       if (*earlier) return {};
       may_overwrite_ = true;
     }

@@ -9,8 +9,9 @@
 //   before the evidence syncs    halted, perhaps without the evidence
 //   any time later               halted, with the evidence
 //
-// A contradiction's record waits for the fence that disowns the node's history (A11), unless the
-// disk refuses that. A node that starts as halted compares nothing, so it would never make one.
+// A contradiction's record waits for the fence that disowns the node's history (A11), and carries
+// it in case the disk refuses that. A node that starts as halted compares nothing, so it would
+// never make one.
 
 #include <cstdint>
 #include <functional>
@@ -48,7 +49,8 @@ class HaltKeeper {
   // loop.
   Result<std::optional<HaltRecord>> ReadSecond() const;
 
-  // If saving it finds an earlier halt's record, that halt takes its place.
+  // If saving it finds an earlier halt's record, that halt takes its place, unless only this one
+  // has a fence.
   void Halt(HaltRecord halt, Record record);
   struct Standing {
     bool open = false;         // The stores are.

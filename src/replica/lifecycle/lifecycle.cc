@@ -4,6 +4,7 @@
 #include <memory>
 #include <utility>
 
+#include "replica/lifecycle/halt_fence.h"
 #include "replica/side_files.h"
 
 namespace tallyfold::replica {
@@ -107,8 +108,20 @@ void Lifecycle::Drive(Time now) {
 }
 
 void Lifecycle::ClearHalt(Done done) {
-  Restart([this] { return ClearHaltRecord(context_.disk, context_.options.engine.directory); },
-          std::move(done));
+  if (Status kept = CheckFenceIsSaved(); !kept.ok()) return done(kept);
+  const auto clear = [this] {
+    const ReplicaOptions& options = context_.options;
+    TF_TRY(SaveFenceOfHalt(context_.disk, options.engine.directory, options.second_halt_directory));
+    return ClearHaltRecord(context_.disk, options.engine.directory);
+  };
+  Restart(clear, std::move(done));
+}
+
+Status Lifecycle::CheckFenceIsSaved() const {
+  if (!halt() || !halt()->has_fence() || voter_.fences().durable()) return {};
+  return Error(Code::kUnavailable,
+               "its disk has not yet noted what was given up: free some space or mend it, and try "
+               "again");
 }
 
 void Lifecycle::Resync(ResyncRequest request, Done done) {
@@ -119,6 +132,8 @@ void Lifecycle::Resync(ResyncRequest request, Done done) {
   }
   if (resync_) return done(Error(Code::kOverloaded, "another resync is being checked"));
   if (Status allowed = CheckResyncOfHalt(halt(), request); !allowed.ok()) return done(allowed);
+  // The request keeps a halt's record, and so its fence, only if the data directory has that.
+  if (Status kept = CheckFenceIsSaved(); !kept.ok() && !keeper_.durable()) return done(kept);
   resync_.emplace(request, std::move(done));
   resync_->check.emplace(context_, census_, StakesFor(request),
                          DiscardCheck::Patience::kOfACommand);
@@ -351,6 +366,9 @@ Status Lifecycle::OpenFiles(Found& found, bool halted, bool reads_votes) {
 
 void Lifecycle::OnOpenEnded(Found found) {
   const event::OpenEnded& ended = found.ended;
+  // The data directory may have taken no more than the record's name.
+  if (found.halt && !found.halt->has_fence() && found.second_halt && found.second_halt->has_fence())
+    found.halt.reset();
   if (found.halt) Halt(*found.halt, HaltKeeper::Record::kSaved);
   if (found.second_halt) Halt(*found.second_halt, HaltKeeper::Record::kDue);
   if (!opening_) {

@@ -73,6 +73,8 @@ class Lifecycle {
     std::optional<DiscardCheck> check;  // Until it has passed.
   };
 
+  Status CheckFenceIsSaved() const;
+
   // Events.
   void Apply(const Event& event);
   Facts Gather() const;

@@ -7,6 +7,7 @@
 #include "protocol/fence.h"
 #include "protocol/halt_record.h"
 #include "replica/lifecycle/given_up.h"
+#include "replica/lifecycle/halt_fence.h"
 #include "replica/lifecycle/resync_request.h"
 #include "replica/side_files.h"
 #include "replica/voting/permit.h"
@@ -46,6 +47,7 @@ Status KeepCommitPoint(Disk& disk, const std::string& directory, const Committed
 Result<CommitPoint> SettleRestoredNode(Disk& disk, const std::string& directory,
                                        const Restored& restored, bool go_back,
                                        std::uint64_t pin_mark, Epoch epoch, Term era) {
+  TF_TRY(SaveFenceOfHalt(disk, directory, /*second=*/{}));
   // Both were an operator's word about the data that has been replaced.
   TF_TRY(ClearPermit(disk, directory));
   TF_TRY(ClearResyncRequest(disk, directory));

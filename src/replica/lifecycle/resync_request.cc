@@ -14,6 +14,11 @@ std::string PathOf(const std::string& directory, ResyncRequest request) {
   return JoinPath(directory, request.last_copy ? "resync-last-copy" : "resync");
 }
 
+Result<HaltRecord> ReadHaltIn(Disk& disk, const std::string& request_path) {
+  TF_ASSIGN(const std::string bytes, ReadCheckedFile(disk, request_path));
+  return DecodeHaltRecord(bytes);
+}
+
 }  // namespace
 
 Status CheckResyncOfHalt(const std::optional<HaltRecord>& halt, ResyncRequest request) {
@@ -36,15 +41,22 @@ Status RequestResync(Disk& disk, const std::string& directory, ResyncRequest req
 
 Result<std::optional<ResyncRequest>> ReadResyncRequest(Disk& disk, const std::string& directory) {
   for (ResyncRequest request : {kLastCopy, kPlain}) {
-    const Result<std::string> bytes = ReadCheckedFile(disk, PathOf(directory, request));
-    if (bytes.status().code() == Code::kNotFound) continue;
-    const Result<HaltRecord> lifted = bytes.ok() ? DecodeHaltRecord(*bytes) : bytes.status();
+    const Result<HaltRecord> lifted = ReadHaltIn(disk, PathOf(directory, request));
+    if (lifted.status().code() == Code::kNotFound) continue;
     if (lifted.status().code() != Code::kCorrupt) TF_TRY(lifted.status());
     request.gives_up =
         request.last_copy && lifted.ok() && lifted->reason == HaltReason::kContradicted;
     return request;
   }
   return std::nullopt;
+}
+
+Result<std::optional<HaltRecord>> ReadLiftedHalt(Disk& disk, const std::string& directory) {
+  const Result<HaltRecord> lifted = ReadHaltIn(disk, PathOf(directory, kLastCopy));
+  const Code code = lifted.status().code();
+  if (code == Code::kNotFound || code == Code::kCorrupt) return std::nullopt;
+  TF_TRY(lifted.status());
+  return *lifted;
 }
 
 Status ClearResyncRequest(Disk& disk, const std::string& directory) {

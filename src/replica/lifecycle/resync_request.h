@@ -31,6 +31,8 @@ Status CheckResyncOfHalt(const std::optional<HaltRecord>& halt, ResyncRequest re
 // The request lifts the present halt in the same atomic step, and no later one.
 Status RequestResync(Disk& disk, const std::string& directory, ResyncRequest request = {});
 Result<std::optional<ResyncRequest>> ReadResyncRequest(Disk& disk, const std::string& directory);
+// The halt that a request for the last copy lifted, if there was one and it is readable.
+Result<std::optional<HaltRecord>> ReadLiftedHalt(Disk& disk, const std::string& directory);
 // For a request that has been carried out.
 Status ClearResyncRequest(Disk& disk, const std::string& directory);
 // For one that must not be. It puts back the halt that the request lifted.

@@ -25,8 +25,10 @@ bool IsOfReplacedDisk(Disk& disk, const std::string& directory,
 Result<std::optional<HaltRecord>> ReadEitherHaltRecord(Disk& disk, const std::string& directory,
                                                        const std::string& second) {
   TF_ASSIGN(std::optional<HaltRecord> first, ReadHaltRecord(disk, directory));
-  if (first || second.empty()) return first;
+  if (second.empty() || (first && first->reason != HaltReason::kDamaged)) return first;
   TF_ASSIGN(std::optional<HaltRecord> halt, ReadHaltRecord(disk, second));
+  // The data directory may have taken no more than the record's name.
+  if (first) return halt && halt->has_fence() ? halt : first;
   if (IsOfReplacedDisk(disk, directory, halt)) halt.reset();
   return halt;
 }

@@ -115,7 +115,8 @@ class Voter {
   // Returns true once the log holds the commit point, after which the marker may be discarded.
   bool SecureCommitPoint();
   // For stores that an operator discards because they were contradicted. It forgets their commit
-  // point, in its pin too, and is blank. Returns false if a fence or a handover sees to that.
+  // point, in its pin too, and is blank. Returns false if a durable fence or a handover sees to
+  // that.
   bool GiveUpHistory();
   bool gives_up() const { return gives_up_; }
 

@@ -92,7 +92,7 @@ bool Voter::IsVoid(const std::optional<Committed>& committed) const {
 }
 
 bool Voter::GiveUpHistory() {
-  if (IsVoid(record_.committed)) return false;
+  if (IsVoid(record_.committed) && fences_.durable()) return false;
   gives_up_ = true;
   if (record_.committed) ForgetCommitPoint();
   if (context_.is_validator()) {
