@@ -75,6 +75,14 @@ void Campaign::OnAppeal(Term term, Time now) {
   }
 }
 
+void Campaign::OnRefused(const wire::Objection& objection, Time now) {
+  if (claiming_) return;
+  highest_ = std::max(highest_, objection.term);
+  avoided_ = objection.block;
+  avoid_until_.reset();
+  Claim(now);
+}
+
 void Campaign::OnAnswer(NodeId from, const wire::Answer& answer) {
   if (hearing_ && hearing_->canvass.Add(from, answer)) highest_ = std::max(highest_, answer.term);
   if (hearing_ && !answer.can_vote) hearing_->canvass.Reject(from);

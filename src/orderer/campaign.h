@@ -9,7 +9,7 @@
 //
 // Once a quorum has granted, it asks them again, and inherits from those second grants. See
 // two_rounds.h for why. Any quorum of them will do. So if the last term ended because a block was
-// slow to come, it waits a moment for a quorum that does not hold that block.
+// slow to come or was refused, it waits a moment for a quorum that does not hold that block.
 //
 // A stub that validators hear may itself hear no quorum. It then appeals at each heartbeat, and a
 // standby claims if it hears one promptly while the appeals go on. On a network that is merely
@@ -63,6 +63,8 @@ class Campaign {
   // Another stub has shown that it is ordering.
   void StandBy(Time now);
   void OnAppeal(Term term, Time now);
+  // Too many validators refuse this block, so its term cannot go on, however lively its stub is.
+  void OnRefused(const wire::Objection& objection, Time now);
   void OnAnswer(NodeId from, const wire::Answer& answer);
   void OnGrant(NodeId from, const wire::Grant& grant);
   std::optional<Inheritance> Drive(Time now);

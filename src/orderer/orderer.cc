@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "orderer/campaign.h"
+#include "orderer/objections.h"
 #include "orderer/retriever.h"
 #include "orderer/sequencer.h"
 #include "orderer/yielder.h"
@@ -115,6 +116,8 @@ class ThreadedOrderer final : public Orderer {
       retriever_->OnSupply(*supply, context_.runtime.Now());
     } else if (const auto* closing = std::get_if<wire::Closing>(&message)) {
       context_.handovers.AddClosing(closing->closing);
+    } else if (const auto* objection = std::get_if<wire::Objection>(&message)) {
+      OnObjection(from, *objection);
     } else if (sequencer_) {
       PassToSequencer(from, message);
     } else {
@@ -138,6 +141,24 @@ class ThreadedOrderer final : public Orderer {
     status.ordered = bulletin.head.version;
     status.certified = bulletin.certified;
     status.acknowledged = bulletin.acknowledged;
+  }
+
+  void OnObjection(NodeId from, const wire::Objection& objection) {
+    const Time now = context_.runtime.Now();
+    if (sequencer_) sequencer_->OnObjection(from, objection);
+    const std::optional<wire::Objection> upheld = objections_.Note(from, objection, now);
+    if (!upheld) return;
+    context_.Log(Severity::kWarning, "too many validators refuse version {} of term {}",
+                 Number(upheld->block.version), Number(upheld->term));
+    if (sequencer_) {
+      EndTerm("its block is refused");
+      // The fault may be this stub's, so a standby goes first.
+      campaign_.emplace(context_, now + 2 * context_.timing.takeover, upheld->block);
+    } else {
+      heard_ = {upheld->term, UINT64_MAX};  // That term's bulletins hold it back no longer.
+      campaign_->OnRefused(*upheld, now);
+    }
+    unfinished_ = {};
   }
 
   void PassToSequencer(NodeId from, wire::Message& message) {
@@ -219,6 +240,7 @@ class ThreadedOrderer final : public Orderer {
     heard_ = {};
     unfinished_ = {};
     unlisted_by_.clear();
+    objections_.Forget();
     yielder_.emplace(context_);
     retriever_.emplace(context_);
     campaign_.emplace(context_, now);
@@ -299,6 +321,7 @@ class ThreadedOrderer final : public Orderer {
   orderer::StubContext context_;
   std::optional<orderer::Yielder> yielder_{std::in_place, context_};  // These two last an epoch.
   std::optional<orderer::Retriever> retriever_{std::in_place, context_};
+  orderer::Objections objections_{context_};
   std::optional<orderer::Campaign> campaign_;
   std::optional<orderer::Sequencer> sequencer_;
   orderer::Unfinished unfinished_;  // Of its last term, unless another stub has had one since.

@@ -4,6 +4,7 @@
 #include <chrono>
 #include <utility>
 
+#include "protocol/block_check.h"
 #include "protocol/era.h"
 #include "protocol/shards.h"
 #include "protocol/window.h"
@@ -231,6 +232,18 @@ void Sequencer::OnTrace(NodeId from, const wire::Trace& trace) {
   }
 }
 
+// A vote stands for the blocks before it too.
+void Sequencer::OnObjection(NodeId from, const wire::Objection& objection) {
+  if (objection.term != term_ || !context_.genesis.IsValidator(from)) return;
+  for (auto slot = slots_.rbegin();
+       slot != slots_.rend() && slot->block->version >= objection.block.version; ++slot) {
+    if (slot->block->version > objection.followed) continue;
+    if (std::optional<Certificate> votes = slot->tally.Collect(BlockingCount(context_.genesis))) {
+      return context_.messenger.Send(from, wire::Backing{*std::move(votes)});
+    }
+  }
+}
+
 // Whoever waits asks again, so a wish that cannot be met now is dropped.
 void Sequencer::OnWantTick(const wire::WantTick& want) {
   const Time now = context_.runtime.Now();
@@ -309,11 +322,24 @@ BlockPointer Sequencer::TakeForSupply(const wire::BlockId& id, NodeId asker, Tim
   return slot->block;
 }
 
+// Up to release 0.4.1 validators logged such a block. A later release's rules may decode more.
+bool Sequencer::CanNeverRun(const Block& block) const {
+  return context_.genesis.rules.number <= kNewestRules &&
+         !ExamineBlock(block.transactions, context_.genesis.block_limit).decodes;
+}
+
 void Sequencer::OrderInherited(Time now) {
   const bool knows_head = DropChangeOfEarlierEra(now);
   for (; knows_head && !inherited_.empty(); inherited_.pop_front()) {
     const BlockPointer block = retriever_.Find(inherited_.front().block.version);
     if (block == nullptr || block->parent != head_.hash) break;
+    if (CanNeverRun(*block)) {
+      context_.Log(Severity::kWarning, "dropped version {}, which does not decode",
+                   Number(block->version));
+      inherited_.clear();
+      inherited_head_ = head_.version;
+      return OrderEmptyBlock(now);
+    }
     Order(AsInherited(block), now);
     if (EndsEpoch(*block)) {
       intake_.EndEpoch();

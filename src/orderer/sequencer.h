@@ -53,6 +53,7 @@ class Sequencer {
   void OnWant(NodeId from, const wire::Want& want);
   void OnTrace(NodeId from, const wire::Trace& trace);
   void OnMustered(NodeId from, const wire::Mustered& answer);
+  void OnObjection(NodeId from, const wire::Objection& objection);
   void OnWantTick(const wire::WantTick& want);
 
   // Returns when it next needs to run.
@@ -103,6 +104,7 @@ class Sequencer {
   // Returns the origins of the blocks that it has ordered, for the next bulletin.
   OriginFacts OrderWithoutSending(const Unfinished& unfinished);
   Intake::NewBlock AsInherited(BlockPointer block) const;
+  bool CanNeverRun(const Block& block) const;
   void OrderInherited(Time now);
   void CutBlocks(Time now);
   void OrderEmptyBlock(Time now);

@@ -11,9 +11,9 @@ void Tally::Add(const Header& header, const Vote& vote) {
   side->unchecked.push_back(vote);
 }
 
-std::optional<Certificate> Tally::Certify() {
+std::optional<Certificate> Tally::Collect(std::size_t needed) {
   for (Side& side : sides_) {
-    if (std::optional<Certificate> certificate = Gather(side, genesis_.quorum())) {
+    if (std::optional<Certificate> certificate = Gather(side, needed)) {
       return certificate;
     }
   }

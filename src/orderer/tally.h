@@ -18,7 +18,9 @@ class Tally {
 
   void Add(const Header& header, const Vote& vote);
 
-  std::optional<Certificate> Certify();
+  std::optional<Certificate> Certify() { return Collect(genesis_.quorum()); }
+  // The votes for one header, if it has so many.
+  std::optional<Certificate> Collect(std::size_t needed);
   // Empty while all votes agree. Otherwise each header that more than a third have signed.
   std::vector<Certificate> Dissent();
 

@@ -54,6 +54,8 @@ void Fields(auto& f, Is<Mustered> auto& m) { f(m.nonce, m.serves, m.can_vote, m.
 void Fields(auto& f, Is<Closing> auto& m) { f(m.closing); }
 void Fields(auto& f, Is<Handovers> auto& m) { f(m.handovers); }
 void Fields(auto& f, Is<WantTick> auto& m) { f(m.after_ms); }
+void Fields(auto& f, Is<Objection> auto& m) { f(m.term, m.block, m.followed); }
+void Fields(auto& f, Is<Backing> auto& m) { f(m.votes); }
 // clang-format on
 void Fields(auto& f, Is<Answer> auto& m) {
   f(m.nonce, m.term, m.live_stub, m.committed, m.evidence, m.boot, m.blank, m.voted, m.founding,

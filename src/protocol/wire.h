@@ -23,6 +23,7 @@
 //   validator -> stub        Unlisted    in place of any answer, to a stub that it does not list
 //   stub -> replica          Muster      answered by Mustered: whether it could validate (M2.1)
 //   replica -> stub          WantTick    a reader waits for ledger time. A validator passes it on
+//   validator -> every stub  Objection   answered by Backing: it refuses a block (A14)
 //   validator -> any of them Closing     it has closed the epoch (M3)
 //   anyone -> anyone         Handovers   those that the receiver lacks, or none, to ask for them
 //
@@ -391,10 +392,21 @@ struct WantTick {
   std::uint64_t after_ms = 0;
 };
 
-using Message =
-    std::variant<Bulletin, Ballot, Ask, Answer, Claim, Grant, Want, Supply, Subscribe, Offer,
-                 Recall, Placements, Appeal, Inventory, Trace, Traced, Probe, Echo, Pace, Seated,
-                 Unlisted, Shard, Knock, Muster, Mustered, Closing, Handovers, WantTick>;
+struct Objection {
+  Term term{};  // The one that ordered the block.
+  BlockId block;
+  Version followed{};  // It has that term's blocks up to here.
+};
+
+// Votes for such a block or a later one, of so many that no quorum is without them.
+struct Backing {
+  Certificate votes;
+};
+
+using Message = std::variant<Bulletin, Ballot, Ask, Answer, Claim, Grant, Want, Supply, Subscribe,
+                             Offer, Recall, Placements, Appeal, Inventory, Trace, Traced, Probe,
+                             Echo, Pace, Seated, Unlisted, Shard, Knock, Muster, Mustered, Closing,
+                             Handovers, WantTick, Objection, Backing>;
 using Bytes = std::shared_ptr<const std::string>;
 
 // For every message but a bulletin.

@@ -20,7 +20,8 @@ Protocol::Protocol(Context& context, Storage& storage)
       storage_(storage),
       relay_(context),
       fences_(context),
-      committer_(context, fences_),
+      committer_(context, fences_,
+                 [this](const BlockId& id) { return voter_.Find(id) != nullptr; }),
       ancestors_(context, storage, committer_),
       voter_(context, committer_, fences_),
       seat_probe_(context, voter_),
@@ -86,6 +87,8 @@ void Protocol::OnMessage(NodeId from, const wire::Message& message, const wire::
     if (context_.genesis.IsValidator(from)) OnClosing(closing->closing);
   } else if (const auto* muster = std::get_if<wire::Muster>(&message)) {
     OnMuster(from, *muster);
+  } else if (const auto* backing = std::get_if<wire::Backing>(&message)) {
+    if (context_.genesis.IsStub(from)) committer_.gate().OnBacking(backing->votes);
   } else if (const auto* tick = std::get_if<wire::WantTick>(&message)) {
     if (context_.is_validator()) AskForTick(*tick);
   }
@@ -120,6 +123,8 @@ Time Protocol::Drive() {
   const Startup* const startup = lifecycle_.startup();
   const CommitPoint target = startup != nullptr ? startup->target() : std::nullopt;
   voter_.Drive(lifecycle_.may_vote(), target.value_or(Version{0}));
+  if (context_.is_validator() && voter_.CanVote())
+    committer_.gate().Object(committer_.order().term, committer_.order().followed, now);
   if (!IsEntering()) fences_.Drive(now);
   ancestors_.Drive(now);
   seat_probe_.Drive(now, relay_.LiveStub(now).has_value());
@@ -343,7 +348,7 @@ Time Protocol::DriveClients(Time now) {
 bool Protocol::CommitsAreLate(Time now) const {
   const Version next = Next(committer_.chain().base().version);
   const Chain::Link* const link = committer_.chain().At(next);
-  if (link == nullptr || !link->arrived) return false;
+  if (link == nullptr || !link->arrived || !link->is_admitted) return false;
   return IsLate({.age = now - *link->arrived,
                  .synced = link->header.has_value(),
                  .certified = committer_.certified() >= next},

@@ -20,11 +20,7 @@ Status CheckSubmittedOperation(const ByteList& transactions, std::size_t index, 
         Code::kInvalid,
         "a cover must be followed by its whole batch, numbered consecutively by one client");
   }
-  Status status;
-  ForEachKey(transaction, [&](const NamedKey& key) {
-    if (key.space == kAccountPrefix && status.ok()) status = CheckNetworkAsset(key.value);
-  });
-  return status;
+  return CheckNetworkAssets(transaction);
 }
 
 // A ledger never lowers its rules, so ones that no node has would stop it until a release has them.
@@ -37,20 +33,33 @@ Status CheckSubmittedChange(const ByteList& transactions) {
 }  // namespace
 
 Status CheckBlock(const ByteList& transactions) {
-  if (transactions.size() > kMaxBlockTransactions) {
-    return Error(Code::kInvalid, "the block has {} transactions, over the limit of 100,000",
-                 transactions.size());
-  }
+  TF_TRY(CheckBlockSize(transactions.size(), 0));
   std::size_t total_bytes = 0;
   for (std::size_t i = 0; i < transactions.size(); ++i) {
     const Result<std::size_t> bytes = CheckTransaction(transactions[i]);
     if (!bytes.ok()) return bytes.status().During(fmt::format("transaction {}", i + 1));
     total_bytes += *bytes;
   }
-  if (total_bytes > kMaxBlockBytes) {
-    return Error(Code::kInvalid, "the block has {} bytes, over the limit of 64 MiB", total_bytes);
+  return CheckBlockSize(transactions.size(), total_bytes);
+}
+
+Status CheckBlockSize(std::size_t transactions, std::size_t bytes) {
+  if (transactions > kMaxBlockTransactions) {
+    return Error(Code::kInvalid, "the block has {} transactions, over the limit of 100,000",
+                 transactions);
+  }
+  if (bytes > kMaxBlockBytes) {
+    return Error(Code::kInvalid, "the block has {} bytes, over the limit of 64 MiB", bytes);
   }
   return {};
+}
+
+Status CheckNetworkAssets(const Transaction& transaction) {
+  Status status;
+  ForEachKey(transaction, [&](const NamedKey& key) {
+    if (key.space == kAccountPrefix && status.ok()) status = CheckNetworkAsset(key.value);
+  });
+  return status;
 }
 
 Status CheckSubmitted(const ByteList& transactions, bool as_block) {

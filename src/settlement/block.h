@@ -9,6 +9,13 @@ namespace tallyfold {
 // Checks every transaction and the limits of a block, naming the first transaction that fails.
 Status CheckBlock(const ByteList& transactions);
 
+// The part of that which is about the whole block. `bytes` are those that CheckTransaction counts.
+Status CheckBlockSize(std::size_t transactions, std::size_t bytes);
+
+struct Transaction;
+// Fails if it opens an account with an asset that is too long for a network.
+Status CheckNetworkAssets(const Transaction& transaction);
+
 // What a network asks beyond CheckBlock, which they have passed. Only a stub makes ticks, a change
 // comes alone, and a cover that will share a block must bring its whole batch.
 Status CheckSubmitted(const ByteList& transactions, bool as_block);

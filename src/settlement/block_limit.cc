@@ -1,7 +1,6 @@
 #include "settlement/block_limit.h"
 
 #include <algorithm>
-#include <set>
 #include <utility>
 
 #include "base/check.h"
@@ -52,31 +51,33 @@ std::uint64_t CostBesideKeys(const Transaction& transaction) {
   return bytes;
 }
 
-// `asked` holds prefixes whose owners have been counted.
-BlockCost AddedCost(std::string_view transaction, std::set<std::string_view>& asked) {
+void AddIfItDecodes(CostMeter& meter, std::string_view transaction) {
+  if (const Result<Transaction> decoded = DecodeTransaction(transaction); decoded.ok())
+    meter.Add(*decoded);
+}
+
+}  // namespace
+
+void CostMeter::Add(const Transaction& transaction) {
   BlockCost cost;
-  const Result<Transaction> decoded = DecodeTransaction(transaction);
-  if (!decoded.ok()) return cost;
   std::string_view last_prefix;
-  ForEachKey(*decoded, [&](const NamedKey& key) {
+  ForEachKey(transaction, [&](const NamedKey& key) {
     cost += CostOfKey(key.name, key.value);
     ForEachOwnedPrefix(key, [&](std::string_view prefix) {
       if (std::exchange(last_prefix, prefix) == prefix) return;
       cost.memory_bytes += kCostPerKey + prefix.size();
-      if (asked.contains(prefix)) return;
+      if (asked_.contains(prefix)) return;
       cost.memory_bytes += kCostPerOwner;
       cost.owner_bytes += kCostPerOwner;
-      if (asked.size() < kMostRememberedOwners) asked.insert(prefix);
+      if (asked_.size() < kMostRememberedOwners) asked_.insert(prefix);
     });
   });
-  if (!std::holds_alternative<Transfer>(decoded->operation))
-    cost.memory_bytes += CostBesideKeys(*decoded);
+  if (!std::holds_alternative<Transfer>(transaction.operation))
+    cost.memory_bytes += CostBesideKeys(transaction);
   // One that names no key still has its records and its receipt.
   cost.memory_bytes = std::max(cost.memory_bytes, kCostPerKey);
-  return cost;
+  total_ += cost;
 }
-
-}  // namespace
 
 BlockCost& BlockCost::operator+=(const BlockCost& other) {
   keys += other.keys;
@@ -86,15 +87,15 @@ BlockCost& BlockCost::operator+=(const BlockCost& other) {
 }
 
 BlockCost CostOf(std::string_view transaction) {
-  std::set<std::string_view> asked;
-  return AddedCost(transaction, asked);
+  CostMeter meter;
+  AddIfItDecodes(meter, transaction);
+  return meter.total();
 }
 
 BlockCost CostOf(const ByteList& transactions) {
-  BlockCost cost;
-  std::set<std::string_view> asked;
-  for (std::size_t i = 0; i < transactions.size(); ++i) cost += AddedCost(transactions[i], asked);
-  return cost;
+  CostMeter meter;
+  for (std::size_t i = 0; i < transactions.size(); ++i) AddIfItDecodes(meter, transactions[i]);
+  return meter.total();
 }
 
 std::uint64_t BlockLimit::cost_bytes() const {

@@ -9,6 +9,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <set>
 #include <string_view>
 
 #include "tallyfold/status.h"
@@ -26,6 +27,19 @@ struct BlockCost {
   std::uint64_t owner_bytes = 0;
 
   BlockCost& operator+=(const BlockCost& other);
+};
+
+struct Transaction;
+
+// Adds up the cost of one block's transactions, whose bytes must outlive it.
+class CostMeter {
+ public:
+  void Add(const Transaction& transaction);
+  const BlockCost& total() const { return total_; }
+
+ private:
+  BlockCost total_;
+  std::set<std::string_view> asked_;  // The prefixes whose owners have been counted.
 };
 
 // Bytes that are no transaction cost nothing. CheckBlock refuses those.

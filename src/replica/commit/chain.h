@@ -11,6 +11,7 @@
 #include <map>
 #include <optional>
 
+#include "protocol/block_check.h"
 #include "protocol/wire.h"
 
 namespace tallyfold::replica {
@@ -26,6 +27,8 @@ class Chain {
     // These two are set once all 22 stores have synced the version.
     std::optional<Header> header;
     ByteList outcomes;
+    std::optional<BlockFindings> findings;
+    bool is_admitted = false;  // It may be logged and run (A14), and has findings.
   };
 
   // Bounds the links, and the recent blocks, to about this many bytes each.
@@ -65,6 +68,8 @@ class Chain {
 
   // Moves the base to a commit point. Links that do not follow it become strays.
   void Rebase(const BlockId& base);
+  // For when a certificate that it has followed proves to be forged.
+  void Unsettle() { certified_ = base_.version; }
   // After a rollback.
   void ForgetExecution();
 

@@ -28,11 +28,13 @@ std::optional<MemberRecord> ChangeMadeBy(const Chain::Link& link) {
 
 }  // namespace
 
-Committer::Committer(Context& context, FenceKeeper& fences)
+Committer::Committer(Context& context, FenceKeeper& fences,
+                     std::function<bool(const BlockId&)> is_logged)
     : context_(context),
       fences_(fences),
       key_tables_(context.genesis.validators, context.MemoryShare(64, 0, SIZE_MAX)),
-      chain_(context.MemoryShare(64, 1 << 20, 2 * kWindowBytes)) {}
+      chain_(context.MemoryShare(64, 1 << 20, 2 * kWindowBytes)),
+      excuses_{std::move(is_logged), [this](Version version) { return IsCertified(version); }} {}
 
 void Committer::Adopt(std::optional<Committed> committed) {
   if (!committed || !committed_ || committed->header != committed_->header) {
@@ -246,6 +248,7 @@ void Committer::Drive(Term lowest_term) {
   if (order_.term >= lowest_term) FollowStub(order_.head);
   if (outdated_ || verdict_) return;
 
+  gate_.Admit(chain_, excuses_);
   FeedPipeline();
   if (marking_ <= chain_.base().version) CommitHighestReady();
 }
@@ -341,15 +344,26 @@ void Committer::Compare(const Header& own, Proof& proof) {
   if (Check(proof)) Convict(HaltReason::kContradicted, own, proof.header, *proof.certificate);
 }
 
+void Committer::FindNewestAgain() {
+  newest_.reset();
+  for (auto& [version, proof] : std::exchange(proofs_, {})) AddProof(std::move(proof));
+  Adopt(committed_);
+}
+
+bool Committer::IsCertified(Version version) {
+  if (version > chain_.settled() || proofs_.empty()) return false;
+  if (Check(proofs_.rbegin()->second)) return true;
+  proofs_.erase(std::prev(proofs_.end()));
+  chain_.Unsettle();
+  FindNewestAgain();
+  return false;
+}
+
 void Committer::ApplyFence() {
   const Fence now = fence();
   if (std::exchange(applied_, now) != now) {
     std::erase_if(proofs_, [&](const auto& entry) { return IsVoid(entry.second); });
-    if (newest_ && now.Voids(*newest_)) {
-      newest_.reset();
-      for (auto& [version, proof] : std::exchange(proofs_, {})) AddProof(std::move(proof));
-      Adopt(committed_);
-    }
+    if (newest_ && now.Voids(*newest_)) FindNewestAgain();
   }
   if (verdict_ || !committed_) return;
   const bool is_past_handover = context_.view->Voids(committed_->header);
@@ -446,18 +460,19 @@ void Committer::FeedPipeline() {
   // Nothing commits, and so no memory is freed, until the first certified version has executed.
   const Version needed = proofs_.empty() ? Version{0} : proofs_.begin()->first;
   while (pushed_ < chain_.tip().version) {
-    const BlockPointer& block = chain_.At(Next(pushed_))->block;
+    const Chain::Link& link = *chain_.At(Next(pushed_));
+    if (!link.is_admitted) return;
     const bool must_go = costs_.empty() || pushed_ < needed;
     const bool may_gain = is_far_behind && costs_.size() < kWindowVersions;
     const std::uint64_t most_keys = usual_keys + (may_gain ? kCatchingUpKeys : 0);
     const bool is_full = holds_dear || held.keys > most_keys || held.memory_bytes > shared_bytes;
     if (!must_go && is_full) return;
-    const BlockCost cost = CostOf(block->transactions);
+    const BlockCost cost = link.findings->cost;
     if (!must_go && IsDear(cost)) return;
     holds_dear = holds_dear || IsDear(cost);
     pushed_ = Next(pushed_);
     held += costs_[pushed_] = cost;
-    pipeline_->Push(block);
+    pipeline_->Push(link.block);
   }
 }
 

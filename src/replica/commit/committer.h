@@ -8,15 +8,18 @@
 // - What a fence voids is ignored, and a commit point that it voids gives a verdict too (A11).
 // - So it is with a handover, whose certificate is the only one of an earlier epoch to count (M4).
 // - A different block, certified or of a later term, only replaces uncommitted work.
+// - Nothing runs until the gate has admitted it (A14).
 // - One marker is written at a time, for the highest version that is ready. So under backlog most
 //   certificates are never checked.
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
 #include <vector>
 
+#include "replica/commit/block_gate.h"
 #include "replica/commit/chain.h"
 #include "replica/commit/fence_keeper.h"
 #include "replica/commit/pipeline.h"
@@ -36,7 +39,8 @@ class Committer {
     bool checked = false;
   };
 
-  Committer(Context& context, FenceKeeper& fences);
+  // `is_logged` says whether the vote log holds a block.
+  Committer(Context& context, FenceKeeper& fences, std::function<bool(const BlockId&)> is_logged);
 
   // Takes the engine's commit point, which recovery or a restore may have moved.
   void Adopt(std::optional<Committed> committed);
@@ -78,6 +82,8 @@ class Committer {
   // The next epoch's record, if the commit point is the change that ends this one.
   const std::optional<MemberRecord>& ending() const { return ending_; }
   const Chain& chain() const { return chain_; }
+  BlockGate& gate() { return gate_; }
+  const BlockGate& gate() const { return gate_; }
   const std::optional<Committed>& committed() const { return committed_; }
   // How often Adopt has moved the commit point. Each time, it may have moved to another history.
   std::uint64_t jumps() const { return jumps_; }
@@ -141,6 +147,9 @@ class Committer {
   void ForgetDoubt();
   bool IsOfEarlierEra(const Certificate& other) const;
   void ApplyFence();
+  void FindNewestAgain();
+  // Unlike the chain, it checks the certificate, and drops one that is forged.
+  bool IsCertified(Version version);
   void Convict(HaltReason reason, const Header& own, const Header& signed_header,
                const Certificate& others);
 
@@ -158,6 +167,8 @@ class Committer {
   KeyTables key_tables_;
   Fence applied_;
   Chain chain_;
+  BlockGate gate_{context_};
+  const BlockGate::Excuses excuses_;
   std::optional<Committed> committed_;
   std::optional<MemberRecord> ending_;
   std::uint64_t jumps_ = 0;

@@ -89,6 +89,8 @@ Stall StallWatch::Diagnose(Time now, bool hears_stub, bool awaits_placement) con
             "the ordering stub hears too few validators that can vote, or lacks a block that it "
             "must order again"};
   }
+  if (std::optional<std::string> refusal = committer_.gate().DescribeRefusal(Next(committed_)))
+    return {Stall::Cause::kNoCommits, *std::move(refusal)};
   return {Stall::Cause::kNoCommits,
           fmt::format("version {} is ordered, and has not committed", Number(Next(committed_)))};
 }

@@ -182,6 +182,7 @@ void Voter::QueueBlocks() {
   }
   while (queued_ < committer_.order().followed) {
     if (queued_ > chain.base().version && context_.ChangeIn(*chain.At(queued_)->block)) return;
+    if (!chain.At(Next(queued_))->is_admitted) return;
     const BlockPointer& block = chain.At(Next(queued_))->block;
     VoteRecord::Voted& vote = record_.voted[block->version];
     if (vote.term == voting_term_ && vote.block->hash != block->hash) return;

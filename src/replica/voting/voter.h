@@ -5,6 +5,7 @@
 // - It votes for a version once the block is in the log under this term, and all 22 stores have
 //   synced it. The two syncs overlap. Versions are logged in order from the commit point, so every
 //   parent is committed or was voted for in the same term (A2).
+// - It logs from a stub only what the gate has admitted (A14).
 // - It grants only a strictly higher term, and from then on logs no block of an older one (A3).
 // - What it reports as committed never falls, whatever happens to the stores. It reports to a stub
 //   only in its own term, and only once it has heard that term's bulletin (A6).

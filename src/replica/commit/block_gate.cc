@@ -1,0 +1,66 @@
+#include "replica/commit/block_gate.h"
+
+#include <utility>
+
+namespace tallyfold::replica {
+namespace {
+
+// In takeover times. A wrong clock makes it refuse every block for a moment.
+constexpr int kWarningRest = 60;
+
+}  // namespace
+
+void BlockGate::Admit(Chain& chain, const Excuses& excuses) {
+  const std::optional<Refusal> earlier = std::exchange(refusal_, std::nullopt);
+  for (Version version = Next(chain.base().version); version <= chain.tip().version;
+       version = Next(version)) {
+    Chain::Link& link = *chain.At(version);
+    if (link.is_admitted) continue;
+    if (!link.findings)
+      link.findings = ExamineBlock(link.block->transactions, context_.genesis.block_limit);
+    const Status cause = link.findings->Judge(
+        context_.is_validator() ? std::optional(context_.options.wall_clock_ms()) : std::nullopt);
+    const BlockId id = wire::IdOf(*link.block);
+    if (cause.ok() ||
+        (link.findings->decodes && (excuses.is_logged(id) || IsBacked(chain, version))) ||
+        excuses.is_certified(version)) {
+      link.is_admitted = true;
+      continue;
+    }
+    const Time now = context_.runtime.Now();
+    // A certificate usually comes first, if the fault is this node's.
+    const bool is_same = earlier && earlier->block == id;
+    refusal_ = {id, cause, is_same ? earlier->object_at : now + context_.timing.retry};
+    if (now < warn_at_) return;
+    warn_at_ = now + kWarningRest * context_.timing.takeover;
+    return context_.Log(Severity::kWarning, "{}", *DescribeRefusal(version));
+  }
+}
+
+bool BlockGate::IsBacked(const Chain& chain, Version version) const {
+  const Chain::Link* const link = backed_.version >= version ? chain.At(backed_.version) : nullptr;
+  return link != nullptr && link->block->hash == backed_.hash;
+}
+
+void BlockGate::OnBacking(const Certificate& votes) {
+  const BlockId id = wire::IdOf(votes.header);
+  if (!refusal_ || id.version < refusal_->block.version || id == backed_) return;
+  if (CheckVotes(context_.genesis, votes, BlockingCount(context_.genesis), context_.workers).ok())
+    backed_ = id;
+}
+
+void BlockGate::Object(Term term, Version followed, Time now) {
+  if (!refusal_ || refusal_->block.version > followed || now < refusal_->object_at) return;
+  refusal_->object_at = now + context_.timing.retry;
+  const wire::Bytes bytes =
+      wire::Encode(wire::Objection{term, refusal_->block, followed}, context_.epoch());
+  for (const NodeId stub : context_.genesis.ListedStubs()) context_.messenger.Send(stub, bytes);
+}
+
+std::optional<std::string> BlockGate::DescribeRefusal(Version version) const {
+  if (!refusal_ || refusal_->block.version != version) return std::nullopt;
+  return fmt::format("it refuses the stub's block for version {}, unless others vote for it: {}",
+                     Number(version), refusal_->cause.message());
+}
+
+}  // namespace tallyfold::replica
