@@ -95,6 +95,7 @@ each design decision, with the options that lost and their figures. Both record 
 - [Reading sealed versions without logs](decisions/reading-without-logs.md)
 - [Filling gaps by copying and proving](decisions/filler.md)
 - [Gaps that nothing proves](decisions/unproved-gaps.md)
+- [One map of a node's history](decisions/one-map-of-history.md)
 - [Restoring over data](decisions/restoring-over-data.md)
 
 ## Clients

@@ -30,7 +30,7 @@ A run with `--since` now saves what follows a damaged start. The next such run m
 
 The sealer took the next gap of the catalog above each hole that a repair had left. It worked: with bad frames at 10, 11 and 25 of 40, it sealed 1 to 9, 12 to 24 and 26 to 40. But it freed nothing, since a horizon is one cut and cannot pass the hole. And it did harm. A resync then set aside 0 to 40 as one range with holes in its tables, which could not be served, and versions 0 to 9 went with it.
 
-To free the logs, the live range must end at the hole and a new one start above it with snapshots. That is what a resync does, and it was not built for a running node.
+To free the logs, the live range must end at the hole and a new one start above it with snapshots. That is what a resync does, and it was not built for a running node. `Holes.TheLogsAboveOneThatNobodyCanMendAreFreed` is expected to fail.
 
 ## Records with no starting state
 

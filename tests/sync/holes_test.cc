@@ -1,5 +1,7 @@
 // Damage costs a node's map, its peers and its backups only the versions that it takes.
 
+#include <gtest/gtest-spi.h>
+
 #include <regex>
 
 #include "engine/history/space_margin.h"
@@ -226,6 +228,20 @@ TEST(Holes, SealingFindsOneAndPassesItOnceItIsMended) {
     ASSERT_OK(node.engine().Compact());
     EXPECT_EQ(node.engine().statistics().sealed.horizon, Version{kNewest});
     EXPECT_TRUE(HoldsFrom(node, whole.model(), Version{0}));
+  });
+}
+
+// Known issue: The logs grow while the newest sealed records are lost
+TEST(Holes, TheLogsAboveOneThatNobodyCanMendAreFreed) {
+  WithLedger(Unsealed(), [&](ServingLedger&, ServingLedger& damaged) {
+    TestNode& node = damaged.node();
+    ASSERT_NO_FATAL_FAILURE(Spoil(node, "transactions", {Span(11, 12)}));
+    ASSERT_OK(node.Open());
+    ASSERT_TRUE(HasCode(ReadRecords(node, 11), Code::kCorrupt));
+    ASSERT_FALSE(node.engine().Repair(nullptr).ok());
+    std::ignore = node.engine().Compact();
+    const bool are_freed = node.engine().statistics().sealed.horizon > Version{12};
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(are_freed), "are_freed");
   });
 }
 
