@@ -3,8 +3,10 @@
 #include <gmock/gmock.h>
 
 #include <map>
+#include <mutex>
 #include <random>
 
+#include "base/blocking_mutex.h"
 #include "base/coding.h"
 #include "disk/files.h"
 #include "engine/marker.h"
@@ -179,19 +181,19 @@ ByteList CallLeavesInner(const ByteList& reply, std::span<const Header> headers)
 class Peer final : public RepairSource {
  public:
   explicit Peer(CrashRig& rig)
-      : model_(rig.model()), rig_(rig.runtime(), Unpruned(rig.options())) {}
+      : model_(rig.model()), rig_(rig.runtime(), Unpruned(rig.options())), mutex_(rig.runtime()) {}
 
   Result<VersionRecords> FetchRecords(Version version) override {
     if (version < floor) return Status(Code::kPruned, "the peer has pruned it");
     ++fetched;
-    TF_TRY(Follow(rig_, model_, model_.tip()));
+    TF_TRY(Start());
     return HealthyPeer(rig_).FetchRecords(version);
   }
   Result<EntryList> FetchEntries(const Header& header, const Prefix& prefix) override {
     return ModelEntries(model_.StateAt(header.version), prefix);
   }
   Result<ByteList> FetchShardRoots(std::span<const Header> headers) override {
-    TF_TRY(Follow(rig_, model_, model_.tip()));
+    TF_TRY(Start());
     TF_ASSIGN(
         const ByteList reply,
         rig_.engine().ShardRoots(lies ? Version{0} : headers.front().version, headers.size()));
@@ -209,8 +211,15 @@ class Peer final : public RepairSource {
     return options;
   }
 
+  // A repair asks for several shards at once.
+  Status Start() {
+    const std::lock_guard lock(mutex_);
+    return Follow(rig_, model_, model_.tip());
+  }
+
   const Model model_;
   CrashRig rig_;
+  BlockingMutex mutex_;
 };
 
 // Does what a node does about the damage that its scrub finds.
