@@ -365,7 +365,12 @@ void Committer::ApplyFence() {
     std::erase_if(proofs_, [&](const auto& entry) { return IsVoid(entry.second); });
     if (newest_ && now.Voids(*newest_)) FindNewestAgain();
   }
+  ConvictIfGivenUp();
+}
+
+void Committer::ConvictIfGivenUp() {
   if (verdict_ || !committed_) return;
+  const Fence now = fence();
   const bool is_past_handover = context_.view->Voids(committed_->header);
   if (!is_past_handover && !now.Voids(*committed_)) return;
   verdict_ = {HaltReason::kContradicted,
@@ -390,6 +395,8 @@ void Committer::CompareWithVotes(const Certificate& votes) {
 
 void Committer::Convict(HaltReason reason, const Header& own, const Header& signed_header,
                         const Certificate& others) {
+  // That is the plainer reason, though a certificate may be compared before the fence is applied.
+  if (reason == HaltReason::kContradicted) ConvictIfGivenUp();
   if (verdict_) return;
   // A node that was restored from a backup has no fence, but this shows that there was one.
   if (reason == HaltReason::kContradicted && IsOfEarlierEra(others)) {

@@ -147,6 +147,7 @@ class Committer {
   void ForgetDoubt();
   bool IsOfEarlierEra(const Certificate& other) const;
   void ApplyFence();
+  void ConvictIfGivenUp();
   void FindNewestAgain();
   // Unlike the chain, it checks the certificate, and drops one that is forged.
   bool IsCertified(Version version);
