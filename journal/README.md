@@ -88,7 +88,8 @@ each design decision, with the options that lost and their figures. Both record 
 - [Pruning without old logs](decisions/pruning-without-logs.md)
 - [The cold tier](decisions/cold-tier.md)
 - [Older history as ranges of the catalog](decisions/ranges.md)
-- [Serving history that the engine does not hold](decisions/annexes.md)
+- [Serving history that the engine does not hold](decisions/annexes.md) (superseded by the next)
+- [Archives leave the running engine](decisions/archives-leave-the-engine.md)
 - [What grows with a long history](decisions/long-history.md)
 - [Mending once the old logs are gone](decisions/mending-without-logs.md)
 - [Reading below the horizon](decisions/reading-below-the-horizon.md)
