@@ -14,3 +14,6 @@ It then counts as slow for ten minutes, so two stubs under a quota do not trade 
 **Cost.** One thread, which wakes 30 times a second.
 
 **Test.** `WideArea.AStarvedStubGivesWay`. Its pauses now stop the stub's threads as well as its packets. Its p99 missed on two seeds of six though the medians were equal. I put that down to single lost packets, and did not confirm it. The test before it has those seeds, and compares medians. A later change of the schedule made its own seed miss (375 ms against 289). With no loss it gave 288 against 286, so it now has none.
+
+A model tester then ran the lossy case on 20 seeds. Its p99 missed on 5 with release 0.4.1 and on 2 with the changed code, and was over 350 ms in 3 and 2 of the runs with no starved stub. So a lost packet decides it.
+That left the tail under loss unchecked, so the test before it now holds the best p99 of its three seeds to the same limit. A starved stub that keeps its term gave 498 ms or more on each of five seeds, against a limit of about 344.

@@ -217,6 +217,25 @@ TEST(WrongClocks, WhatAQuorumVotedForIsInheritedThoughEveryClockGoesBack) {
   });
 }
 
+TEST(WrongClocks, ARestartEndsTheStallOverABlockThatNoQuorumIsWithout) {
+  Skews skews{{kA, -kDayMs}, {kB, -kDayMs}};
+  RunWithClocks(skews, [](Scenario& s) {
+    const BlockPointer block = TickTo(s.NowMs());
+    s.Bring(kNodes);
+    s.Claim(kStub, kLiarsTerm, kValidators);
+    s.Stop(kD, Ending::kKill);
+    s.Order(kLiarsTerm, block, {kA, kB, kC});
+    ASSERT_EQ(s.VotesFor(block, kLiarsTerm).votes.size(), 1);
+    s.Start(kStandby);
+    s.Sleep(5s);
+    ASSERT_THAT(s.Log(), HasSubstr("too many validators refuse"));
+    s.Stop(kA, Ending::kKill);
+    s.Start(kA);
+    s.AwaitServing({kA, kB, kC, kFollower}, Version{1});
+    EXPECT_EQ(s.Pay(kB), Version{2});
+  });
+}
+
 // Known issue: A stub's key can fork the ledger
 TEST(LyingStub, CannotHaveTwoBlocksCertifiedForOneVersion) {
   Scenario::Run([](Scenario& s) {

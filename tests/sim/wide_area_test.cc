@@ -3,6 +3,8 @@
 #include <fmt/core.h>
 #include <gtest/gtest.h>
 
+#include <algorithm>
+
 #include "support/expect.h"
 
 namespace tallyfold::sim {
@@ -137,12 +139,19 @@ WideAreaCase WithStarvedStub(WideAreaCase given) {
   return given;
 }
 
+// One run in five loses a packet that its slowest submission needs, whatever the stub does. A
+// starved stub would slow every run, so the tails that are compared are the best of each kind.
 TEST(WideArea, AStarvedStubGivesWayThoughPacketsAreLost) {
+  Duration usual_p99 = Duration::max(), slowed_p99 = Duration::max();
   for (const std::uint64_t seed : {1, 4, 5}) {
     const WideAreaCase sound{
         .seed = seed, .validators = 4, .transfers_per_second = 1'000, .warm_up = 10s};
-    EXPECT_LT(Measure(WithStarvedStub(sound)).median, Measure(sound).median * 21 / 20);
+    const WideAreaFigures usual = Measure(sound), slowed = Measure(WithStarvedStub(sound));
+    EXPECT_LT(slowed.median, usual.median * 21 / 20);
+    usual_p99 = std::min(usual_p99, usual.p99);
+    slowed_p99 = std::min(slowed_p99, slowed.p99);
   }
+  EXPECT_LT(slowed_p99, usual_p99 * 6 / 5);
 }
 
 TEST(WideArea, AStarvedStubStaysIfItsStandbyIsStarvedToo) {
