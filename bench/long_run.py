@@ -32,7 +32,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--rate", type=int, default=80_000, help="transfers offered a second; 0 is flat out")
     add("--seconds", type=int, default=1800, help="the measured length of the run")
     add("--warmup", type=float, default=20, help="seconds flat out before the measurement")
-    add("--age", type=int, default=50_000_000, help="transfers that the state has had before")
+    add("--age", type=int, default=150_000_000, help="transfers that the state has had before")
     add("--accounts", type=int, default=100_000_000, help="accounts in the state")
     add("--memory", default="1GiB", help="the bound on the process")
     add("--cores", type=int, default=16, help="the processors that it is held to")
