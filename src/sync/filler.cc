@@ -180,6 +180,7 @@ std::optional<Gap> NextGap(const Engine& engine, Version passed) {
 struct Piece {
   VersionSpan span;
   Version anchor{};  // The first version above the gap that both that source and the engine hold.
+  bool lacks_state = false;  // The source has lost the state of some of them.
 
   // The lowest comes first, and the longest of those.
   auto rank() const { return std::tuple(span.first, ~Number(span.last), anchor); }
@@ -202,9 +203,21 @@ std::vector<Piece> PiecesOf(VersionSpan gap, const std::vector<Offer>& offers,
   for (const Offer& offer : offers) {
     const std::vector<VersionSpan> offered = offer.spans();
     const CommitPoint anchor = FirstShared(held, offered, gap.last);
-    for (const auto& [first, last] : offered) {
-      const VersionSpan span{std::max(first, gap.first), std::min(last, gap.last)};
-      if (anchor && span.first < span.last) pieces.push_back({span, *anchor});
+    const auto add = [&](VersionSpan span, bool lacks_state) {
+      span = {std::max(span.first, gap.first), std::min(span.last, gap.last)};
+      if (anchor && span.first < span.last) pieces.push_back({span, *anchor, lacks_state});
+    };
+    // Records that are still in the logs go only with their shards' roots. So what lies on each
+    // side of lost state is a piece too, which is tried if the longer one fails.
+    for (const VersionSpan& span : offered) {
+      std::vector<VersionSpan> sides{span};
+      for (const Hole& hole : offer.holes) {
+        if (!hole.may_close && hole.versions.Meets(gap)) sides = Without(sides, hole.versions);
+      }
+      const bool lacks_state = sides != std::vector{span};
+      add(span, lacks_state);
+      if (!lacks_state) continue;
+      for (const VersionSpan& side : sides) add(side, false);
     }
   }
   std::ranges::sort(pieces, {}, &Piece::rank);
@@ -250,7 +263,8 @@ Status FillGap(SyncSession& session, Engine& engine, Intake& intake, const Gap& 
     Status status = FillPiece(session, engine, intake, *left, piece, options);
     if (status.ok() && piece.span.last == gap.before) return obstacle;
     // The proofs of a lower piece may need the very file whose loss ends it.
-    if (status.code() == Code::kUnavailable && piece.span.last < gap.before) {
+    if (status.code() == Code::kUnavailable &&
+        (piece.span.last < gap.before || piece.lacks_state)) {
       obstacle = std::move(status);
     } else if (status.code() != Code::kPruned) {
       TF_TRY(status);

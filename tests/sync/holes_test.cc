@@ -211,8 +211,23 @@ TEST(Holes, ABadFrameOfTheStateLeavesItsRecordsReadable) {
     node.options().scrub_bytes_per_second = 64 << 20;
     ASSERT_OK(node.Open());
     ASSERT_TRUE(Eventually(node.runtime(), [&] { return !HolesOf(node).empty(); }));
-    EXPECT_EQ(node.engine().statistics().map().Whole(), AllBut({Span(5, 6)}));
+    EXPECT_EQ(node.engine().statistics().map().Whole(), AllBut({Span(0, 6)}));
+    EXPECT_FALSE(MatchesAt(node.engine(), damaged.model(), Version{0}));
     EXPECT_EQ(node.engine().statistics().map().Readable(), AllBut({}));
+  });
+}
+
+// Known issue: Some old state just above a bad frame counts as held
+TEST(Holes, OneOfTheStateReachesAsFarAsItsValuesLast) {
+  WithLedger(Unsealed(), [](ServingLedger&, ServingLedger& damaged) {
+    TestNode& node = damaged.node();
+    ASSERT_NO_FATAL_FAILURE(Spoil(node, "state_03", {Span(15, 16)}));
+    node.options().scrub_bytes_per_second = 64 << 20;
+    ASSERT_OK(node.Open());
+    ASSERT_TRUE(Eventually(node.runtime(), [&] { return !HolesOf(node).empty(); }));
+    ASSERT_FALSE(MatchesAt(node.engine(), damaged.model(), Version{17}));
+    const bool is_mapped = node.engine().statistics().map().HoleIn(Span(17, 17)).has_value();
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_mapped), "is_mapped");
   });
 }
 
@@ -264,6 +279,41 @@ TEST(Holes, APeerCopiesBothSidesOfOneInALog) {
       ASSERT_EQ(node.engine().held(), AllBut({Span(10, 12)}));
       for (const std::uint64_t version : {0, 9, 13, 39})
         EXPECT_TRUE(MatchesAt(node.engine(), whole.model(), Version{version}));
+    });
+  }
+}
+
+TEST(Holes, APeerCopiesWhatIsWholeAroundOneInAShardsLog) {
+  for (const auto& [sealed, are_writes_lost] :
+       {std::pair(0, false), std::pair(0, true), std::pair(10, false), std::pair(10, true)}) {
+    SCOPED_TRACE(fmt::format("sealed to {}, writes lost: {}", sealed, are_writes_lost));
+    WithLedger(Unsealed(sealed), [&](ServingLedger&, ServingLedger& damaged) {
+      TestNode& holder = damaged.node();
+      if (sealed > 0) {
+        ASSERT_OK(holder.engine().Compact());
+      }
+      damaged.Grow(kNewest - sealed);
+      ASSERT_NO_FATAL_FAILURE(Spoil(holder, "state_03", {Span(15, 16)}));
+      ASSERT_NO_FATAL_FAILURE(
+          Spoil(holder, "write_sets", are_writes_lost ? Spans{Span(16, 16)} : Spans{}));
+      holder.options().scrub_bytes_per_second = 64 << 20;
+      ASSERT_OK(holder.Open());
+      ASSERT_TRUE(Eventually(holder.runtime(),
+                             [&] { return HolesOf(holder).size() == (are_writes_lost ? 2 : 1); }));
+      TestNode node(holder.runtime(), 2);
+      ASSERT_OK(node.Open());
+      ASSERT_OK(SyncUpTo(node, OneSource(Serve(holder)), damaged.newest()));
+      SyncSession session(node.runtime(), OneSource(Serve(holder)), SmallSyncOptions());
+      std::ignore = FillHistory(session, node.engine());
+      // A value that those frames hold is lost until it is replaced.
+      std::uint64_t last_lost = 16;
+      while (!MatchesAt(holder.engine(), damaged.model(), Version{last_lost + 1}))
+        ASSERT_LT(++last_lost, 20);
+      ASSERT_EQ(node.engine().held(), AllBut({Span(sealed > 0 ? sealed + 1 : 0, last_lost)}));
+      for (const auto& [first, last] : node.engine().held()) {
+        for (const Version version : {first, last})
+          EXPECT_TRUE(MatchesAt(node.engine(), damaged.model(), version));
+      }
     });
   }
 }

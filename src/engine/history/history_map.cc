@@ -128,11 +128,13 @@ class Mapper {
   // Reads take a version from its sealed files if they can.
   void AddLostFrames() {
     for (const auto& [versions, are_records, is_left] : site_.damage.lost_frames()) {
-      std::vector<VersionSpan> unsealed{
-          {std::max(versions.first, view_.marker->log_floor()), versions.last}};
-      if (unsealed[0].first > unsealed[0].last) continue;
+      // An old value is reached through the key's later writes, so the state's loss goes downwards.
+      const Version floor = view_.marker->log_floor();
+      const VersionSpan lost{are_records ? std::max(versions.first, floor) : floor, versions.last};
+      if (lost.first > lost.last) continue;
+      std::vector<VersionSpan> unsealed{lost};
       for (const ListedFile& file : catalog_->Series(Kind::kRecords)) {
-        if (VersionsOf(file).Meets(versions) && !site_.lost_files.Has(file.identity) &&
+        if (VersionsOf(file).Meets(lost) && !site_.lost_files.Has(file.identity) &&
             !IsOutOfReach(site_, file)) {
           unsealed = Without(unsealed, VersionsOf(file));
         }

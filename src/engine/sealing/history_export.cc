@@ -75,8 +75,10 @@ class LogEncoder {
     index_ = request_.index;
     const Version parent = at_.header.version;
     if (parent >= view_.marker->log_floor()) {
-      TF_ASSIGN(const std::vector<sealed::ShardRoots> roots, RootsFrom(parent, 1));
-      at_.shard_roots = roots.front();
+      // A reader that starts at the next version can do without them.
+      const Result<std::vector<sealed::ShardRoots>> roots = RootsFrom(parent, 1);
+      if (roots.ok()) at_.shard_roots = roots->front();
+      if (roots.status().code() != Code::kCorrupt) return roots.status();
     }
     return {};
   }
