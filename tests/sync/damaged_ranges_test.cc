@@ -91,7 +91,10 @@ TEST(Ranges, RecordsThatAreNotEvenListedAreReportedAndFetched) {
       ASSERT_OK(rig.node.Open());
       ASSERT_TRUE(rig.Await([&] { return !rig.statistics().is_whole(); }));
       const Spans held = {Span(0, 6), Span(9, 10)};
-      EXPECT_EQ(rig.statistics().map().Whole(), Without(held, Span(last - 1, last)));
+      // The header of version 0 is only in the first file.
+      EXPECT_EQ(rig.engine().ReadAt(Version{0}).ok(), last != 2);
+      EXPECT_EQ(rig.statistics().map().Whole(),
+                Without(held, Span(last == 2 ? 0 : last - 1, last)));
       ASSERT_TRUE(rig.Mend());
       rig.ExpectHolds(held);
     });
