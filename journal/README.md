@@ -140,4 +140,5 @@ each design decision, with the options that lost and their figures. Both record 
 - [Checking that history outlasts every step](decisions/inventory.md)
 - [Checking what the commands claim](decisions/model-test.md)
 - [Folders that show the design](decisions/source-folders.md)
+- [A thin disk, to run a node at full size](decisions/thin-disk.md)
 - [The schedule of CI](decisions/ci-schedule.md)

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <initializer_list>
+#include <optional>
 #include <utility>
 #include <vector>
 
@@ -31,6 +32,7 @@ Each takes:
 Other commands:
   corrupt [store=NAME|path=TEXT]      flip one stored bit now
   bad-sector [store=NAME|path=TEXT]   make one stored sector unreadable until it is written
+                                      [offset=N] picks that of byte N, in every file that matches
   full                                allow no more bytes or files than are in use
   quota [bytes=SIZE] [inodes=N]       with neither, lift the quota
   release                             let held operations go on
@@ -53,6 +55,7 @@ struct Command {
   Verb verb = Verb::kInject;
   Fault fault;
   Quota quota;
+  std::optional<std::uint64_t> offset;
   bool has_settings = false;
 };
 
@@ -110,6 +113,9 @@ Status ParseSetting(const std::string& key, const std::string& value, Command& c
       (key == "store" || key == "path")) {
     fault.path = key == "store" ? "/" + value + "/" : value;
     return {};
+  }
+  if (command.verb == Verb::kBadSector && key == "offset") {
+    return Store(command.offset, ParseCount(value));
   }
   if (command.verb == Verb::kInject) {
     if (key == "op") return Store(fault.operations, ParseOperations(value));
@@ -202,7 +208,9 @@ Result<std::string> RunFaultCommand(FaultDisk& disk, std::string_view text) {
     case Verb::kCorrupt:
       return disk.FlipStoredBit(command.fault.path);
     case Verb::kBadSector:
-      return disk.SpoilStoredSector(command.fault.path);
+      if (!command.offset) return disk.SpoilStoredSector(command.fault.path);
+      disk.Inject(BadSector(command.fault.path, *command.offset));
+      return "fault set";
     case Verb::kFull: {
       TF_ASSIGN(command.quota, disk.Usage());
       TF_TRY(disk.SetQuota(command.quota));

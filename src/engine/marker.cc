@@ -8,6 +8,7 @@
 #include "base/coding.h"
 #include "disk/files.h"
 #include "engine/directory/spare_copy.h"
+#include "engine/thin_notice.h"
 
 namespace tallyfold {
 namespace {
@@ -17,6 +18,7 @@ namespace {
 constexpr std::string_view kMagic = "TFMARKER";
 constexpr std::size_t kLeadBytes = kMagic.size() + 4 + 4;
 constexpr std::size_t kChecksumBytes = 8;
+constexpr std::uint32_t kThinFormat = 9000;  // That of ThinNotice.
 constexpr std::size_t kMaxCopyBytes = 2 * kMaxCertificateBytes;
 // A copy that was put in place by a rename. Being the lowest, it tells any later recovery that the
 // other is still the one in doubt.
@@ -26,6 +28,17 @@ constexpr std::uint64_t kWritesPerLookAtSpare = 512;
 
 std::string PathOf(const std::string& directory, std::size_t copy) {
   return fmt::format("{}/marker.{}", directory, copy);
+}
+
+std::string InEnvelope(std::uint32_t format, std::string_view contents) {
+  const std::size_t length = RoundUp(kLeadBytes + contents.size() + kChecksumBytes, kPageBytes);
+  std::string out(kMagic);
+  PutFixed32(out, format);
+  PutFixed32(out, static_cast<std::uint32_t>(length));
+  out += contents;
+  out.resize(length - kChecksumBytes);
+  PutFixed64(out, Checksum(out));
+  return out;
 }
 
 std::string EncodeBody(const OverallMarker& marker) {
@@ -123,6 +136,10 @@ Result<OverallMarker> DecodeBody(std::string_view body) {
 // have 3001 and 3002, in which their releases wrote a draft of today's state layout.
 Result<std::uint64_t> ReadFeatures(std::uint32_t format, Reader& contents) {
   if (format <= 3 || format == 3001 || format == 3002) return std::uint64_t{0};
+  if (format == kThinFormat) {
+    return Error(Code::kNewerFormat,
+                 "the data is on a thin disk, which only `node --thin-disk` can read");
+  }
   if (format > kDataFormat) {
     return Error(Code::kNewerFormat, "the data is in format {}, and this release reads format {}",
                  format, kDataFormat);
@@ -191,15 +208,13 @@ std::string EncodeMarkerCopy(const OverallMarker& marker, std::uint64_t sequence
   PutRanges(contents, marker.older);
   PutRanges(contents, marker.set_aside);
   PutVarint(contents, marker.former_live_range);
-  const std::size_t length = RoundUp(kLeadBytes + contents.size() + kChecksumBytes, kPageBytes);
+  return InEnvelope(kDataFormat, contents);
+}
 
-  std::string out(kMagic);
-  PutFixed32(out, kDataFormat);
-  PutFixed32(out, static_cast<std::uint32_t>(length));
-  out += contents;
-  out.resize(length - kChecksumBytes);
-  PutFixed64(out, Checksum(out));
-  return out;
+std::string ThinNotice(std::uint64_t index_id) {
+  std::string contents;
+  PutFixed64(contents, index_id);
+  return InEnvelope(kThinFormat, contents);
 }
 
 Result<MarkerCopy> DecodeMarkerCopy(std::string_view bytes) {

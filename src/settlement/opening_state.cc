@@ -12,6 +12,7 @@
 #include "base/mix.h"
 #include "base/text.h"
 #include "merkle/sha256.h"
+#include "settlement/generated_entries.h"
 #include "settlement/generated_index.h"
 #include "settlement/prefix_pass.h"
 #include "settlement/state_keys.h"
@@ -27,18 +28,11 @@ constexpr std::uint64_t kBytesPerEntry = 160;
 // How many first bytes the hashes under a prefix can have.
 int FirstByteCount(const Prefix& prefix) { return 1 << (8 - std::min<int>(prefix.length, 8)); }
 
-// Serves the opening state by prefix. Generated keys are numbered with the accounts first.
+// Serves the opening state by prefix.
 class OpeningReader {
  public:
   OpeningReader(std::string_view ledger_id, const OpeningState& opening, PackedLists more)
-      : opening_{.generated_accounts = opening.generated_accounts,
-                 .generated_balance = opening.generated_balance,
-                 .generated_records = opening.generated_records,
-                 .generated_record_bytes = opening.generated_record_bytes,
-                 .generated_names = opening.generated_names},
-        ledger_id_(ledger_id),
-        listed_(opening),
-        more_(std::move(more)) {}
+      : entries_(opening), ledger_id_(ledger_id), listed_(opening), more_(std::move(more)) {}
 
   Result<EntryList> Read(const Prefix& prefix) {
     TF_ASSIGN(const std::shared_ptr<GeneratedIndex> generated, generated_.For(prefix));
@@ -53,8 +47,8 @@ class OpeningReader {
     for (const GeneratedIndex::Found& entry : generated->Find(prefix)) {
       add_listed_while([&](const Hash& hash) { return hash < entry.key_hash; });
       entries.key_hashes.push_back(entry.key_hash);
-      AddKey(entries.keys, entry.number);
-      entries.values.Add(ValueOf(entry.number));
+      entries_.AddKey(entries.keys, entry.number);
+      entries.values.Add(entries_.ValueOf(entry.number));
     }
     add_listed_while([&](const Hash& hash) { return prefix.Contains(hash); });
     return entries;
@@ -74,28 +68,12 @@ class OpeningReader {
     return found;
   }
 
-  void AddKey(ByteList& keys, std::uint64_t number) const {
-    const bool is_account = number < opening_.generated_accounts;
-    keys.buffer().append(is_account ? kAccountPrefix : kRecordPrefix);
-    opening_.generated_names.Append(keys.buffer(),
-                                    is_account ? number : number - opening_.generated_accounts);
-    keys.EndItem();
-  }
-
-  std::string ValueOf(std::uint64_t number) const {
-    if (number < opening_.generated_accounts)
-      return EncodeNumber(opening_.GeneratedBalance(number));
-    return EncodeRecord(
-        GeneratedValue(number - opening_.generated_accounts, opening_.generated_record_bytes));
-  }
-
   std::shared_ptr<GeneratedIndex> MakeIndex() const {
-    return std::make_shared<GeneratedIndex>(
-        opening_.generated_accounts + opening_.generated_records, PrefixLengthOf(opening_),
-        std::bind_front(&OpeningReader::AddKey, this));
+    return std::make_shared<GeneratedIndex>(entries_.count(), PrefixLengthOf(entries_.opening()),
+                                            std::bind_front(&GeneratedEntries::AddKey, &entries_));
   }
 
-  const OpeningState opening_;  // Without its lists.
+  const GeneratedEntries entries_;
   const std::string ledger_id_;
   const PackedList listed_;
   const PackedLists more_;

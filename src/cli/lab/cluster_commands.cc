@@ -20,10 +20,13 @@
 #include "cli/program.h"
 #include "lab/cluster/launcher.h"
 #include "lab/cluster/layout.h"
+#include "lab/thin/key_index.h"
+#include "lab/thin/thin_disk.h"
 #include "node/config/card_files.h"
 #include "node/config/member_setup.h"
 #include "node/config/target.h"
 #include "node/host/console.h"
+#include "node/host/process.h"
 #include "rpc/client/grpc_library.h"
 
 namespace tallyfold {
@@ -35,6 +38,8 @@ using Members = std::vector<const Member*>;
 
 // While this file is in a cluster directory, its members are started with --allow-faults.
 constexpr std::string_view kAllowFaultsFile = "allow-faults";
+// A cluster that was made with --thin has this file, which its members get as --thin-disk.
+constexpr std::string_view kThinIndexFile = "thin-index";
 
 struct ClusterArguments {
   std::string directory;
@@ -48,6 +53,7 @@ struct ClusterArguments {
   PermitOptions permitting;
   Duration timeout = 10min;
   bool allow_faults = false;
+  bool thin = false;
   bool no_wait = false;
   bool last_copy = false;
   bool json = false;
@@ -96,10 +102,20 @@ class Cluster {
     return MakeDirectories(config.data_dir);
   }
 
+  // The kind that its members use.
+  Result<std::unique_ptr<Disk>> OpenDisk() const {
+    const Path index = directory / kThinIndexFile;
+    if (!Exists(index)) return NewRealDisk();
+    return thin::NewThinDisk(NewRealDisk(), index);
+  }
+
   Status Start(const Member& member) const {
     TF_TRY(MakeDataDirectory(member));
     std::vector<std::string> arguments = {"node", "--config", ConfigOf(member).string()};
     if (Exists(directory / kAllowFaultsFile)) arguments.emplace_back("--allow-faults");
+    if (const Path index = directory / kThinIndexFile; Exists(index)) {
+      arguments.insert(arguments.end(), {"--thin-disk", index.string()});
+    }
     return StartProcess(DirectoryOf(member), arguments);
   }
 
@@ -185,6 +201,18 @@ Result<ClusterShape> ShapeOf(const ClusterArguments& arguments) {
   return shape;
 }
 
+Status MakeThin(const Cluster& cluster, bool existed) {
+  const Path index = cluster.directory / kThinIndexFile;
+  if (Exists(index)) return {};
+  if (existed) {
+    return Error(Code::kMismatch, "{} has no {}: --thin needs a new directory",
+                 cluster.directory.string(), kThinIndexFile);
+  }
+  const std::unique_ptr<Runtime> runtime = NewRealRuntime();
+  WorkerPool workers(*runtime, "index", DefaultThreads());
+  return thin::KeyIndex::Write(*NewRealDisk(), index, cluster.network.opening, workers);
+}
+
 Status Up(const ClusterArguments& arguments) {
   TF_ASSIGN(const ClusterShape shape, ShapeOf(arguments));
   const bool existed = IsCluster(arguments.directory);
@@ -196,6 +224,7 @@ Status Up(const ClusterArguments& arguments) {
     return Error(Code::kInvalid, "{} holds no member: start each host's own directory",
                  arguments.directory);
   }
+  if (arguments.thin) TF_TRY(MakeThin(cluster, existed));
   const Path flag = cluster.directory / kAllowFaultsFile;
   if (std::error_code ignored; !arguments.allow_faults) std::filesystem::remove(flag, ignored);
   if (arguments.allow_faults && !Exists(flag)) TF_TRY(WriteNewFile(flag, ""));
@@ -290,7 +319,8 @@ Status StartOne(const ClusterArguments& arguments) {
   TF_ASSIGN(const Member* member, cluster.FindLocal(arguments.name));
   TF_TRY(cluster.Start(*member));
   // A mistake in its files would otherwise show only in the log of a process that has gone.
-  return LoadMemberSetup(cluster.ConfigOf(*member)).status();
+  TF_ASSIGN(const std::unique_ptr<Disk> disk, cluster.OpenDisk());
+  return LoadMemberSetup(cluster.ConfigOf(*member), disk.get()).status();
 }
 
 Status StopOne(const ClusterArguments& arguments) {
@@ -531,6 +561,7 @@ void AddClusterCommands(Command program) {
   AddShapeOptions(up, arguments->shape);
   AddRulesOptions(up, arguments->rules);
   up.AddFlag("--allow-faults", arguments->allow_faults, "Let `tallyfold fault` break its members");
+  up.AddFlag("--thin", arguments->thin, "Keep generated accounts and records in a few bytes each");
   up.AddFlag("--no-wait", arguments->no_wait, "Return once the processes run");
   up.Add("--timeout", arguments->timeout, "How long to wait for every node to serve");
 

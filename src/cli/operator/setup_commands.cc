@@ -7,6 +7,7 @@
 #include "base/text.h"
 #include "cli/operator/permits.h"
 #include "cli/program.h"
+#include "lab/thin/thin_disk.h"
 #include "node/config/member_setup.h"
 #include "node/config/mounts.h"
 #include "node/config/new_ledger.h"
@@ -156,6 +157,13 @@ std::shared_ptr<MemberArguments> AddMemberArguments(Command& command,
   return arguments;
 }
 
+Result<std::unique_ptr<Disk>> OpenThinDisk(const Path& config_path, const std::string& index) {
+  TF_ASSIGN(const NodeConfig config, LoadNodeConfig(config_path));
+  TF_ASSIGN(std::unique_ptr<Disk> disk, thin::NewThinDisk(NewRealDisk(), index));
+  if (!config.data_dir.empty()) TF_TRY(thin::CheckDirectory(*disk, config.data_dir));
+  return disk;
+}
+
 }  // namespace
 
 void AddSetupCommands(Command program, const ProgramContext& context) {
@@ -196,8 +204,12 @@ void AddSetupCommands(Command program, const ProgramContext& context) {
   node.AddFlag("--json-logs", options->json_logs, "Log one JSON object a line");
   node.AddFlag("--allow-faults", options->allow_faults,
                "Accept `tallyfold fault` from admins. Never use it in production");
-  node.Run([path, options] {
+  const auto thin_index = std::make_shared<std::string>();
+  node.Add("--thin-disk", *thin_index, "For tests: store generated entries as places in this index")
+      .Named("FILE");
+  node.Run([path, options, thin_index] {
     options->config = *path;
+    if (!thin_index->empty()) options->open_disk = [=] { return OpenThinDisk(*path, *thin_index); };
     return RunMemberProcess(*options);
   });
 }

@@ -121,9 +121,9 @@ Result<MemberSetup> LoadMemberFiles(const Path& config_path, ListReading lists) 
   return setup;
 }
 
-Result<MemberSetup> LoadMemberSetup(const Path& config_path) {
+Result<MemberSetup> LoadMemberSetup(const Path& config_path, Disk* disk) {
   TF_ASSIGN(MemberSetup setup, LoadMemberFiles(config_path, ListReading::kWhole));
-  if (setup.member().role != Role::kStub) TF_TRY(CheckStorage(setup.config, setup.network));
+  if (setup.member().role != Role::kStub) TF_TRY(CheckStorage(setup.config, setup.network, disk));
   if (const auto note = FoundingNote::Of(setup)) {
     if (Status first = note->Check(); !first.ok() && WouldFoundLedger(setup)) return first;
   }
@@ -150,8 +150,8 @@ Result<BlockLimit> BlockLimitOf(const MemberSetup& setup) {
                setup.config.genesis.string());
 }
 
-Result<EngineOptions> EngineOptionsOf(const NodeConfig& config) {
-  TF_TRY(CheckStorage(config));
+Result<EngineOptions> EngineOptionsOf(const NodeConfig& config, Disk* disk) {
+  TF_TRY(CheckStorage(config, disk));
   EngineOptions options = StorePlacesOf(config);
   TF_ASSIGN(options.memory_bytes, EngineMemory(config.memory_bytes));
   options.threads = config.threads.value_or(DefaultThreads(config.memory_bytes));

@@ -27,13 +27,14 @@ struct MemberSetup {
 // Whom a member links to, and what it takes from each. Leavers count as followers.
 std::vector<Member> PeersIn(Roll roll, const Member& own);
 
-Result<MemberSetup> LoadMemberSetup(const Path& config_path);
+// It looks at the data through `disk`, which by default is the machine's.
+Result<MemberSetup> LoadMemberSetup(const Path& config_path, Disk* disk = nullptr);
 // The same, without a look at the volumes, so that a dead one keeps no right from being withdrawn.
 Result<MemberSetup> LoadMemberFiles(const Path& config_path, ListReading lists);
 
 // Where the engine's stores are, and what it may use. The ledger's identity is left unset.
 // It fails unless the stores are where they should be.
-Result<EngineOptions> EngineOptionsOf(const NodeConfig& config);
+Result<EngineOptions> EngineOptionsOf(const NodeConfig& config, Disk* disk = nullptr);
 // What is left for the engine of a process that also serves its peers and clients.
 Result<std::uint64_t> EngineMemoryOf(const MemberSetup& setup);
 

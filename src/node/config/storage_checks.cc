@@ -65,7 +65,8 @@ Result<std::vector<std::string>> ListReplicaPaths(const Path& data_dir, Disk& di
 }
 
 // `network` is null if the caller does not know the ledger.
-Status CheckStorageOf(const NodeConfig& config, const Network* network) {
+Status CheckStorageOf(const NodeConfig& config, const Network* network, Disk* disk) {
+  if (disk == nullptr) return CheckStorageOf(config, network, NewRealDisk().get());
   if (config.data_dir.empty()) return Error(Code::kInvalid, "storage.data_dir is missing");
   TF_TRY(CheckVolume(config));
   TF_TRY(CheckNoHaltIsLeftBehind(config));
@@ -80,7 +81,6 @@ Status CheckStorageOf(const NodeConfig& config, const Network* network) {
                    key.string());
     }
   }
-  const std::unique_ptr<Disk> disk = NewRealDisk();
   const Result<MarkerFiles> marker = MarkerFiles::Read(*disk, config.data_dir);
   if (marker.status().code() == Code::kNewerFormat) return marker.status();
   // A marker that cannot be read is the engine's to report, and perhaps to wait out.
@@ -118,10 +118,12 @@ EngineOptions StorePlacesOf(const NodeConfig& config) {
   return options;
 }
 
-Status CheckStorage(const NodeConfig& config) { return CheckStorageOf(config, nullptr); }
+Status CheckStorage(const NodeConfig& config, Disk* disk) {
+  return CheckStorageOf(config, nullptr, disk);
+}
 
-Status CheckStorage(const NodeConfig& config, const Network& network) {
-  return CheckStorageOf(config, &network);
+Status CheckStorage(const NodeConfig& config, const Network& network, Disk* disk) {
+  return CheckStorageOf(config, &network, disk);
 }
 
 Status CheckPinHasPlace(const NodeConfig& config) {

@@ -10,9 +10,10 @@ namespace tallyfold {
 // Every command that works on a node's files starts with this, so that all give one answer. It is
 // kNotFound, with the way back, if a volume is not mounted or a store's folder is gone.
 // It is kLocked if a store's folder is another node's, and kNewerFormat for a later release's data.
-Status CheckStorage(const NodeConfig& config);
+// It reads through `disk`, which by default is the machine's.
+Status CheckStorage(const NodeConfig& config, Disk* disk = nullptr);
 // The same, and kMismatch if the data is not of this network's ledger.
-Status CheckStorage(const NodeConfig& config, const Network& network);
+Status CheckStorage(const NodeConfig& config, const Network& network, Disk* disk = nullptr);
 
 // kDenied unless this process's user may read and write all of the node's folders and files.
 Status CheckStorageIsWritable(const NodeConfig& config);

@@ -75,19 +75,22 @@ ServerOptions ServerOptionsOf(const MemberSetup& setup, Headroom& headroom, Rece
 // Owns the parts of one member, and starts and stops them in order.
 class MemberProcess {
  public:
-  MemberProcess(MemberSetup setup, const MemberProcessOptions& options, Runtime& runtime)
+  // `stand_in` may be null, and otherwise must outlive it.
+  MemberProcess(MemberSetup setup, const MemberProcessOptions& options, Disk* stand_in,
+                Runtime& runtime)
       : setup_(std::move(setup)),
         options_(options),
         runtime_(runtime),
         started_(runtime.Now()),
         real_disk_(NewRealDisk(std::bind_front(&Runtime::Log, &runtime))),
+        stand_in_(stand_in),
         headroom_(setup_.config.memory_bytes, runtime),
         gossip_(*setup_.network.cards, setup_.self, runtime),
         server_(ServerOptionsOf(setup_, headroom_, gossip_), runtime),
         members_(setup_, options.config, server_, runtime) {
     if (options.allow_faults) {
-      faults_.emplace(setup_, members_, AbsolutePath(options.config).parent_path(), *real_disk_,
-                      server_.transport(), runtime);
+      faults_.emplace(setup_, members_, AbsolutePath(options.config).parent_path(),
+                      faultless_disk(), server_.transport(), runtime);
     }
   }
 
@@ -190,7 +193,7 @@ class MemberProcess {
   }
 
   void LogStop() {
-    const Result<MarkerFiles> marker = MarkerFiles::Read(*real_disk_, setup_.config.data_dir);
+    const Result<MarkerFiles> marker = MarkerFiles::Read(faultless_disk(), setup_.config.data_dir);
     if (!marker.ok() || !marker->found() || marker->found()->repairs.empty())
       return runtime_.Log(Severity::kInfo, "stopped cleanly");
     runtime_.Log(Severity::kWarning,
@@ -198,7 +201,8 @@ class MemberProcess {
   }
 
  private:
-  Disk& disk() { return faults_ ? faults_->disk() : *real_disk_; }
+  Disk& faultless_disk() { return stand_in_ != nullptr ? *stand_in_ : *real_disk_; }
+  Disk& disk() { return faults_ ? faults_->disk() : faultless_disk(); }
   Transport& transport() {
     return faults_ ? static_cast<Transport&>(faults_->partition()) : server_.transport();
   }
@@ -212,7 +216,7 @@ class MemberProcess {
     }
     TF_TRY(CheckNewLedgerIsNamed(setup_));
     // A mistake that was met only while building version 0 would halt the node.
-    if (const auto identity = ReadIdentity(config.data_dir, *real_disk_);
+    if (const auto identity = ReadIdentity(config.data_dir, faultless_disk());
         identity.ok() && !*identity) {
       const LongLists& lists = setup_.network.long_lists;
       if (lists.least_memory_bytes() > config.memory_bytes) {
@@ -232,12 +236,14 @@ class MemberProcess {
     options.calling_time = kCallingTime;
     options.pin = config.pin;
     options.pin_writer = pin_writer_ = std::make_shared<replica::PinWriter>(disk(), runtime_);
-    TF_ASSIGN(options.engine, EngineOptionsOf(config));
+    TF_ASSIGN(options.engine, EngineOptionsOf(config, stand_in_));
     TF_ASSIGN(options.engine.memory_bytes, EngineMemoryOf(setup_));
     options.engine.open_state =
         faults_ ? faults_->WrapState(options_.open_state) : options_.open_state;
     options.engine.cold_volume = cold_ = std::make_shared<ColdVolume>(disk(), runtime_);
-    options.check_storage = [this] { return CheckStorage(setup_.config, setup_.network); };
+    options.check_storage = [this] {
+      return CheckStorage(setup_.config, setup_.network, stand_in_);
+    };
     options.engine.lend = std::bind_front(&Headroom::Lend, &headroom_);
     options.second_halt_directory = SecondHaltDirectoryOf(config);
     if (const Status second = CheckSecondHaltDirectory(config); !second.ok()) {
@@ -331,6 +337,7 @@ class MemberProcess {
   Runtime& runtime_;
   const Time started_;
   const std::unique_ptr<Disk> real_disk_;
+  Disk* const stand_in_;
   Headroom headroom_;
   CardGossip gossip_;
   Server server_;
@@ -364,7 +371,11 @@ Status RunUntilSignalled(MemberProcess& process, const sigset_t& signals, Runtim
 
 Status RunMemberProcess(const MemberProcessOptions& options) {
   const sigset_t signals = BlockSignals();
-  TF_ASSIGN(MemberSetup setup, LoadMemberSetup(options.config));
+  std::unique_ptr<Disk> stand_in;
+  if (options.open_disk) {
+    TF_ASSIGN(stand_in, options.open_disk());
+  }
+  TF_ASSIGN(MemberSetup setup, LoadMemberSetup(options.config, stand_in.get()));
   if (options.memory_bytes != 0) setup.config.memory_bytes = options.memory_bytes;
   TF_TRY(CheckControlGroup(setup.config.memory_bytes));
   setup.server.memory_bytes = setup.config.memory_bytes;
@@ -375,7 +386,7 @@ Status RunMemberProcess(const MemberProcessOptions& options) {
   ConfigureGrpc();
   const std::unique_ptr<Runtime> runtime = NewRealRuntime(log);
 
-  MemberProcess process(std::move(setup), options, *runtime);
+  MemberProcess process(std::move(setup), options, stand_in.get(), *runtime);
   Status ended = RunUntilSignalled(process, signals, *runtime);
   const bool has_closed = process.Close();
   if (ended.ok()) process.LogStop();

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
+#include <memory>
 
 #include "node/host/local_files.h"
 #include "tallyfold/engine.h"
@@ -14,6 +16,8 @@ struct MemberProcessOptions {
   std::uint64_t memory_bytes = 0;
   bool json_logs = false;
   StateOpener open_state;
+  // If set, it makes what stands in for the machine's disk, beneath any faults.
+  std::function<Result<std::unique_ptr<Disk>>()> open_disk;
 };
 
 // Turns this process into a validator, a follower or an ordering stub, as its entry in the network

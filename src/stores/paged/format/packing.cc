@@ -278,6 +278,10 @@ void Unpacker::ReadRows(Reader& reader, std::span<const std::uint32_t> offsets, 
 
 bool Unpacker::Unpack(std::string_view packed, std::size_t limit_bytes, std::string& body) {
   Reader reader(packed);
+  return UnpackNext(reader, limit_bytes, body) && reader.done();
+}
+
+bool Unpacker::UnpackNext(Reader& reader, std::size_t limit_bytes, std::string& body) {
   const std::uint64_t count = reader.ReadVarint();
   if (count > limit_bytes) return false;
   lengths_.resize(2 * count + kWordBytes);
@@ -320,7 +324,7 @@ bool Unpacker::Unpack(std::string_view packed, std::size_t limit_bytes, std::str
       start = end;
     }
   }
-  return reader.ok() && reader.done();
+  return reader.ok();
 }
 
 std::optional<std::string> UnpackBody(std::string_view packed, std::size_t limit_bytes) {

@@ -26,6 +26,8 @@ std::optional<std::string> UnpackBody(std::string_view packed, std::size_t limit
 class Unpacker {
  public:
   [[nodiscard]] bool Unpack(std::string_view packed, std::size_t limit_bytes, std::string& body);
+  // The same for a body that other bytes may follow. It leaves the reader at those.
+  [[nodiscard]] bool UnpackNext(Reader& reader, std::size_t limit_bytes, std::string& body);
 
  private:
   // Reads the pieces of one length into their places.
