@@ -58,6 +58,9 @@ struct ReplicaOptions {
   // The vote log is trimmed whenever it has grown by about this much. By default that is a
   // sixteenth of the node's memory, up to 256 MiB.
   std::optional<std::uint64_t> vote_log_bytes;
+  // The limit on others' blocks (A14), if the genesis's has been lowered to suit this node's
+  // memory.
+  std::optional<BlockLimit> network_limit;
   // The node halts once this many rollbacks in a row have not led to a commit.
   std::size_t rollback_limit = 10;
   // What a validator reports to the stub, for its ticks. Execution and voting never read it.

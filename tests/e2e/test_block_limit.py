@@ -199,6 +199,22 @@ def test_a_genesis_that_names_no_memory_still_runs_small_members(make_cluster):
     assert "over the limit of 128.0 MiB" in refusal(Connection(cluster), tiny_puts(150_000))
 
 
+def test_a_small_validator_takes_what_such_a_genesis_allows_others(make_cluster):
+    cluster = make_cluster("--memory", "128MiB", validators=1, followers=1)
+    cluster.down()
+    set_least_memory(cluster.directory / "genesis.toml", "")
+    for name in ("f0", "stub0", "stub1"):
+        config = cluster.directory / name / "node.toml"
+        config.write_text(config.read_text().replace('memory = "128MiB"', 'memory = "512MiB"'))
+    for name in ("v0", "f0", "stub0", "stub1"):
+        cluster.start(name)
+    cluster.wait_until_serving()
+    block = tiny_puts(150_000)
+    assert "over the limit of 128.0 MiB" in refusal(Connection(cluster), block)
+    (entry,) = tomllib.loads((cluster.directory / "followers.toml").read_text())["follower"]
+    assert Connection(cluster, entry=entry).call("Submit", transactions=block).version == 1
+
+
 def test_the_stub_refuses_what_a_node_with_another_genesis_passes_on(make_cluster):
     cluster = make_cluster(validators=1)
     set_least_memory(cluster.directory / "genesis.toml", 'least_memory = "128MiB"')

@@ -230,6 +230,7 @@ class MemberProcess {
     }
     ReplicaOptions options;
     options.genesis = std::move(genesis);
+    options.network_limit = setup_.network.block_limit();
     options.self = setup_.self;
     options.key = setup_.signing_key;
     options.epochs = Epochs();

@@ -12,12 +12,12 @@ constexpr int kWarningRest = 60;
 
 void BlockGate::Admit(Chain& chain, const Excuses& excuses) {
   const std::optional<Refusal> earlier = std::exchange(refusal_, std::nullopt);
+  const BlockLimit limit = context_.options.network_limit.value_or(context_.genesis.block_limit);
   for (Version version = Next(chain.base().version); version <= chain.tip().version;
        version = Next(version)) {
     Chain::Link& link = *chain.At(version);
     if (link.is_admitted) continue;
-    if (!link.findings)
-      link.findings = ExamineBlock(link.block->transactions, context_.genesis.block_limit);
+    if (!link.findings) link.findings = ExamineBlock(link.block->transactions, limit);
     const Status cause = link.findings->Judge(
         context_.is_validator() ? std::optional(context_.options.wall_clock_ms()) : std::nullopt);
     const BlockId id = wire::IdOf(*link.block);
