@@ -35,6 +35,12 @@ Version FirstAtRisk(const OverallMarker& marker, const sealed::Catalog& catalog)
   return has_start ? unsealed : marker.floor;
 }
 
+std::vector<Hole> HolesIn(std::shared_ptr<const OverallMarker> marker, StoreSet& stores,
+                          Access access) {
+  if (!marker->commit_point()) return {};
+  return MapHistory({std::move(marker), &stores}, access).holes;
+}
+
 }  // namespace
 
 Lifecycle::Lifecycle(std::unique_ptr<Site> site, Access access)
@@ -281,6 +287,7 @@ std::unique_ptr<State::Memory> Lifecycle::EndSession(bool keeps_cache) {
   std::unique_ptr<Session> session;
   {
     const std::lock_guard lock(mutex_);
+    if (session_ != nullptr) last_holes_ = HolesIn(gate_->marker(), *session_->stores, access_);
     session.swap(session_);
   }
   if (session != nullptr) {
@@ -487,6 +494,7 @@ EngineStatistics Lifecycle::statistics() const {
   statistics.repairs = repairs_;
   statistics.error = failure_;
   if (session_ == nullptr) {
+    statistics.holes = last_holes_;
     for (const StoreRecovery& store : report_.stores) {
       statistics.stores.push_back({.name = store.name, .synced = store.version});
       if (statistics.phase == Phase::kDamaged && store.version != report_.commit_point) {
@@ -507,10 +515,9 @@ EngineStatistics Lifecycle::statistics() const {
   statistics.sealed.log_bytes = session_->stores->MeasureLogs().kept_bytes;
   statistics.lost_history = site_->lost_files.Ranges();
   if (seen.committed) statistics.key_count = session_->stores->state().key_count();
-  if (const View view{marker, session_->stores.get()}; marker->commit_point()) {
-    statistics.holes = MapHistory(view, access_).holes;
-    statistics.sealed.lacks_marks = !FindMissingMarks(view).empty();
-  }
+  statistics.holes = HolesIn(marker, *session_->stores, access_);
+  if (marker->commit_point())
+    statistics.sealed.lacks_marks = !FindMissingMarks({marker, session_->stores.get()}).empty();
   if (const Committer* committer = session_->committer.get()) {
     statistics.prepared = committer->prepared();
     statistics.error = committer->error().ok() ? disk_full_ : committer->error();

@@ -112,6 +112,8 @@ class Lifecycle {
   // Writing calls never run beside a restart, so only other callers need the lock to read these.
   mutable std::mutex mutex_;
   std::unique_ptr<Session> session_;
+  // Those of the last session. They stand until the next, since only a repair closes a hole.
+  std::vector<Hole> last_holes_;
   Status failure_;    // Why there is no session.
   Status disk_full_;  // Why there is no reserve.
   RecoveryReport report_;

@@ -105,11 +105,7 @@ def test_a_bad_frame_in_a_log_costs_a_backup_only_its_version(spoilt, tmp_path):
 
 def test_so_it_does_on_a_running_node_whose_peer_then_copies_both_sides(spoilt, tmp_path):
     def held_by(name):
-        def while_serving():  # The scrub may start another try at the repair at any moment.
-            status = status_of(spoilt, name)
-            return status.get("state") == "serving" and status
-
-        history = wait_for(while_serving, f"{name} to serve")["history"]
+        history = status_of(spoilt, name)["history"]
         spans = [*history.get("older", []), history.get("held", {})]
         return [(int(span.get("first", 0)), int(span.get("last", 0))) for span in spans]
 

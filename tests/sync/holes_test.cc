@@ -231,6 +231,28 @@ TEST(Holes, OneOfTheStateReachesAsFarAsItsValuesLast) {
   });
 }
 
+TEST(Holes, OneStaysOnTheMapWhileItIsRepaired) {
+  WithLedger(Unsealed(), [](ServingLedger& whole, ServingLedger& damaged) {
+    TestNode& node = damaged.node();
+    ASSERT_NO_FATAL_FAILURE(Spoil(node, "events", {Span(11, 17)}));
+    ASSERT_OK(node.Open());
+    ASSERT_TRUE(HasCode(ReadRecords(node, 13), Code::kCorrupt));
+    SyncServer server(whole.node().engine(), node.runtime(), {});
+    int calls = 0;
+    const auto answer = [&](std::string_view request, Duration) {
+      ++calls;
+      EXPECT_THAT(HolesOf(node), ElementsAre(Damaged(11, 17, true)));
+      return server.OnCall({}, request);
+    };
+    SyncSession session(node.runtime(), OneSource(NewRemoteSource("peer", answer)),
+                        SmallSyncOptions());
+    PeerRepair peers(session, whole.newest());
+    ASSERT_OK(node.engine().Repair(&peers));
+    EXPECT_GT(calls, 0);
+    EXPECT_THAT(HolesOf(node), IsEmpty());
+  });
+}
+
 TEST(Holes, SealingFindsOneAndPassesItOnceItIsMended) {
   WithLedger(Unsealed(), [&](ServingLedger& whole, ServingLedger& damaged) {
     TestNode& node = damaged.node();
