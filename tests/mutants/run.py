@@ -107,7 +107,7 @@ def main() -> int:
 
     copy_source()
     settings = ["-DTALLYFOLD_NODE=ON", "-DCMAKE_CXX_COMPILER_LAUNCHER=ccache"]
-    settings.append("-DCMAKE_EXE_LINKER_FLAGS=-fuse-ld=mold")
+    settings.append("-DCMAKE_EXE_LINKER_FLAGS=-fuse-ld=lld")
     must_run(["cmake", "-S", str(COPY), "-B", str(BUILD), "-GNinja", *settings])
     for mutant in {mutant.tests: mutant for mutant in mutants}.values():
         if failure := first_failure(mutant, arguments.jobs):
