@@ -123,6 +123,8 @@ class Importer {
     TF_TRY(CopyFrom(archive));
     FollowRetention();
     if (IsCovered(*archive.marker)) return {};
+    if (HoldsUpTo(engine_, last.version, last))
+      return Error(Code::kCorrupt, "it is damaged, and has given only some of its versions");
     return Error(Code::kUnavailable, "its last version, {}, is {}", Number(last.version),
                  last.version > engine_.statistics().committed
                      ? "above the commit point"

@@ -248,6 +248,34 @@ def test_an_unfinished_one_is_kept_and_reported_until_a_window_passes_it(saved, 
     assert network.balance("bob", "--node", "f0") == 419
 
 
+def test_one_that_has_lost_a_file_of_records_is_called_damaged(network, archive):
+    (records,) = archive.glob("transactions/*.sealed")
+    records.unlink()
+    network.up()
+    wait_for(lambda: "cannot import it now" in network.log("f0"), "the report")
+    assert "cannot import it now: it is damaged" in network.log("f0")
+    assert "below a gap" not in network.log("f0")
+    assert network.balance("bob", "--node", "f0", "--version", 419) == 418
+    assert list(archive.glob("marker.*"))
+
+
+def test_a_drop_that_was_interrupted_ends_at_the_next_start(network, archive):
+    shutil.rmtree(archive / "transactions")  # So that only a drop can remove it.
+    network.up("--allow-faults")
+    wait_for(lambda: "cannot import it now" in network.log("f0"), "the report")
+    removals = ("op=remove", "path=/archive/events", "times=forever")
+    network.run("fault", "fail", "error=io", *removals, "--node", "f0")
+    assert network.run("history", "drop", "--attached", *AGREED, code=None).returncode != 0
+    network.kill("f0")
+    assert list(archive.glob("events/*.log"))
+
+    network.start("f0")
+    wait_for(lambda: not archive.exists(), "the archive to go")
+    network.wait_for_state("f0", "serving")
+    assert network.balance("bob", "--node", "f0") == 419
+    network.run("get", "account", "bob", "--node", "f0", "--version", 2, code=PRUNED)
+
+
 def test_nothing_is_discarded_or_called_pruned_while_it_is_away(
     network, archive, restore, tmp_path
 ):
