@@ -97,7 +97,13 @@ Result<Version> AccumulatorNodes::VersionOf(std::uint64_t leaf_index) {
       // file cannot be read.
       const Version logged = view_.marker->log_floor();
       const Version low = high > logged ? logged : view_.floor();
-      TF_TRY(Probe(versions_by_size_.size() == 1 ? Previous(high) : low));
+      const Status probed = Probe(versions_by_size_.size() == 1 ? Previous(high) : low);
+      // The oldest logged version needs no file below it, since its frame says where it starts.
+      if (probed.code() == Code::kCorrupt && high == logged) {
+        TF_ASSIGN(const AccumulatorLead* const lead, Open(high));
+        if (leaf_index >= lead->start.size()) return high;
+      }
+      TF_TRY(probed);
       continue;
     }
     const auto [low_size, low] = *std::prev(above);

@@ -11,8 +11,11 @@ CORRUPT = 10
 
 
 @pytest.fixture
-def holed(make_cluster, tmp_path):
-    """Version 5 is backed up, and v0 knows that it has lost the records of 11 to 20, of 120."""
+def holed(make_cluster, tmp_path, request):
+    """Version 5 is backed up, and v0 knows that it has lost the records of 11 to 20, of 120.
+
+    With the parameter "oldest", it has lost those of 1 to 10 instead.
+    """
     cluster = make_cluster(validators=1, followers=1)
     cluster.stop("f0")
     shutil.rmtree(data_of(cluster, "f0"))
@@ -36,7 +39,7 @@ def holed(make_cluster, tmp_path):
     lost = pay_until("sealed_version", 20, "b", 10) - kept
     pay_until("log_horizon", 20, "c", 100)
     cluster.stop("v0")
-    for file in lost:
+    for file in kept if getattr(request, "param", None) == "oldest" else lost:
         file.unlink()
     # The node may have stopped before it kept the proof, and 0.4.0 kept none.
     (data_of(cluster, "v0") / "opening-proof").unlink(missing_ok=True)
@@ -65,6 +68,13 @@ def test_a_backup_past_the_file_restores_with_no_override(holed, tmp_path):
     restore = ("restore", "--from", backups, "--data")
     tallyfold(*restore, tmp_path / "overridden", "--accept-unproved-opening")
     tallyfold(*restore, tmp_path / "drill", "--genesis", holed.directory / "genesis.toml")
+
+
+@pytest.mark.quiet
+@pytest.mark.parametrize("holed", ["oldest"], indirect=True)
+def test_the_first_version_after_the_file_can_be_proved(holed):
+    assert holed.run("transaction", 10, 0, "--node", "v0", "--timeout", "1s", code=None).returncode
+    holed.run("transaction", 11, 0, "--prove", "--node", "v0")
 
 
 @pytest.fixture

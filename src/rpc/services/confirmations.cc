@@ -66,14 +66,15 @@ void RunConfirmations::Confirm(const Header& header, v1::Confirmation& out) cons
   if (index < paths_.size()) ToMessage(paths_[index], *out.mutable_path());
 }
 
-// The oldest kept version's parent is pruned, but its header stays with that version's records.
+// The parent may be pruned or in a lost file, but its header is also in its child's records.
 Result<Header> ParentOf(const Engine& engine, const Snapshot& snapshot, ReadRoom::Claim& claim) {
   Result<Header> parent = engine.HeaderAt(Previous(snapshot.header().version));
-  if (parent.status().code() != Code::kPruned) return parent;
+  const Code code = parent.status().code();
+  if (code != Code::kPruned && code != Code::kCorrupt) return parent;
   TF_ASSIGN(const Snapshot::ReadingBytes reading, snapshot.BytesToRead());
   TF_TRY(claim.AddWhile(reading.version, [&]() -> Status {
     TF_ASSIGN(const VersionRecords version, snapshot.ExportRecords());
-    parent = version.parent;
+    if (HeaderHash(version.parent) == snapshot.header().parent) parent = version.parent;
     return {};
   }));
   return parent;
