@@ -141,6 +141,28 @@ Status ReadRecords(TestNode& node, std::uint64_t version) {
   return snapshot->Records().status();
 }
 
+// Deletes every sealed file of this kind, and waits until the node has noticed.
+void LoseFiles(TestNode& node, sealed::Kind kind) {
+  node.Close();
+  const std::string& directory = node.options().directory;
+  const Hash hash = MarkerFiles::Read(node.disk(), directory)->found()->catalog;
+  const sealed::Catalog catalog = *ReadCatalog(node.disk(), directory, hash);
+  const std::vector<std::string> paths = *ListFiles(node.disk(), directory);
+  for (const sealed::ListedFile& file : catalog.listed()) {
+    for (const std::string& path : paths) {
+      if (file.description.kind != kind || !path.ends_with(NameOf(file.identity))) continue;
+      ASSERT_OK(RemoveFile(node.disk(), path));
+    }
+  }
+  ASSERT_LT(ListFiles(node.disk(), directory)->size(), paths.size());
+  node.options().scrub_bytes_per_second = 64 << 20;
+  ASSERT_OK(node.Open());
+  // Or it would give up lost marks at once.
+  node.disk().Inject({.path = "/catalog-", .times = Fault::kForever, .error = Code::kDiskFull});
+  ASSERT_TRUE(
+      Eventually(node.runtime(), [&] { return !node.engine().statistics().lost_history.empty(); }));
+}
+
 Status RepairFrom(ServingLedger& whole, TestNode& node) {
   SyncSession session(node.runtime(), whole.Peers(1), SmallSyncOptions());
   PeerRepair peers(session, whole.newest());
@@ -201,6 +223,68 @@ TEST(Holes, ABadFrameIsNoneWhileASealedFileHasItsVersion) {
     ASSERT_OK(node.Open());
     ASSERT_TRUE(Eventually(node.runtime(), [&] { return !node.engine().statistics().is_whole(); }));
     EXPECT_THAT(HolesOf(node), IsEmpty());
+  });
+}
+
+TEST(Holes, ALostFileIsNoneWhereTheLogsHaveItsVersions) {
+  LedgerShape shape = Unsealed();
+  shape.engine.tuning.logged_versions = 15;
+  WithLedger(shape, [](ServingLedger& whole, ServingLedger& damaged) {
+    TestNode& node = damaged.node();
+    ASSERT_OK(node.engine().Compact());
+    const std::uint64_t logged = Number(node.engine().statistics().sealed.horizon);
+    ASSERT_THAT(logged, testing::AllOf(testing::Gt(1), testing::Lt(kNewest)));
+    ASSERT_NO_FATAL_FAILURE(LoseFiles(node, sealed::Kind::kRecords));
+    EXPECT_EQ(node.engine().statistics().map().Readable(), Spans{Span(logged, kNewest)});
+    EXPECT_TRUE(HasCode(ReadRecords(node, logged - 1), Code::kCorrupt));
+    const std::uint64_t leaf = damaged.model().header(Version{logged}).accumulator_size - 1;
+    for (std::uint64_t version = logged; version <= kNewest; ++version) {
+      EXPECT_OK(ReadRecords(node, version));
+      const auto proof = (*node.engine().ReadAt(Version{version}))->ProveInclusion(leaf);
+      ASSERT_OK(proof);
+      EXPECT_EQ(*proof, *(*whole.node().engine().ReadAt(Version{version}))->ProveInclusion(leaf));
+    }
+  });
+}
+
+TEST(Holes, LostMarksAreNone) {
+  LedgerShape shape = Unsealed();
+  shape.accounts = 10000;  // Small shards have no marks.
+  WithLedger(shape, [](ServingLedger&, ServingLedger& damaged) {
+    TestNode& node = damaged.node();
+    ASSERT_OK(node.engine().Compact());
+    ASSERT_EQ(node.engine().statistics().sealed.horizon, Version{kNewest});
+    ASSERT_NO_FATAL_FAILURE(LoseFiles(node, sealed::Kind::kMarks));
+    EXPECT_THAT(HolesOf(node), IsEmpty());
+    EXPECT_TRUE(MatchesAt(node.engine(), damaged.model(), Version{20}));
+  });
+}
+
+TEST(Holes, ThoseOfASpellOfBadReadsEndWithItAndOthersStay) {
+  WithLedger(Unsealed(160), [](ServingLedger& whole, ServingLedger& damaged) {
+    TestNode& node = damaged.node();
+    ASSERT_NO_FATAL_FAILURE(Spoil(node, "events", {Span(11, 12)}));
+    ASSERT_OK(node.Open());
+    ASSERT_TRUE(HasCode(ReadRecords(node, 11), Code::kCorrupt));
+    ASSERT_FALSE(node.engine().Repair(nullptr).ok());
+    node.disk().Inject({.kind = Fault::Kind::kFlipBit,
+                        .operations = Operations::kRead,
+                        .path = "/transactions/",
+                        .times = Fault::kForever});
+    for (std::uint64_t version = 1; version <= 160; ++version)
+      std::ignore = ReadRecords(node, version);
+    const auto is_exact = [&] { return HolesOf(node) == std::vector{Damaged(11, 12, false)}; };
+    ASSERT_FALSE(is_exact());
+    ASSERT_GE(node.engine().statistics().damage.size(), 32);
+
+    node.disk().ClearFaults();
+    node.runtime().Sleep(seconds(12));
+    EXPECT_TRUE(is_exact());
+    TestNode keeper(node.runtime(), 2);
+    const Status made =
+        CreateBackup(ContextOf(keeper), OneSource(Serve(node)), kEverything).status();
+    EXPECT_EQ(NamedIn(made), Spans{Span(11, 12)}) << made.message();
+    ExpectSavedAround(made, keeper, whole);
   });
 }
 

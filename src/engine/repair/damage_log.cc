@@ -10,6 +10,7 @@ namespace {
 
 constexpr std::size_t kMaxLedgerDamage = 64;
 constexpr std::size_t kMostUnlistedSpans = 1024;
+constexpr Duration kSecondLookInterval = std::chrono::seconds(10);
 
 Damage DamageAt(const Location& location, std::string store, std::string cause) {
   return {.store = std::move(store),
@@ -34,6 +35,12 @@ bool IsNoNewer(const LedgerDamage& damage, const LedgerDamage& other) {
   if (damage.version && other.version) return *damage.version <= *other.version;
   return damage.part == other.part && damage.position && other.position &&
          *damage.position <= *other.position;
+}
+
+// Only the log's own checks give a location. Other damage may lie in frames that pass them.
+bool HasPassed(Ledger& ledger, const LedgerDamage& damage) {
+  return damage.part && damage.version && !damage.location.file.empty() &&
+         ledger.store(*damage.part).log().ReadVersion(*damage.version).ok();
 }
 
 }  // namespace
@@ -155,7 +162,12 @@ std::vector<LostFrames> DamageLog::lost_frames() const {
 
 void DamageLog::FindFrames(Ledger& ledger, std::span<Store* const> stores) {
   std::unique_lock lock(mutex_);
-  if (std::exchange(changes_searched_, changes_) == changes_) return;
+  // Reads may have been wrong only for a while, and the next repair may be far off. So while a
+  // repair has left damage, the passing of an interval counts as a change.
+  const std::uint64_t intervals =
+      left_.empty() ? 0 : runtime_.Now().time_since_epoch() / kSecondLookInterval;
+  const std::uint64_t changes = changes_ + (intervals << 32);
+  if (std::exchange(changes_searched_, changes) == changes) return;
   const KnownDamage known = known_;
   const KnownDamage left = left_;
   lock.unlock();
@@ -168,9 +180,16 @@ void DamageLog::FindFrames(Ledger& ledger, std::span<Store* const> stores) {
         state_frames.push_back({{lost->first, lost->second}, false, left.Lists(error)});
     }
   }
+  // A patch may be long, and is listed once for each read that has met it.
+  std::vector<std::pair<std::optional<LedgerPart>, VersionSpan>> unchanged;
   for (const LedgerDamage& damage : known.ledger) {
-    const std::optional<VersionSpan> lost = ledger.FindLost(damage);
+    if (damage.lost && std::ranges::count(unchanged, std::pair(damage.part, *damage.lost)) > 0)
+      continue;
+    const auto lost = HasPassed(ledger, damage) ? std::nullopt : ledger.FindLost(damage);
+    if (lost && lost == damage.lost) unchanged.emplace_back(damage.part, *lost);
     lock.lock();
+    // The rest may have passed too. Reads and the scrub find again what has not.
+    if (damage.lost && !lost) unlisted_.clear();
     for (LedgerDamage& listed : known_.ledger) {
       if (IsSame(listed, damage)) listed.lost = lost;
     }
