@@ -2,8 +2,6 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <memory>
-#include <new>
 #include <span>
 #include <string_view>
 #include <utility>
@@ -19,32 +17,29 @@ constexpr std::uint64_t RoundUp(std::uint64_t value, std::uint64_t unit) {
   return RoundDown(value + unit - 1, unit);
 }
 
-// Memory that direct I/O can use. Its bytes start uninitialised.
+// Memory that direct I/O can use. Its bytes start uninitialised. It lies in huge pages if the
+// process has a pool of them (buffer_pool.h).
 class AlignedBuffer {
  public:
   AlignedBuffer() = default;
-  explicit AlignedBuffer(std::size_t size)
-      : bytes_(static_cast<char*>(::operator new(size, kAlignment))), size_(size) {}
+  explicit AlignedBuffer(std::size_t size);
   AlignedBuffer(AlignedBuffer&& other) noexcept
-      : bytes_(std::move(other.bytes_)), size_(std::exchange(other.size_, 0)) {}
+      : bytes_(std::exchange(other.bytes_, nullptr)), size_(std::exchange(other.size_, 0)) {}
   AlignedBuffer& operator=(AlignedBuffer&& other) noexcept {
-    bytes_ = std::move(other.bytes_);
-    size_ = std::exchange(other.size_, 0);
+    AlignedBuffer taken(std::move(other));
+    std::swap(bytes_, taken.bytes_);
+    std::swap(size_, taken.size_);
     return *this;
   }
+  ~AlignedBuffer();
 
-  char* data() const { return bytes_.get(); }
+  char* data() const { return bytes_; }
   std::size_t size() const { return size_; }
-  std::span<char> span() const { return {bytes_.get(), size_}; }
-  std::string_view view() const { return {bytes_.get(), size_}; }
+  std::span<char> span() const { return {bytes_, size_}; }
+  std::string_view view() const { return {bytes_, size_}; }
 
  private:
-  static constexpr std::align_val_t kAlignment{kPageBytes};
-  struct Free {
-    void operator()(char* bytes) const { ::operator delete(bytes, kAlignment); }
-  };
-
-  std::unique_ptr<char, Free> bytes_;
+  char* bytes_ = nullptr;
   std::size_t size_ = 0;
 };
 

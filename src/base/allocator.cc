@@ -11,6 +11,8 @@
 #include <fstream>
 #include <string_view>
 
+#include "base/buffer_pool.h"
+
 // Null unless the program uses jemalloc.
 extern "C" [[gnu::weak]] int mallctl(const char*, void*, std::size_t*, void*, std::size_t);
 
@@ -54,6 +56,7 @@ std::uint64_t ResidentBytes() {
 }
 
 void PurgeFreedPages() {
+  if (BufferPool* const pool = IoBufferPool()) pool->Purge();
   if (mallctl != nullptr) mallctl(kPurgeAllArenas, nullptr, nullptr, nullptr, 0);
 }
 

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <map>
 
+#include "base/buffer_pool.h"
 #include "base/check.h"
 #include "base/seconds.h"
 #include "base/text.h"
@@ -98,6 +99,7 @@ class Benchmark {
  private:
   Result<Json> TimeTheNode(const ProgramContext& context) {
     LogHowReadsAreBatched(*runtime_);
+    PoolIoBuffers(options_.memory_bytes);
     const Time start = runtime_->Now();
     TF_TRY(StartReplica(context));
     const Duration startup = runtime_->Now() - start;

@@ -8,6 +8,7 @@
 #include <memory>
 #include <optional>
 
+#include "base/buffer_pool.h"
 #include "base/check.h"
 #include "base/seconds.h"
 #include "base/text.h"
@@ -210,6 +211,7 @@ class MemberProcess {
   Status StartReplica(Genesis genesis) {
     LogHowReadsAreBatched(runtime_);
     const NodeConfig& config = setup_.config;
+    PoolIoBuffers(config.memory_bytes);
     if (setup_.member().role == Role::kValidator) {
       TF_TRY(CheckPin(config, setup_.network));
       TF_TRY(CarryPinOver(config, setup_.network));
