@@ -1,5 +1,7 @@
 # Following the large case to the disk's limit
 
+Its verdict on buffers in huge pages is superseded by [a later trial](io-scheduler.md).
+
 ## The problem
 
 After [the rebuild of the tree](rebuilt-tree.md), the large case ran at 161,000 transfers a second against a goal of 250,000. Three things were unexplained.

@@ -1,5 +1,7 @@
 # Small changes to the large case, each by itself
 
+Its verdict on buffers in huge pages is superseded by [a later trial](io-scheduler.md).
+
 ## The problem
 
 With [one state layout](one-state-layout.md), 100 million accounts in 1 GiB ran at about 120,000 transfers a second on 9 of 16 cores. A profile with throwaway

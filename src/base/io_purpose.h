@@ -7,6 +7,7 @@
 // it gets. A WorkerPool carries it to the workers of a loop. A new thread starts with kOther.
 
 #include <array>
+#include <atomic>
 #include <cstdint>
 #include <string_view>
 
@@ -33,18 +34,49 @@ inline constexpr auto kIoPurposeNames = std::to_array<std::string_view>(
      "pruning", "scrub", "warming"});
 static_assert(kIoPurposeNames.size() == static_cast<std::size_t>(IoPurpose::kWarming) + 1);
 
+constexpr bool IsBackground(IoPurpose purpose) { return purpose >= IoPurpose::kCheckpoint; }
+
+// How far one kind of background work is behind. Its owner says, and a disk holds the work back the
+// less for it. Any thread may call it.
+class IoBacklog {
+ public:
+  // While one exists a commit is waiting for the work, so holding that back would help nobody.
+  class Awaited {
+   public:
+    explicit Awaited(IoBacklog& backlog) : backlog_(backlog) { ++backlog_.waiters_; }
+    Awaited(const Awaited&) = delete;
+    Awaited& operator=(const Awaited&) = delete;
+    ~Awaited() { --backlog_.waiters_; }
+
+   private:
+    IoBacklog& backlog_;
+  };
+
+  // The level is 0 up to the `usual` amount of work, and rises evenly to 1 at `much`.
+  void Set(double amount, double usual, double much);
+  double level() const { return level_; }
+  bool is_awaited() const { return waiters_ > 0; }
+
+ private:
+  std::atomic<double> level_ = 0;
+  std::atomic<int> waiters_ = 0;
+};
+
 IoPurpose CurrentIoPurpose();
+// Null for work that is never behind.
+const IoBacklog* CurrentIoBacklog();
 
 // Sets the calling thread's purpose for as long as it exists. The innermost scope counts.
 class IoPurposeScope {
  public:
-  explicit IoPurposeScope(IoPurpose purpose);
+  explicit IoPurposeScope(IoPurpose purpose, const IoBacklog* backlog = nullptr);
   IoPurposeScope(const IoPurposeScope&) = delete;
   IoPurposeScope& operator=(const IoPurposeScope&) = delete;
   ~IoPurposeScope();
 
  private:
   const IoPurpose outer_;
+  const IoBacklog* const outer_backlog_;
 };
 
 }  // namespace tallyfold

@@ -13,11 +13,14 @@ namespace tallyfold {
 namespace {
 
 TEST(IoPurposes, TheInnermostScopeCounts) {
-  const IoPurposeScope outer(IoPurpose::kSealing);
+  const IoBacklog backlog;
+  const IoPurposeScope outer(IoPurpose::kSealing, &backlog);
   {
     const IoPurposeScope inner(IoPurpose::kMarker);
     EXPECT_EQ(CurrentIoPurpose(), IoPurpose::kMarker);
+    EXPECT_EQ(CurrentIoBacklog(), nullptr);
   }
+  EXPECT_EQ(CurrentIoBacklog(), &backlog);
   EXPECT_EQ(CurrentIoPurpose(), IoPurpose::kSealing);
 }
 
@@ -26,12 +29,14 @@ TEST(IoPurposes, EveryWorkerOfALoopHasTheCallers) {
   const auto runtime = NewRealRuntime();
   WorkerPool pool(*runtime, "test", kWidth);
   for (const IoPurpose purpose : {IoPurpose::kScrub, IoPurpose::kOther}) {
-    const IoPurposeScope scope(purpose);
+    const IoBacklog backlog;
+    const IoPurposeScope scope(purpose, &backlog);
     std::vector<IoPurpose> seen(kWidth, IoPurpose::kLog);
     std::latch all_have_joined(kWidth);
     pool.ForEach(kWidth, [&](std::size_t index) {
       all_have_joined.arrive_and_wait();
       seen[index] = CurrentIoPurpose();
+      EXPECT_EQ(CurrentIoBacklog(), &backlog);
     });
     EXPECT_EQ(std::ranges::count(seen, purpose), kWidth);
   }

@@ -13,12 +13,13 @@ struct WorkerPool::Loop {
   const std::size_t count;
   const std::function<void(std::size_t)>& body;
   const std::unique_ptr<Condition> workers_left;
-  const IoPurpose purpose = CurrentIoPurpose();  // The caller's.
+  const IoPurpose purpose = CurrentIoPurpose();  // These two are the caller's.
+  const IoBacklog* const backlog = CurrentIoBacklog();
   std::atomic<std::size_t> next = 0;
   std::size_t workers = 0;  // Guarded by the pool's mutex_.
 
   void Run() {
-    const IoPurposeScope scope(purpose);
+    const IoPurposeScope scope(purpose, backlog);
     for (std::size_t index = next++; index < count; index = next++) body(index);
   }
 };

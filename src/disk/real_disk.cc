@@ -19,6 +19,7 @@
 #include <cerrno>
 #include <cstdio>
 #include <filesystem>
+#include <list>
 #include <map>
 #include <set>
 #include <system_error>
@@ -29,11 +30,14 @@
 #include "disk/drive.h"
 #include "disk/files.h"
 #include "disk/io_counters.h"
+#include "disk/io_scheduler.h"
 #include "disk/mount_id.h"
 #include "tallyfold/disk.h"
 
 namespace tallyfold {
 namespace {
+
+using Access = IoScheduler::Access;
 
 // It takes the flag for direct I/O, yet caches whatever is less than one of its records.
 constexpr std::int64_t kZfsMagic = 0x2fc12fc1;
@@ -180,19 +184,21 @@ bool IsKnownToBeBuffered([[maybe_unused]] int descriptor) {
 struct Device {
   std::int64_t type = 0;  // Of its file system.
   DriveSectors sectors;
+  IoScheduler scheduler;
 };
 
 class RealFile final : public File {
  public:
-  RealFile(Descriptor descriptor, std::string path, FileId id, std::size_t sector_bytes,
-           IoCounters& counters)
+  RealFile(Descriptor descriptor, std::string path, FileId id, Device& device, IoCounters& counters)
       : descriptor_(std::move(descriptor)),
         path_(std::move(path)),
         id_(id),
-        sector_bytes_(sector_bytes),
+        sector_bytes_(device.sectors.write_unit_bytes),
+        scheduler_(device.scheduler),
         counters_(counters) {}
 
   int descriptor() const { return descriptor_.number(); }
+  IoScheduler& scheduler() const { return scheduler_; }
   const std::string& path() const override { return path_; }
   FileId id() const override { return id_; }
   std::size_t sector_bytes() const override { return sector_bytes_; }
@@ -201,7 +207,8 @@ class RealFile final : public File {
     std::size_t done = 0;
     // Part of a sector means the end of the file.
     while (done < buffer.size() && done % sector_bytes_ == 0) {
-      const ssize_t moved = pread(descriptor(), &buffer[done], buffer.size() - done, offset + done);
+      const IoScheduler::Turn turn(scheduler_, Access::kRead, buffer.size() - done);
+      const ssize_t moved = pread(descriptor(), &buffer[done], turn.bytes(), offset + done);
       if (moved < 0 && errno == EINTR) continue;
       if (moved < 0) return SystemError("read", path_);
       if (moved == 0) break;
@@ -214,7 +221,8 @@ class RealFile final : public File {
   Status Write(std::uint64_t offset, std::span<const char> bytes) override {
     counters_.CountWrite(bytes.size());
     for (std::size_t done = 0; done < bytes.size();) {
-      const ssize_t moved = pwrite(descriptor(), &bytes[done], bytes.size() - done, offset + done);
+      const IoScheduler::Turn turn(scheduler_, Access::kWrite, bytes.size() - done);
+      const ssize_t moved = pwrite(descriptor(), &bytes[done], turn.bytes(), offset + done);
       if (moved < 0 && errno == EINTR) continue;
       if (moved <= 0) return SystemError("write", path_, moved < 0 ? errno : ENOSPC);
       done += moved;
@@ -268,6 +276,7 @@ class RealFile final : public File {
   const std::string path_;
   const FileId id_;
   const std::size_t sector_bytes_;
+  IoScheduler& scheduler_;
   IoCounters& counters_;
 };
 
@@ -323,10 +332,10 @@ class RealDisk final : public Disk {
     }
     if (S_ISDIR(facts.stx_mode)) return SystemError("open", path, EISDIR);
     const FileId id = IdOf(facts);
-    TF_ASSIGN(const Device device, UsableDeviceAt(path, id.device));
+    Device& device = DeviceAt(path, id.device);
+    TF_TRY(CheckUsable(path, device));
     TF_TRY(AskForDirectIo(descriptor.number(), path, id.device, device));
-    return std::make_unique<RealFile>(std::move(descriptor), path, id,
-                                      device.sectors.write_unit_bytes, counters_);
+    return std::make_unique<RealFile>(std::move(descriptor), path, id, device, counters_);
   }
 
   Result<PathFacts> Stat(const std::string& path) override {
@@ -391,7 +400,7 @@ class RealDisk final : public Disk {
     TF_ASSIGN(Descriptor directory, OpenDirectory(path));
     // A directory that cannot be used is refused before anything is made in it.
     if (struct stat facts{}; fstat(directory.number(), &facts) == 0) {
-      TF_TRY(UsableDeviceAt(path, facts.st_dev).status());
+      TF_TRY(CheckUsable(path, DeviceAt(path, facts.st_dev)));
     }
     if (flock(directory.number(), LOCK_EX | LOCK_NB) == 0) {
       auto locked = std::make_shared<const Descriptor>(std::move(directory));
@@ -430,7 +439,7 @@ class RealDisk final : public Disk {
       transfers.push_back({file.descriptor(), request.offset, request.buffer.data(),
                            request.buffer.size(), file.id().device});
     }
-    batch_reader_.Read(transfers);
+    ReadInTurns(requests, transfers);
 
     Status first;
     std::uint64_t whole_reads = 0;
@@ -454,6 +463,35 @@ class RealDisk final : public Disk {
   const IoCounters& io_counters() const { return counters_; }
 
  private:
+  static IoScheduler& SchedulerOf(const ReadRequest& request) {
+    return static_cast<const RealFile&>(*request.file).scheduler();
+  }
+
+  // Paced reads go a few at a time, so they never join the queue of a device's reading thread.
+  void ReadInTurns(std::span<const ReadRequest> requests, std::span<QueuedRead> transfers) {
+    std::set<IoScheduler*> schedulers;
+    for (const ReadRequest& request : requests) schedulers.insert(&SchedulerOf(request));
+    if (std::ranges::none_of(schedulers, [](auto* one) { return one->PieceBytes().has_value(); })) {
+      std::list<IoScheduler::Turn> turns;
+      for (IoScheduler* scheduler : schedulers) turns.emplace_back(*scheduler, Access::kRead, 0);
+      return batch_reader_.Read(transfers);
+    }
+    for (std::size_t begin = 0, end = 0; begin < requests.size(); begin = end) {
+      IoScheduler& scheduler = SchedulerOf(requests[begin]);
+      const std::size_t most_bytes = scheduler.PieceBytes().value_or(SIZE_MAX);
+      std::size_t bytes = 0;
+      for (; end < requests.size() && &SchedulerOf(requests[end]) == &scheduler; ++end) {
+        const std::size_t more = std::max(transfers[end].length, IoPolicy::kLeastRequestBytes);
+        if (end > begin && bytes + more > most_bytes) break;
+        bytes += more;
+      }
+      // A lone read is left to the plain call, which cuts it up if it is long.
+      if (end - begin == 1) continue;
+      const IoScheduler::Turn turn(scheduler, Access::kRead, bytes);
+      batch_reader_.Read(transfers.subspan(begin, end - begin));
+    }
+  }
+
   // A change under a locked directory goes to that directory, whatever has been mounted on its path
   // since. No look at the path beforehand could promise as much.
   Place PlaceOfChange(const std::string& path) {
@@ -468,20 +506,20 @@ class RealDisk final : public Disk {
     return place;
   }
 
-  Device DeviceAt(const std::string& path, dev_t number) {
+  Device& DeviceAt(const std::string& path, dev_t number) {
     const std::lock_guard lock(mutex_);
     const auto [entry, is_new] = devices_.try_emplace(number);
     Device& device = entry->second;
     if (is_new) {
-      device = {TypeOfFileSystem(path), ReadDriveSectors(number)};
+      device.type = TypeOfFileSystem(path);
+      device.sectors = ReadDriveSectors(number);
       if (device.type == TMPFS_MAGIC) device.sectors.write_unit_bytes = kSmallestSectorBytes;
     }
     return device;
   }
 
-  Result<Device> UsableDeviceAt(const std::string& path, dev_t number) {
-    const Device device = DeviceAt(path, number);
-    if (device.sectors.least_bytes <= kPageBytes) return device;
+  static Status CheckUsable(const std::string& path, const Device& device) {
+    if (device.sectors.least_bytes <= kPageBytes) return {};
     return Error(Code::kDenied,
                  "{} is on a drive with sectors of {} bytes, and the largest that can be used are "
                  "{}: use another drive, or format this one with smaller sectors",

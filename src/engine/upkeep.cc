@@ -91,6 +91,7 @@ void Upkeep::AwaitFirstPrune() {
 }
 
 Status Upkeep::AwaitHorizons() {
+  const IoBacklog::Awaited awaited(io_backlog_);
   std::unique_lock lock(mutex_);
   drop_is_awaited_ = has_news_ = true;
   woken_->NotifyAll();
@@ -106,7 +107,7 @@ Status Upkeep::AwaitBases() {
 }
 
 void Upkeep::FollowHorizons() {
-  const IoPurposeScope purpose(IoPurpose::kPruning);
+  const IoPurposeScope purpose(IoPurpose::kPruning, &io_backlog_);
   std::unique_lock lock(mutex_);
   const bool is_awaited = std::exchange(drop_is_awaited_, false);
   lock.unlock();
@@ -198,7 +199,9 @@ Time Upkeep::Watch() {
 }
 
 Time Upkeep::Prune() {
-  const IoPurposeScope purpose(IoPurpose::kPruning);
+  const IoPurposeScope purpose(IoPurpose::kPruning, &io_backlog_);
+  std::optional<IoBacklog::Awaited> for_room;
+  if (in_a_hurry_ || freeing_space_) for_room.emplace(io_backlog_);
   const Time began = site_.runtime.Now();
   if (!committer_.error().ok()) return kNever;
   // The floor costs only one write of the marker, so a long rest does not hold it back.
@@ -466,7 +469,7 @@ void Upkeep::AwaitCheckpoints(Version wanted) {
 }
 
 Time Upkeep::Scrub() {
-  const IoPurposeScope purpose(IoPurpose::kScrub);
+  const IoPurposeScope purpose(IoPurpose::kScrub, &io_backlog_);
   const std::uint64_t rate = site_.options.scrub_bytes_per_second;
   const std::uint64_t budget_bytes =
       reading_back_ ? kLongestStepBytes

@@ -17,6 +17,7 @@
 #include <memory>
 #include <mutex>
 
+#include "base/io_purpose.h"
 #include "engine/commit.h"
 #include "engine/history/landmarks.h"
 #include "engine/history/retention.h"
@@ -87,6 +88,7 @@ class Upkeep {
   ScrubCounters& counters_;
   ReadBacks& read_backs_;
   const std::function<Status(bool)> keep_reserve_;
+  IoBacklog io_backlog_;
 
   // For the thread.
   Retention retention_;

@@ -93,7 +93,7 @@ Sealer::~Sealer() {
 
 // A step that keeps failing is tried ever less often, and holds no other back.
 void Sealer::Run() {
-  const IoPurposeScope purpose(IoPurpose::kSealing);
+  const IoPurposeScope purpose(IoPurpose::kSealing, &io_backlog_);
   struct Step {
     Status (Sealer::*run)();
     Time retry_at{};
@@ -143,6 +143,7 @@ Status Sealer::SealAll() {
 }
 
 Result<bool> Sealer::SealForRoom() {
+  const IoBacklog::Awaited awaited(io_backlog_);
   const std::shared_ptr<const OverallMarker> before = gate_.marker();
   const std::lock_guard lock(step_mutex_);
   goal_ = before->version();
@@ -310,7 +311,7 @@ std::invoke_result_t<Work> Sealer::BesideSealing(const Work& work) {
   ++long_works_;
   publisher_.SpareDrafts(true);
   const auto run = [&] {
-    const IoPurposeScope purpose(IoPurpose::kMerging);
+    const IoPurposeScope purpose(IoPurpose::kMerging, &io_backlog_);
     auto result = work();
     const std::lock_guard lock(mutex);
     outcome.emplace(std::move(result));
@@ -454,7 +455,20 @@ Backlog::Sample Sealer::SampleLogs() const {
   return {site_.runtime.Now(), logs.written_bytes, logs.kept_bytes};
 }
 
+void Sealer::ReportBacklog() {
+  const std::shared_ptr<const OverallMarker> marker = gate_.marker();
+  const auto versions_from = [&](Version first) {
+    return static_cast<double>(Number(marker->version()) + 1) - static_cast<double>(Number(first));
+  };
+  const double share = versions_from(std::max(first_unsealed_.load(), marker->log_floor())) /
+                       std::max(versions_from(marker->log_floor()), 1.0);
+  constexpr auto kLong = static_cast<double>(kLongLogsBytes);
+  io_backlog_.Set(share * static_cast<double>(stores_.MeasureLogs().kept_bytes), kLong / 2,
+                  2 * kLong);
+}
+
 void Sealer::PaceCommits() {
+  ReportBacklog();
   const Time now = site_.runtime.Now();
   // One range may take the sealer many intervals, so it cannot watch itself.
   if (Time due = watch_backlog_at_;
@@ -466,6 +480,7 @@ void Sealer::PaceCommits() {
     }
   }
   if (!backlog_.slows_commits()) return;
+  const IoBacklog::Awaited awaited(io_backlog_);
   const auto& should_stop = site_.options.should_stop;
   for (Duration left = backlog_.Delay(SampleLogs()); left > Duration::zero(); left -= kDelayStep) {
     site_.runtime.Sleep(std::min(left, kDelayStep));
@@ -510,6 +525,7 @@ Status Sealer::Seal() {
   if (!goal) return {};
   const sealed::Catalog catalog = Current();
   const sealed::Gap gap = sealed::FirstGap(catalog, marker->log_floor());
+  first_unsealed_ = gap.first;
   if (gap.first > *goal || gap.first == unsealable_) return {};
   TF_ASSIGN(const std::uint64_t room_bytes, RoomToSeal());
   if (room_bytes < kLeastRoomBytes) {
@@ -541,6 +557,7 @@ Status Sealer::Seal() {
     return Status();
   }));
   if (!range.files.empty()) TF_TRY(publisher_.Publish({.added = range.files}));
+  first_unsealed_ = next;
   if (range.obstacle.code() == Code::kMismatch) unsealable_ = next;
   if (range.obstacle.code() == Code::kPruned) return {};
   if (range.obstacle.code() == Code::kNotReady) {

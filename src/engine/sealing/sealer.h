@@ -9,6 +9,7 @@
 #include <memory>
 #include <optional>
 
+#include "base/io_purpose.h"
 #include "disk/stoppable_disk.h"
 #include "engine/cold/cold_mover.h"
 #include "engine/sealing/backlog.h"
@@ -96,6 +97,8 @@ class Sealer {
   std::uint64_t LoggedBytes() const;
   bool HasMuchToSeal() const;
   Backlog::Sample SampleLogs() const;
+  // Tells the disk how much of the logs has yet to be sealed.
+  void ReportBacklog();
   // The last version of a range that leaves room for its marks, and for the checkpoints after it.
   Version LastThatFits(Version first, Version last, std::uint64_t room_bytes) const;
   sealed::MergeLimits Limits(Version floor) const;
@@ -120,6 +123,8 @@ class Sealer {
   const Duration interval_;
   BackgroundPace pace_;
   Backlog backlog_{interval_, std::max(kLongLogsBytes, 4 * site_.options.tuning.segment_bytes)};
+  IoBacklog io_backlog_;
+  std::atomic<Version> first_unsealed_{};  // As of the last range that was begun or ended.
   std::atomic<Time> watch_backlog_at_{};
   std::atomic<bool> has_caught_up_ = true;  // Since the backlog was last watched.
   std::atomic<bool> is_awaited_ =

@@ -102,7 +102,10 @@ Warmer::Warmer(const StateOptions& options, Shards shards) {
   if (std::ranges::all_of(shards, &Shard::warmed)) return;
   const std::size_t count = 1 + options.workers->width() / kWorkersPerThread;
   std::ignore = SpawnUpTo(*options.runtime, "warm", count, threads_, [this, shards] {
-    const IoPurposeScope purpose(IoPurpose::kWarming);
+    // Commits must read each hot key that is not yet here, so holding this back keeps them slow.
+    IoBacklog backlog;
+    const IoBacklog::Awaited awaited(backlog);
+    const IoPurposeScope purpose(IoPurpose::kWarming, &backlog);
     for (std::size_t index; (index = next_shard_++) < shards.size() && !stopping_;) {
       Shard& shard = *shards[index];
       if (shard.warmed()) continue;

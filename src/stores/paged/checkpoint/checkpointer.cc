@@ -57,6 +57,8 @@ Status Checkpointer::Stop() {
 void Checkpointer::OnApplied() {
   const std::lock_guard lock(mutex_);
   for (std::size_t i = 0; i < kShardCount; ++i) Assess(i);
+  // Checkpoints get all that they can well before a commit has to wait for one.
+  io_backlog_.Set(Overrun(), 0, 0.5);
   if (HasWork()) work_offered_->NotifyOne();
 }
 
@@ -94,14 +96,19 @@ std::optional<std::size_t> Checkpointer::ChooseCrowded() const {
   return std::nullopt;
 }
 
-bool Checkpointer::MustWait() const {
+double Checkpointer::Overrun() const {
   double total = 0;
   double most = 0;
   for (const Standing& standing : standings_) {
     total += standing.backlog;
     most = std::max(most, standing.backlog);
   }
-  if (total < kMeanToHold * kShardCount && most < kOneToHold) return false;
+  return std::max((total / kShardCount - kMeanToStart) / (kMeanToHold - kMeanToStart),
+                  (most - kOneToStart) / (kOneToHold - kOneToStart));
+}
+
+bool Checkpointer::MustWait() const {
+  if (Overrun() < 1) return false;
   const std::size_t stuck_threads =
       std::ranges::count_if(awaited_, [&](Version version) { return version > committed_; });
   return busy_threads_ > stuck_threads || (busy_threads_ < thread_count_ && Choose());
@@ -109,6 +116,8 @@ bool Checkpointer::MustWait() const {
 
 Status Checkpointer::WaitForRoom() {
   std::unique_lock lock(mutex_);
+  std::optional<IoBacklog::Awaited> awaited;
+  if (MustWait()) awaited.emplace(io_backlog_);
   progressed_->Wait(lock, [this] { return !error_.ok() || !MustWait(); });
   return error_;
 }
@@ -150,6 +159,7 @@ Result<bool> Checkpointer::AwaitAnother(std::size_t shard) {
 
 Status Checkpointer::WriteDirty(std::size_t shard) {
   Standing& standing = standings_[shard];
+  const IoBacklog::Awaited awaited(io_backlog_);
   std::unique_lock lock(mutex_);
   progressed_->Wait(lock, [&] { return !standing.busy || standing.awaits_commit; });
   if (standing.busy || !error_.ok()) return error_;
@@ -165,7 +175,7 @@ Status Checkpointer::WriteDirty(std::size_t shard) {
 }
 
 void Checkpointer::Work() {
-  const IoPurposeScope purpose(IoPurpose::kCheckpoint);
+  const IoPurposeScope purpose(IoPurpose::kCheckpoint, &io_backlog_);
   std::unique_lock lock(mutex_);
   while (true) {
     work_offered_->Wait(lock, [this] { return stopping_ || (error_.ok() && HasWork()); });

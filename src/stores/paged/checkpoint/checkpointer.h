@@ -13,6 +13,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/io_purpose.h"
 #include "stores/paged/shard.h"
 #include "tallyfold/runtime.h"
 
@@ -64,11 +65,14 @@ class Checkpointer {
   std::optional<std::size_t> Choose() const;
   std::optional<std::size_t> ChooseCrowded() const;
   bool HasWork() const { return Choose() || ChooseCrowded(); }
+  // On a scale where 0 is enough to start a checkpoint, and 1 to hold commits back.
+  double Overrun() const;
   bool MustWait() const;
 
   Runtime& runtime_;
   const Shards shards_;
   const std::size_t thread_count_;
+  IoBacklog io_backlog_;
   std::mutex mutex_;  // Guards everything below but the threads.
   const std::unique_ptr<Condition> work_offered_;
   const std::unique_ptr<Condition> version_committed_;
