@@ -27,13 +27,11 @@
 #include "base/aligned_buffer.h"
 #include "base/check.h"
 #include "disk/batch_reader.h"
-#include "disk/descriptor.h"
 #include "disk/drive.h"
 #include "disk/files.h"
 #include "disk/io_counters.h"
 #include "disk/io_scheduler.h"
 #include "disk/mount_id.h"
-#include "disk/space_freer.h"
 #include "tallyfold/disk.h"
 
 namespace tallyfold {
@@ -63,8 +61,7 @@ Status SystemError(std::string_view action, std::string_view path, int number = 
 
 // Returns false, with errno set, on failure.
 bool Examine(int directory, const char* path, int flags, struct statx& facts) {
-  return statx(directory, path, flags, STATX_TYPE | STATX_NLINK | STATX_INO | STATX_BTIME,
-               &facts) == 0;
+  return statx(directory, path, flags, STATX_TYPE | STATX_INO | STATX_BTIME, &facts) == 0;
 }
 
 FileId IdOf(const struct statx& facts) {
@@ -117,6 +114,20 @@ std::uint64_t SharedBytes(int descriptor) {
     if (map.fm_mapped_extents < kExtentsPerQuery) return shared_bytes;
   }
 }
+
+class Descriptor {
+ public:
+  explicit Descriptor(int number) : number_(number) {}
+  Descriptor(Descriptor&& other) noexcept : number_(std::exchange(other.number_, -1)) {}
+  ~Descriptor() {
+    if (number_ >= 0) close(number_);
+  }
+
+  int number() const { return number_; }
+
+ private:
+  int number_;
+};
 
 // A file that took the number of a closed standard stream would get what the program prints, and
 // be closed when the program reopens the stream.
@@ -174,13 +185,6 @@ struct Device {
   std::int64_t type = 0;  // Of its file system.
   DriveSectors sectors;
   IoScheduler scheduler;
-  SpaceFreer freer{{.has_commits = [this] { return scheduler.HasCommits(); }}};
-
-  // Whether the calling thread's work frees space in steps. Other file systems than these either
-  // have no drive to tell, or may treat leases and removed files otherwise.
-  bool FreesInSteps() const {
-    return (type == EXT4_SUPER_MAGIC || type == XFS_SUPER_MAGIC) && scheduler.PieceBytes();
-  }
 };
 
 class RealFile final : public File {
@@ -190,11 +194,11 @@ class RealFile final : public File {
         path_(std::move(path)),
         id_(id),
         sector_bytes_(device.sectors.write_unit_bytes),
-        device_(device),
+        scheduler_(device.scheduler),
         counters_(counters) {}
 
   int descriptor() const { return descriptor_.number(); }
-  IoScheduler& scheduler() const { return device_.scheduler; }
+  IoScheduler& scheduler() const { return scheduler_; }
   const std::string& path() const override { return path_; }
   FileId id() const override { return id_; }
   std::size_t sector_bytes() const override { return sector_bytes_; }
@@ -203,7 +207,7 @@ class RealFile final : public File {
     std::size_t done = 0;
     // Part of a sector means the end of the file.
     while (done < buffer.size() && done % sector_bytes_ == 0) {
-      const IoScheduler::Turn turn(scheduler(), Access::kRead, buffer.size() - done);
+      const IoScheduler::Turn turn(scheduler_, Access::kRead, buffer.size() - done);
       const ssize_t moved = pread(descriptor(), &buffer[done], turn.bytes(), offset + done);
       if (moved < 0 && errno == EINTR) continue;
       if (moved < 0) return SystemError("read", path_);
@@ -217,7 +221,7 @@ class RealFile final : public File {
   Status Write(std::uint64_t offset, std::span<const char> bytes) override {
     counters_.CountWrite(bytes.size());
     for (std::size_t done = 0; done < bytes.size();) {
-      const IoScheduler::Turn turn(scheduler(), Access::kWrite, bytes.size() - done);
+      const IoScheduler::Turn turn(scheduler_, Access::kWrite, bytes.size() - done);
       const ssize_t moved = pwrite(descriptor(), &bytes[done], turn.bytes(), offset + done);
       if (moved < 0 && errno == EINTR) continue;
       if (moved <= 0) return SystemError("write", path_, moved < 0 ? errno : ENOSPC);
@@ -255,7 +259,6 @@ class RealFile final : public File {
   }
 
   Status Punch(std::uint64_t offset, std::uint64_t length) override {
-    if (device_.FreesInSteps()) device_.freer.PunchInSteps(descriptor(), offset, length);
     const int outcome = fallocate(descriptor(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
                                   static_cast<off_t>(offset), static_cast<off_t>(length));
     return outcome == 0 || errno == EOPNOTSUPP ? Status() : SystemError("free part of", path_);
@@ -273,7 +276,7 @@ class RealFile final : public File {
   const std::string path_;
   const FileId id_;
   const std::size_t sector_bytes_;
-  Device& device_;
+  IoScheduler& scheduler_;
   IoCounters& counters_;
 };
 
@@ -322,16 +325,11 @@ class RealDisk final : public Disk {
 
   Result<std::unique_ptr<File>> Open(const std::string& path, OpenMode mode) override {
     const Place place = mode == OpenMode::kRead ? Place{.path = path} : PlaceOfChange(path);
+    Descriptor descriptor(AboveStandardStreams(OpenFile(place, mode)));
     struct statx facts{};
-    const auto open = [&]() -> Result<Descriptor> {
-      Descriptor opened(AboveStandardStreams(OpenFile(place, mode)));
-      if (opened.number() >= 0 && Examine(opened.number(), "", AT_EMPTY_PATH, facts)) return opened;
+    if (descriptor.number() < 0 || !Examine(descriptor.number(), "", AT_EMPTY_PATH, facts)) {
       return SystemError("open", path);
-    };
-    TF_ASSIGN(Descriptor first, open());
-    // A file that was removed while it was being opened may have been cut down since.
-    TF_ASSIGN(Descriptor descriptor,
-              facts.stx_nlink == 0 ? open() : Result<Descriptor>(std::move(first)));
+    }
     if (S_ISDIR(facts.stx_mode)) return SystemError("open", path, EISDIR);
     const FileId id = IdOf(facts);
     Device& device = DeviceAt(path, id.device);
@@ -359,13 +357,8 @@ class RealDisk final : public Disk {
     const auto remove = [&](int flags) {
       return unlinkat(place.directory(), place.path.c_str(), flags) == 0;
     };
-    Device* const device = DeviceToFreeInSteps(place, path);
-    Descriptor held(device == nullptr ? -1
-                                      : AboveStandardStreams(OpenFile(place, OpenMode::kWrite)));
-    if (!remove(0) && (errno != EISDIR || !remove(AT_REMOVEDIR)))
-      return SystemError("remove", path);
-    if (device != nullptr) device->freer.Adopt(std::move(held));
-    return {};
+    if (remove(0) || (errno == EISDIR && remove(AT_REMOVEDIR))) return {};
+    return SystemError("remove", path);
   }
 
   Status Rename(const std::string& from, const std::string& to) override {
@@ -497,18 +490,6 @@ class RealDisk final : public Disk {
       const IoScheduler::Turn turn(scheduler, Access::kRead, bytes);
       batch_reader_.Read(transfers.subspan(begin, end - begin));
     }
-  }
-
-  // Null unless the path is that of a plain file whose space is to be freed in steps.
-  Device* DeviceToFreeInSteps(const Place& place, const std::string& path) {
-    struct stat facts{};
-    if (!IsBackground(CurrentIoPurpose()) ||
-        fstatat(place.directory(), place.path.c_str(), &facts, AT_SYMLINK_NOFOLLOW) != 0 ||
-        !S_ISREG(facts.st_mode)) {
-      return nullptr;
-    }
-    Device& device = DeviceAt(path, facts.st_dev);
-    return device.FreesInSteps() ? &device : nullptr;
   }
 
   // A change under a locked directory goes to that directory, whatever has been mounted on its path
