@@ -18,11 +18,16 @@ namespace {
 constexpr std::size_t kLeastLargeBytes = 12 << 20;
 // Regions begin and end at multiples of this.
 constexpr std::size_t kRegionUnitBytes = 2 << 20;
+// The shard keeps less than this part of its memory outside the pool, as a rule.
+constexpr std::size_t kExpectedPerSmallPagedByte = 6;
 
 }  // namespace
 
 ChunkPool::ChunkPool(std::size_t expected_bytes, std::size_t page_bytes)
-    : large_(expected_bytes >= kLeastLargeBytes), page_bytes_(page_bytes) {
+    : large_(expected_bytes >= kLeastLargeBytes),
+      page_bytes_(page_bytes),
+      huge_bytes_left_(RoundDown(expected_bytes - expected_bytes / kExpectedPerSmallPagedByte,
+                                 kRegionUnitBytes)) {
   TF_CHECK(kRegionUnitBytes % page_bytes == 0);
 }
 
@@ -45,9 +50,11 @@ void ChunkPool::AddRegion() {
   std::size_t space_bytes = mapped_bytes;
   std::align(kRegionUnitBytes, size_bytes, start, space_bytes);
   // The first stays in small pages, so that a small state with much memory stays small. A refusal
-  // costs only speed. A huge page that is larger than the slack would pass the bound on memory.
-  if (regions_.size() > 1 && SystemHugePageBytes() <= kSlackBytes)
-    madvise(start, size_bytes, MADV_HUGEPAGE);
+  // costs only speed. A huge page that is larger than the unit would pass the bound on memory.
+  const std::size_t huge_bytes = std::min(size_bytes, huge_bytes_left_);
+  huge_bytes_left_ -= huge_bytes;
+  if (regions_.size() > 1 && SystemHugePageBytes() <= kRegionUnitBytes)
+    madvise(start, huge_bytes, MADV_HUGEPAGE);
   for (std::size_t end = size_bytes; end > 0; end -= kChunkBytes) {
     free_chunks_.push_back(static_cast<char*>(start) + end - kChunkBytes);
   }

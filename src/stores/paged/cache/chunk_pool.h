@@ -12,6 +12,7 @@ namespace tallyfold::paged {
 
 // Memory for one shard's nodes and cache. Updates are scattered over hundreds of megabytes, which
 // is the worst case for the TLB, so a large shard cuts equal chunks from huge pages of its own.
+// The last part is in small pages, so that a full pool has no huge page that is only partly used.
 // Not thread-safe. Every chunk must be freed before the pool is destroyed.
 class ChunkPool {
  public:
@@ -32,16 +33,17 @@ class ChunkPool {
   // Gives back to the kernel each page that holds only free chunks.
   void ReleaseFree();
 
-  // What partly used chunks and pages take up.
+  // What partly used chunks take up: half of one for each size of record.
   std::size_t slack_bytes() const { return large_ ? kSlackBytes : 0; }
 
  private:
-  static constexpr std::size_t kSlackBytes = 2 << 20;
+  static constexpr std::size_t kSlackBytes = 1 << 20;
 
   void AddRegion();
 
   const bool large_;
   const std::size_t page_bytes_;
+  std::size_t huge_bytes_left_;  // How much more may lie in huge pages.
   std::vector<char*> free_chunks_;
   std::vector<std::span<char>> regions_;
 };

@@ -1,6 +1,7 @@
 #include "stores/paged/cache/chunk_pool.h"
 
 #include <gtest/gtest.h>
+#include <sys/mman.h>
 
 #include <algorithm>
 #include <cstdint>
@@ -38,6 +39,20 @@ TEST(ChunkPool, ReleasesJustThePagesThatAreWhollyFree) {
     }
     for (char* chunk : kept) pool.Free(chunk, kChunkBytes);
   }
+}
+
+// With huge pages to the end, the first chunk of each would make all of it resident.
+TEST(ChunkPool, HasNoResidentPageBeyondItsChunksOnceItIsNearlyFull) {
+  constexpr std::size_t kExpectedBytes = 24 << 20;
+  ChunkPool pool(kExpectedBytes);
+  std::vector<char*> chunks((22 << 20) / kChunkBytes + 1);
+  for (char*& chunk : chunks) std::fill_n(chunk = pool.Allocate(kChunkBytes), kChunkBytes, 'x');
+
+  char* const untouched = chunks.back() + (1 << 20);
+  unsigned char is_resident = 1;
+  ASSERT_EQ(mincore(untouched, 1, &is_resident), 0);
+  EXPECT_EQ(is_resident % 2, 0);
+  for (char* chunk : chunks) pool.Free(chunk, kChunkBytes);
 }
 
 }  // namespace
