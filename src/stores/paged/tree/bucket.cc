@@ -52,6 +52,7 @@ BucketRef CopyBucket(const Bucket& bucket) {
 
 Cell EnterCell(const Bucket& bucket, std::uint64_t top, std::vector<Subtree>& siblings) {
   const Cell entered = Cell::Of(bucket, top);
+  TF_CHECK(entered.held());
   for (std::size_t depth = 1; depth <= entered.depth(); ++depth) {
     const std::size_t width = kSpotCount >> depth;
     Cell sibling(bucket);
@@ -106,10 +107,12 @@ void BucketPatch::Apply(const Bucket& old, Bucket& to) const {
     const CellPatch& cell = cells[i];
     entries_end -= cell.new_bytes;
     entries.copy(body + (cell.body_offset + shift), cell.new_bytes, entries_end);
-    char* const hash = list + cell.hash_offset;
-    hash[-1] = static_cast<char>(Cell::TagOf(cell.depth, cell.subtree.shape, /*held=*/true));
-    std::memcpy(hash, &cell.subtree.hash, sizeof(Hash));
-    std::memcpy(hash + sizeof(Hash), &cell.new_bytes, sizeof(cell.new_bytes));
+    char* const tag = list + cell.list_offset;
+    const Cell::Holding holding = Cell::HoldingOf(*tag);
+    *tag = static_cast<char>(Cell::TagOf(cell.depth, cell.subtree.shape, holding));
+    if (holding == Cell::Holding::kLone) continue;
+    std::memcpy(tag + 1, &cell.subtree.hash, sizeof(Hash));
+    std::memcpy(tag + 1 + sizeof(Hash), &cell.new_bytes, sizeof(cell.new_bytes));
   }
   delta.copy(body + to.body_bytes, delta.size());
 }

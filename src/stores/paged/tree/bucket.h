@@ -81,18 +81,30 @@ struct HashedBucket {
 // Walks a bucket's cells from left to right. In the list each is a tag, then its hash unless it is
 // both empty and unheld, then the length of its entries if it is held. So no change to a key moves
 // anything in the list.
+//
+// Most thin buckets hold one cell, which is called lone, and is only a tag. Its entries are all of
+// the body. Its hash is never needed: every change replaces it, and every proof ends inside it.
 class Cell {
  public:
   using Length = std::uint32_t;
 
-  static std::uint8_t TagOf(std::size_t depth, Subtree::Shape shape, bool held) {
-    return depth | static_cast<int>(shape) << kShapeShift | (held ? kHeldFlag : 0);
+  enum class Holding : std::uint8_t { kNone, kHeld, kLone };
+
+  static std::uint8_t TagOf(std::size_t depth, Subtree::Shape shape, Holding holding) {
+    return depth | static_cast<int>(shape) << kShapeShift |
+           static_cast<int>(holding) << kHoldingShift;
   }
-  static bool HasHash(std::uint8_t tag) { return tag >> kShapeShift != 0; }
+  static Holding HoldingOf(std::uint8_t tag) { return static_cast<Holding>(tag >> kHoldingShift); }
+  static bool HasHash(std::uint8_t tag) {
+    return tag >> kShapeShift != 0 && HoldingOf(tag) != Holding::kLone;
+  }
+  static bool HasLength(std::uint8_t tag) { return HoldingOf(tag) == Holding::kHeld; }
 
   // The first cell.
   explicit Cell(const Bucket& bucket)
-      : next_(bucket.cells().data()), entries_(bucket.body().substr(0, 0)) {
+      : next_(bucket.cells().data()),
+        entries_(bucket.body().substr(0, 0)),
+        body_bytes_(bucket.body_bytes) {
     Read();
   }
   static Cell Of(const Bucket& bucket, std::uint64_t top) {
@@ -115,43 +127,50 @@ class Cell {
   std::size_t depth() const { return tag_ % (1 << kShapeShift); }  // Below the bucket's place.
   std::size_t first() const { return first_; }
   std::size_t end() const { return first_ + (kSpotCount >> depth()); }
-  bool held() const { return (tag_ & kHeldFlag) != 0; }
+  bool held() const { return HoldingOf(tag_) != Holding::kNone; }
+  bool lone() const { return HoldingOf(tag_) == Holding::kLone; }
+  const char* place_in_list() const { return start_; }
   Subtree::Shape shape() const { return static_cast<Subtree::Shape>((tag_ >> kShapeShift) % 4); }
-  const Hash& hash() const { return *hash_; }
+  const Hash& hash() const { return *hash_; }  // It means nothing if the cell is lone.
   std::string_view entries() const { return entries_; }
 
  private:
   static constexpr int kShapeShift = 4;
-  static constexpr std::uint8_t kHeldFlag = 1 << 6;
+  static constexpr int kHoldingShift = 6;
   static constexpr Hash kZero{};
 
   void Read() {
-    tag_ = static_cast<std::uint8_t>(*next_++);
+    start_ = next_++;
+    tag_ = static_cast<std::uint8_t>(*start_);
     hash_ = &kZero;
     if (HasHash(tag_)) {
       hash_ = reinterpret_cast<const Hash*>(std::exchange(next_, next_ + sizeof(Hash)));
     }
-    Length length = 0;
-    if (held()) std::memcpy(&length, std::exchange(next_, next_ + sizeof(length)), sizeof(length));
+    Length length = lone() ? body_bytes_ : 0;
+    if (HasLength(tag_)) {
+      std::memcpy(&length, std::exchange(next_, next_ + sizeof(length)), sizeof(length));
+    }
     entries_ = {entries_.data() + entries_.size(), length};
   }
 
+  const char* start_ = nullptr;
   const char* next_;
   std::size_t first_ = 0;
   std::uint8_t tag_ = 0;
   const Hash* hash_ = nullptr;
   std::string_view entries_;
+  Length body_bytes_;
 };
 
 // Appends the siblings on the way from the bucket's root down to the cell of `top`, and returns
-// that cell.
+// that cell, which must be held.
 Cell EnterCell(const Bucket& bucket, std::uint64_t top, std::vector<Subtree>& siblings);
 
 // New entries for one held cell.
 struct CellPatch {
   // Says which cell it is for.
   void Aim(const Bucket& bucket, const Cell& cell) {
-    hash_offset = cell.hash().view().data() - bucket.cells().data();
+    list_offset = cell.place_in_list() - bucket.cells().data();
     body_offset = cell.entries().data() - bucket.body().data();
     old_bytes = cell.entries().size();
     depth = cell.depth();
@@ -159,7 +178,7 @@ struct CellPatch {
 
   Subtree subtree;
   std::uint8_t depth = 0;
-  std::uint16_t hash_offset = 0;
+  std::uint16_t list_offset = 0;
   std::uint32_t body_offset = 0;
   Cell::Length old_bytes = 0;
   Cell::Length new_bytes = 0;

@@ -77,12 +77,14 @@ void BucketBuilder::AddThin(std::size_t depth, std::span<const EntryView> entrie
 }
 
 void BucketBuilder::AddThinner(const Bucket& thin, const Spots& wanted) {
+  TF_CHECK(roots_ == Roots::kUnwanted);
   depth_ = thin.depth;
   for (Cell cell(thin);; cell.Next()) {
     if (cell.held() && (wanted & SpotsOfCell(cell.first(), cell.depth())).any()) {
       body_.append(cell.entries());
       AddCell(cell.depth(), KnownSubtree(cell), /*held=*/true, cell.entries().size());
     } else {
+      TF_CHECK(!cell.lone());
       AddUnheldCell(cell.depth(), KnownSubtree(cell));
     }
     if (cell.last()) break;
@@ -91,8 +93,11 @@ void BucketBuilder::AddThinner(const Bucket& thin, const Spots& wanted) {
 }
 
 void BucketBuilder::EndBucket(std::size_t entry_count, bool whole, std::string_view delta) {
-  const auto tag_of = [](const PlannedCell& cell) {
-    return Cell::TagOf(cell.depth, cell.subtree.shape(), cell.held);
+  using enum Cell::Holding;
+  const Cell::Holding holding =
+      std::ranges::count(cells_, true, &PlannedCell::held) == 1 ? kLone : kHeld;
+  const auto tag_of = [&](const PlannedCell& cell) {
+    return Cell::TagOf(cell.depth, cell.subtree.shape(), cell.held ? holding : kNone);
   };
   Bucket header;
   header.entry_count = entry_count;
@@ -104,7 +109,7 @@ void BucketBuilder::EndBucket(std::size_t entry_count, bool whole, std::string_v
            header.delta_bytes == delta.size());
   for (const PlannedCell& cell : cells_) {
     header.cells_bytes += 1 + (Cell::HasHash(tag_of(cell)) ? sizeof(Hash) : 0) +
-                          (cell.held ? sizeof(Cell::Length) : 0);
+                          (Cell::HasLength(tag_of(cell)) ? sizeof(Cell::Length) : 0);
   }
 
   BucketRef bucket = NewBucket(header);
@@ -115,7 +120,7 @@ void BucketBuilder::EndBucket(std::size_t entry_count, bool whole, std::string_v
     if (Cell::HasHash(tag_of(cell))) {
       blanks_.emplace_back(std::exchange(out, out + sizeof(Hash)), cell.subtree.hash);
     }
-    if (!cell.held) continue;
+    if (!Cell::HasLength(tag_of(cell))) continue;
     std::memcpy(out, &cell.entries_bytes, sizeof(cell.entries_bytes));
     out += sizeof(cell.entries_bytes);
   }

@@ -47,7 +47,8 @@ class BucketBuilder {
   void AddWhole(std::size_t depth, std::span<const EntryView> entries, std::string_view delta);
   void AddThin(std::size_t depth, std::span<const EntryView> entries, std::string_view delta,
                const Spots& wanted);
-  // Keeps those cells of a thin bucket that have a wanted spot. It must stay until Finish.
+  // Keeps those cells of a thin bucket that have a wanted spot, which is one at least. It must stay
+  // until Finish, which can give no root for it.
   void AddThinner(const Bucket& thin, const Spots& wanted);
 
   // Appends the buckets that were added since the last call.

@@ -2,9 +2,12 @@
 
 #include <gtest/gtest.h>
 
+#include <map>
 #include <random>
 
+#include "stores/paged/format/entry_batch.h"
 #include "stores/paged/tree/bodies.h"
+#include "stores/paged/tree/bucket_builder.h"
 
 namespace tallyfold::paged {
 namespace {
@@ -55,6 +58,71 @@ TEST(BucketPatchTest, GivesTheSameCellsInPlaceAsInACopy) {
       ASSERT_EQ(Subtree(cell.hash(), cell.shape()), subtrees[i]);
     }
   }
+}
+
+// The entries of 48 accounts, as a bucket at the root of the tree.
+class ThinBucketTest : public testing::Test {
+ protected:
+  ThinBucketTest() {
+    std::map<Hash, std::string> keys;
+    for (int i = 0; i < 48; ++i) {
+      const std::string key = std::string(64, 'k') + std::to_string(i);
+      keys[Sha256(key)] = key;
+    }
+    for (const auto& [hash, key] : keys)
+      PutEntry(body_, {}, hash, key, "balance!", Sha256("balance!"));
+    EXPECT_TRUE(batch_.Add(body_));
+    batch_.HashKeys();
+    batch_.HashValues();
+  }
+
+  const EntryView& entry(std::size_t index) { return batch_.run(0)[index]; }
+  std::uint64_t top(std::size_t index) { return entry(index).key_hash->top(); }
+  Spots SpotsOf(std::initializer_list<std::size_t> indexes) {
+    Spots spots;
+    for (const std::size_t index : indexes) spots.set(SpotOf(top(index), 0));
+    return spots;
+  }
+  HashedBucket Thin(const Spots& wanted, std::string_view delta = "") {
+    BucketBuilder builder(BucketBuilder::Roots::kWanted);
+    builder.AddThin(0, batch_.run(0), delta, wanted);
+    std::vector<HashedBucket> built;
+    builder.Finish(built);
+    return built.front();
+  }
+
+ private:
+  std::string body_;
+  EntryBatch batch_;
+};
+
+TEST_F(ThinBucketTest, OneHotKeyIsProvedWithOnlyTheHashesBesideItsPath) {
+  for (std::size_t index = 0; index < 48; ++index) {
+    const HashedBucket thin = Thin(SpotsOf({index}));
+    std::vector<Subtree> siblings;
+    const Cell cell = EnterCell(*thin.bucket, top(index), siblings);
+    const auto empty = std::ranges::count(siblings, Subtree());
+    EXPECT_EQ(thin.bucket->cells_bytes,
+              1 + siblings.size() + (siblings.size() - empty) * sizeof(Hash));
+
+    std::vector<Entry> entries = KeyedEntries(cell.entries());
+    HashValues(entries);
+    Subtree root = RootOfEntries(entries, cell.depth());
+    for (std::size_t depth = siblings.size(); depth-- > 0;) {
+      const bool right = (top(index) << depth) >> 63 == 1;
+      root = right ? Join(siblings[depth], root) : Join(root, siblings[depth]);
+    }
+    EXPECT_EQ(root, thin.root);
+  }
+}
+
+TEST_F(ThinBucketTest, ThinningTwoKeysToOneGivesWhatThePageWould) {
+  const HashedBucket two = Thin(SpotsOf({3, 40}));
+  BucketBuilder builder(BucketBuilder::Roots::kUnwanted);
+  builder.AddThinner(*two.bucket, SpotsOf({40}));
+  std::vector<HashedBucket> built;
+  builder.Finish(built);
+  EXPECT_EQ(BytesOf(*built.front().bucket), BytesOf(*Thin(SpotsOf({40})).bucket));
 }
 
 }  // namespace
