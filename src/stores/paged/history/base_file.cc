@@ -77,26 +77,25 @@ Result<Base::Opened> Base::Open(const BaseFiles& files) {
     }
   }
   return Opened{std::make_shared<Base>(files, Version{versions.back()}, log_position,
-                                       *std::move(file), std::move(blocks)),
+                                       *std::move(file), BlockList(blocks)),
                 std::move(outline)};
 }
 
 Base::Base(BaseFiles files, Version version, std::uint64_t log_position, std::shared_ptr<File> file,
-           std::vector<BaseBlock> blocks)
+           BlockList blocks)
     : files_(std::move(files)),
       version_(version),
       log_position_(log_position),
       file_(std::move(file)),
-      blocks_(std::move(blocks)) {
-  for (const BaseBlock& block : blocks_) data_bytes_ += block.length;
-}
+      blocks_(std::move(blocks)) {}
 
 Status Base::Publish(std::string_view outline) const {
   std::string index;
   PutVarint(index, log_position_);
   PutBytes(index, outline);
   PutVarint(index, blocks_.size());
-  for (const BaseBlock& block : blocks_) {
+  for (std::size_t i = 0; i < blocks_.size(); ++i) {
+    const BaseBlock block = blocks_[i];
     PutFixed64(index, block.first_top);
     PutVarint(index, block.offset);
     PutVarint(index, block.length);
@@ -108,7 +107,8 @@ Result<Base::Run> Base::ReadBlocks(std::span<const std::size_t> indexes) const {
   std::vector<Extent> extents;
   extents.reserve(indexes.size());
   for (const std::size_t index : indexes) {
-    extents.push_back({file_.get(), blocks_[index].offset, blocks_[index].length});
+    const BaseBlock block = blocks_[index];
+    extents.push_back({file_.get(), block.offset, block.length});
   }
   Run run;
   TF_ASSIGN(run.buffer, ReadExtents(files_.data.disk(), extents, kBridgedBytes));
@@ -146,10 +146,8 @@ Result<EntryList> Base::Read(std::size_t& next_block, std::size_t limit_bytes) c
 }
 
 Result<EntryList> Base::ReadRange(std::uint64_t first, std::uint64_t last) const {
-  const auto inside = std::ranges::lower_bound(blocks_, first, {}, &BaseBlock::first_top);
   EntryList entries;
-  for (std::size_t next = std::max<std::size_t>(inside - blocks_.begin(), 1) - 1;
-       next < blocks_.size() && blocks_[next].first_top <= last;) {
+  for (auto [next, end] = blocks_.Covering(first, last); next < end;) {
     TF_ASSIGN(const EntryList block, Read(next, 1));
     AppendRange(block, first, last, entries);
   }
@@ -157,7 +155,7 @@ Result<EntryList> Base::ReadRange(std::uint64_t first, std::uint64_t last) const
 }
 
 Status Base::RewriteBlock(std::size_t index, const EntryList& entries) const {
-  const BaseBlock& block = blocks_[index];
+  const BaseBlock block = blocks_[index];
   std::string bytes;
   for (std::size_t i = 0; i < entries.size(); ++i) {
     PutBytes(bytes, entries.keys[i]);
@@ -191,12 +189,10 @@ Status Base::FindAny(std::span<const Hash> key_hashes, const Found& found) const
   for (std::size_t begin = 0, end = 0; begin < key_hashes.size(); begin = end) {
     std::vector<std::size_t> indexes;
     for (std::size_t bytes = 0; end < key_hashes.size() && bytes < kFindBytes; ++end) {
-      // Keys that share all 64 bits may lie on both sides of a block's start.
-      const auto same =
-          std::ranges::equal_range(blocks_, key_hashes[end].top(), {}, &BaseBlock::first_top);
-      std::size_t index = std::max<std::size_t>(same.begin() - blocks_.begin(), 1) - 1;
+      const BlockList::Range range = blocks_.Covering(key_hashes[end].top(), key_hashes[end].top());
+      std::size_t index = range.begin;
       if (!indexes.empty()) index = std::max(index, indexes.back() + 1);
-      for (; index < static_cast<std::size_t>(same.end() - blocks_.begin()); ++index) {
+      for (; index < range.end; ++index) {
         indexes.push_back(index);
         bytes += blocks_[index].length;
       }

@@ -17,6 +17,7 @@
 #include <vector>
 
 #include "stores/paged/format/files.h"
+#include "stores/paged/history/block_list.h"
 #include "stores/state.h"
 #include "tallyfold/types.h"
 
@@ -25,12 +26,6 @@ namespace tallyfold::paged {
 struct BaseFiles {
   FileFamily data;
   FileFamily index;
-};
-
-struct BaseBlock {
-  std::uint64_t first_top;
-  std::uint64_t offset : 40;
-  std::uint64_t length : 24;
 };
 
 static_assert(kLargestEntryBytes < 1 << 24, "A block's length must be able to describe an entry.");
@@ -46,7 +41,7 @@ class Base {
   static Result<Opened> Open(const BaseFiles& files);
 
   Base(BaseFiles files, Version version, std::uint64_t log_position, std::shared_ptr<File> file,
-       std::vector<BaseBlock> blocks);
+       BlockList blocks);
 
   // Writes the index, and so makes this the base that Open finds.
   Status Publish(std::string_view outline) const;
@@ -54,9 +49,9 @@ class Base {
   Version version() const { return version_; }
   // The start of this version's frame in the change log. Nothing before it is needed.
   std::uint64_t log_position() const { return log_position_; }
-  std::span<const BaseBlock> blocks() const { return blocks_; }
-  std::uint64_t data_bytes() const { return data_bytes_; }
-  std::size_t memory_bytes() const { return blocks_.capacity() * sizeof(BaseBlock); }
+  const BlockList& blocks() const { return blocks_; }
+  std::uint64_t data_bytes() const { return blocks_.data_bytes(); }
+  std::size_t memory_bytes() const { return blocks_.memory_bytes(); }
 
   // Calls `found` with the index of each hash, which must all be in the base, and in order.
   using Found = std::function<Status(std::size_t, std::string_view key, std::string_view value)>;
@@ -84,8 +79,7 @@ class Base {
   const Version version_;
   const std::uint64_t log_position_;
   const std::shared_ptr<File> file_;
-  const std::vector<BaseBlock> blocks_;
-  std::uint64_t data_bytes_ = 0;
+  const BlockList blocks_;
 };
 
 // Appends chunks to a data file. For one thread at a time.

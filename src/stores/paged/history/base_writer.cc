@@ -202,8 +202,7 @@ Result<std::shared_ptr<const Base>> BaseWriter::Finish(std::uint64_t log_positio
   if (std::exchange(unsynced_, false)) TF_TRY(file_->Sync());
   std::vector<BaseBlock> all;
   for (const auto& [prefix, blocks] : chunks_) all.insert(all.end(), blocks.begin(), blocks.end());
-  all.shrink_to_fit();
-  return std::make_shared<const Base>(files_, version_, log_position, file_, std::move(all));
+  return std::make_shared<const Base>(files_, version_, log_position, file_, BlockList(all));
 }
 
 }  // namespace tallyfold::paged

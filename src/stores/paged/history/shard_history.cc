@@ -21,12 +21,11 @@ class BaseWalk {
  public:
   BaseWalk(const Shard& shard, std::shared_ptr<const Base> base, const Prefix& prefix)
       : shard_(&shard), base_(std::move(base)), prefix_(prefix) {
-    const std::span<const BaseBlock> blocks = base_->blocks();
     const std::uint64_t first = prefix.bits.top();
     const std::uint64_t last = first | (prefix.length < 64 ? UINT64_MAX >> prefix.length : 0);
-    const auto inside = std::ranges::lower_bound(blocks, first, {}, &BaseBlock::first_top);
-    next_ = std::max<std::size_t>(inside - blocks.begin(), 1) - 1;
-    end_ = std::ranges::upper_bound(blocks, last, {}, &BaseBlock::first_top) - blocks.begin();
+    const BlockList::Range range = base_->blocks().Covering(first, last);
+    next_ = range.begin;
+    end_ = range.end;
   }
 
   Result<EntryList> operator()() {

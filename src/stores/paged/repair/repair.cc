@@ -338,7 +338,7 @@ class Repairer {
     if (base.version() < repair_.floor) {
       return Error(Code::kCorrupt, "its base is damaged, and older than the history floor");
     }
-    const auto blocks = base.blocks();
+    const BlockList& blocks = base.blocks();
     const std::uint64_t first = blocks[index].first_top;
     const std::uint64_t last =
         index + 1 < blocks.size() ? std::max(blocks[index + 1].first_top - 1, first) : shard.last();
