@@ -6,8 +6,8 @@
 
 namespace tallyfold::paged {
 
-std::string_view BucketCache::DeltaOf(const Node& node) const {
-  if (node.has_cells) return BucketAt(node.link).delta();
+std::string BucketCache::DeltaOf(const Node& node) const {
+  if (node.has_cells) return BucketAt(node.link).Delta();
   if (node.link == 0) return {};
   const char* const record = slots_.At(node.link);
   DeltaLength length = 0;
@@ -54,7 +54,7 @@ void BucketCache::Patch(NodeId id, const BucketPatch& patch) {
   Install(id, link);
 }
 
-void BucketCache::Strip(NodeId id) { PutBare(id, delta_.assign(DeltaOf(nodes_[id]))); }
+void BucketCache::Strip(NodeId id) { PutBare(id, DeltaOf(nodes_[id])); }
 
 void BucketCache::Remove(NodeId id) {
   Node& node = nodes_[id];

@@ -5,6 +5,7 @@
 // is held nowhere else in memory. Any change to the cache may move any record.
 
 #include <cstdint>
+#include <string>
 #include <string_view>
 
 #include "stores/paged/cache/slot_store.h"
@@ -44,7 +45,7 @@ class BucketCache {
   const Bucket* Find(const Node& node) const {
     return node.has_cells ? &BucketAt(node.link) : nullptr;
   }
-  std::string_view DeltaOf(const Node& node) const;
+  std::string DeltaOf(const Node& node) const;
   // The node must have a record, and for the second, cells.
   std::size_t BytesOf(const Node& node) const { return slots_.Footprint(node.link); }
   Standing& StandingOf(const Node& node) { return StandingAt(node.link); }
@@ -79,7 +80,6 @@ class BucketCache {
   SlotStore slots_;
   std::size_t whole_bytes_ = 0;
   std::size_t whole_count_ = 0;
-  std::string delta_;  // On its way from one record to the next.
 };
 
 }  // namespace tallyfold::paged

@@ -85,7 +85,7 @@ void Thinner::Thin(std::span<const NodeId> ids, float price, const Nodes& nodes,
     for (const EntryView& entry : entries.run(i)) {
       if (HeatOf(entry.chain) > price) hot.set(SpotOf(entry.key_hash->top(), bucket.depth));
     }
-    builder.AddThin(bucket.depth, entries.run(i), bucket.delta(), hot);
+    builder.AddThin(bucket.depth, entries.run(i), bucket.Delta(), hot);
     built.push_back(whole[i]);
   }
 

@@ -1,11 +1,15 @@
 #include "stores/paged/tree/bucket.h"
 
 #include <array>
+#include <limits>
 
 #include "base/check.h"
+#include "stores/paged/format/entry.h"
 
 namespace tallyfold::paged {
 namespace {
+
+using GapOffset = std::uint16_t;
 
 // The subtree `depth` levels into the bucket that starts at this cell. Ends at its last cell.
 Subtree JoinCells(Cell& cell, std::size_t depth) {
@@ -36,6 +40,58 @@ Spots Bucket::HeldSpots() const {
   }
 }
 
+void Bucket::AppendDelta(std::string& out) const {
+  std::string_view stored = stored_delta();
+  if (delta_has_gap != 0) {
+    GapOffset offset = 0;
+    std::memcpy(&offset, stored.data(), sizeof(offset));
+    stored.remove_prefix(sizeof(offset));
+    const EntryParts entry = CutEntry(body());
+    out.append(stored.substr(0, offset)).append(entry.start).append(entry.rest);
+    stored.remove_prefix(offset);
+  }
+  out.append(stored);
+}
+
+std::string Bucket::Delta() const {
+  std::string delta;
+  delta.reserve(MostDeltaBytes());
+  AppendDelta(delta);
+  return delta;
+}
+
+// It looks only for equal bytes, so the delta comes back exactly, whatever they mean there.
+StoredDelta::StoredDelta(std::string_view delta, std::string_view lone_entries) : delta_(delta) {
+  if (lone_entries.empty()) return;
+  const EntryParts entry = CutEntry(lone_entries);
+  std::size_t offset = delta.find(entry.start);
+  while (offset != delta.npos &&
+         !delta.substr(offset + entry.start.size()).starts_with(entry.rest)) {
+    offset = delta.find(entry.start, offset + 1);
+  }
+  const std::size_t bytes = entry.start.size() + entry.rest.size();
+  if (offset <= std::numeric_limits<GapOffset>::max() && bytes > sizeof(GapOffset)) {
+    gap_offset_ = offset;
+    gap_bytes_ = bytes;
+  }
+}
+
+void StoredDelta::Describe(Bucket& header) const {
+  const std::size_t bytes = delta_.size() - gap_bytes_ + (gap_bytes_ > 0 ? sizeof(GapOffset) : 0);
+  header.delta_has_gap = gap_bytes_ > 0 ? 1 : 0;
+  header.delta_bytes = bytes;
+  TF_CHECK(header.delta_bytes == bytes);
+}
+
+void StoredDelta::CopyTo(char* out) const {
+  if (gap_bytes_ > 0) {
+    const GapOffset offset = gap_offset_;
+    std::memcpy(std::exchange(out, out + sizeof(offset)), &offset, sizeof(offset));
+    out += delta_.copy(out, gap_offset_);
+  }
+  delta_.copy(out, delta_.size(), gap_offset_ + gap_bytes_);
+}
+
 std::shared_ptr<Bucket> NewBucket(const Bucket& header) {
   using Word = std::uint32_t;
   static_assert(alignof(Bucket) == alignof(Word));
@@ -61,15 +117,20 @@ Cell EnterCell(const Bucket& bucket, std::uint64_t top, std::vector<Subtree>& si
   return entered;
 }
 
+StoredDelta BucketPatch::DeltaAfter(const Bucket& old) const {
+  const bool is_lone = cells.size() == 1 &&
+                       Cell::HoldingOf(old.cells()[cells[0].list_offset]) == Cell::Holding::kLone;
+  return {delta, is_lone ? entries : ""};
+}
+
 Bucket BucketPatch::HeaderAfter(const Bucket& old) const {
   std::size_t body_bytes = old.body_bytes + entries.size();
   for (const CellPatch& cell : cells) body_bytes -= cell.old_bytes;
   Bucket header = old;
   header.entry_count = entry_count;
   header.body_bytes = body_bytes;
-  header.delta_bytes = delta.size();
-  TF_CHECK(header.entry_count == entry_count && header.body_bytes == body_bytes &&
-           header.delta_bytes == delta.size());
+  TF_CHECK(header.entry_count == entry_count && header.body_bytes == body_bytes);
+  DeltaAfter(old).Describe(header);
   return header;
 }
 
@@ -114,7 +175,7 @@ void BucketPatch::Apply(const Bucket& old, Bucket& to) const {
     std::memcpy(tag + 1, &cell.subtree.hash, sizeof(Hash));
     std::memcpy(tag + 1 + sizeof(Hash), &cell.new_bytes, sizeof(cell.new_bytes));
   }
-  delta.copy(body + to.body_bytes, delta.size());
+  DeltaAfter(to).CopyTo(body + to.body_bytes);
 }
 
 BucketRef BucketPatch::ApplyToCopy(const Bucket& old) const {

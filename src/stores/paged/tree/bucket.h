@@ -9,6 +9,9 @@
 //
 // Either has the bucket's delta, which is what has changed since its page was written. A thin
 // bucket can be read, proved and changed within the cells that it holds, with no page.
+//
+// A hot key's entry is in the delta too, all but its key. If that entry is the whole body, the
+// delta is stored with a gap in place of those bytes, after two bytes that say where the gap is.
 
 #include <bitset>
 #include <cstdint>
@@ -47,16 +50,35 @@ struct Bucket {
   std::uint32_t depth : 6 = 0;         // Of its place.
   std::uint32_t whole : 1 = 0;
   std::uint32_t body_bytes = 0;
-  std::uint16_t cells_bytes = 0;
-  std::uint16_t delta_bytes = 0;
+  std::uint16_t cells_bytes : 15 = 0;
+  std::uint16_t delta_has_gap : 1 = 0;
+  std::uint16_t delta_bytes = 0;  // As it is stored.
 
   std::string_view cells() const { return {reinterpret_cast<const char*>(this + 1), cells_bytes}; }
   // The entries of the cells that it holds.
   std::string_view body() const { return {cells().data() + cells_bytes, body_bytes}; }
-  std::string_view delta() const { return {body().data() + body_bytes, delta_bytes}; }
+  std::string_view stored_delta() const { return {body().data() + body_bytes, delta_bytes}; }
+  std::size_t MostDeltaBytes() const { return delta_bytes + (delta_has_gap != 0 ? body_bytes : 0); }
+  void AppendDelta(std::string& out) const;
+  std::string Delta() const;
   std::size_t size_bytes() const { return sizeof(Bucket) + cells_bytes + body_bytes + delta_bytes; }
 
   Spots HeldSpots() const;
+};
+
+// A delta on its way into a bucket.
+class StoredDelta {
+ public:
+  // `lone_entries` is the bucket's body if that is one cell's, and otherwise empty.
+  StoredDelta(std::string_view delta, std::string_view lone_entries);
+
+  void Describe(Bucket& header) const;
+  void CopyTo(char* out) const;
+
+ private:
+  std::string_view delta_;
+  std::size_t gap_offset_ = 0;
+  std::size_t gap_bytes_ = 0;
 };
 
 // Enough for the list of a whole bucket's cells. The bucket need not be there any more.
@@ -191,6 +213,7 @@ struct BucketPatch {
   std::string_view delta;
   std::size_t entry_count = 0;
 
+  StoredDelta DeltaAfter(const Bucket& old) const;
   Bucket HeaderAfter(const Bucket& old) const;
   // `to` has room for the result. It is either `old` itself, or clear of it.
   void Apply(const Bucket& old, Bucket& to) const;

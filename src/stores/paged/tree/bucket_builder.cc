@@ -89,7 +89,7 @@ void BucketBuilder::AddThinner(const Bucket& thin, const Spots& wanted) {
     }
     if (cell.last()) break;
   }
-  EndBucket(thin.entry_count, /*whole=*/false, thin.delta());
+  EndBucket(thin.entry_count, /*whole=*/false, thin.Delta());
 }
 
 void BucketBuilder::EndBucket(std::size_t entry_count, bool whole, std::string_view delta) {
@@ -104,9 +104,9 @@ void BucketBuilder::EndBucket(std::size_t entry_count, bool whole, std::string_v
   header.depth = depth_;
   header.whole = whole ? 1 : 0;
   header.body_bytes = body_.size();
-  header.delta_bytes = delta.size();
-  TF_CHECK(header.entry_count == entry_count && header.body_bytes == body_.size() &&
-           header.delta_bytes == delta.size());
+  TF_CHECK(header.entry_count == entry_count && header.body_bytes == body_.size());
+  const StoredDelta stored(delta, holding == kLone ? std::string_view(body_) : "");
+  stored.Describe(header);
   for (const PlannedCell& cell : cells_) {
     header.cells_bytes += 1 + (Cell::HasHash(tag_of(cell)) ? sizeof(Hash) : 0) +
                           (Cell::HasLength(tag_of(cell)) ? sizeof(Cell::Length) : 0);
@@ -125,7 +125,7 @@ void BucketBuilder::EndBucket(std::size_t entry_count, bool whole, std::string_v
     out += sizeof(cell.entries_bytes);
   }
   out += body_.copy(out, body_.size());
-  delta.copy(out, delta.size());
+  stored.CopyTo(out);
   ended_.push_back({std::move(bucket), joiner_.root()});
 
   next_spot_ = 0;

@@ -5,6 +5,7 @@
 #include <map>
 #include <random>
 
+#include "stores/paged/format/delta.h"
 #include "stores/paged/format/entry_batch.h"
 #include "stores/paged/tree/bodies.h"
 #include "stores/paged/tree/bucket_builder.h"
@@ -51,7 +52,7 @@ TEST(BucketPatchTest, GivesTheSameCellsInPlaceAsInACopy) {
     patch.Apply(*bucket, *bucket);
 
     ASSERT_EQ(BytesOf(*bucket), BytesOf(*copy));
-    ASSERT_EQ(bucket->delta(), delta);
+    ASSERT_EQ(bucket->Delta(), delta);
     Cell cell(*bucket);
     for (std::size_t i = 0; i < kWholeCellCount; ++i) {
       ASSERT_EQ(cell.Seek(i * kSpotCount / kWholeCellCount).entries(), entries[i]);
@@ -123,6 +124,36 @@ TEST_F(ThinBucketTest, ThinningTwoKeysToOneGivesWhatThePageWould) {
   std::vector<HashedBucket> built;
   builder.Finish(built);
   EXPECT_EQ(BytesOf(*built.front().bucket), BytesOf(*Thin(SpotsOf({40})).bucket));
+}
+
+TEST_F(ThinBucketTest, AHotKeysChangeIsStoredOnceAndItsDeltaComesBackWhole) {
+  const auto change = [&](std::size_t index, std::string_view before, std::string_view value,
+                          std::string& delta) {
+    const std::string key(entry(index).size_bytes - entry(index).value.size(), 'k');
+    std::string after;
+    PutEntry(after, "\x81\x02", *entry(index).key_hash, key, value, Sha256(value));
+    AmendDelta(delta, {.mark = MarkOf(top(index), 0), .before = before, .after = after});
+    return after;
+  };
+  // Cold keys have changed on both sides of it.
+  std::string delta;
+  change(3, entry(3).encoded, "cold one", delta);
+  change(40, entry(40).encoded, "cold two", delta);
+  const std::size_t cold_bytes = delta.size();
+  BucketRef bucket = Thin(SpotsOf({24}), delta).bucket;
+  ASSERT_EQ(bucket->body(), entry(24).encoded);
+
+  for (const std::string_view value : {"hot", "a longer balance", "cold one", "hot"}) {
+    const std::string after = change(24, bucket->body(), value, delta);
+    CellPatch cell{.new_bytes = static_cast<Cell::Length>(after.size())};
+    cell.Aim(*bucket, Cell::Of(*bucket, top(24)));
+    bucket = BucketPatch{{&cell, 1}, after, delta, 48}.ApplyToCopy(*bucket);
+
+    EXPECT_EQ(bucket->body(), after);
+    EXPECT_EQ(bucket->Delta(), delta);
+    EXPECT_LE(bucket->Delta().size(), bucket->MostDeltaBytes());
+    EXPECT_LE(bucket->delta_bytes, cold_bytes + 5);
+  }
 }
 
 }  // namespace

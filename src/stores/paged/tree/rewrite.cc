@@ -78,7 +78,7 @@ class Rewriter {
         PrefetchMemory(update.key.data(), std::min(update.key.size(), 2 * kUsualEntryBytes));
       }
       if (target.keeps_page) {
-        PrefetchMemory(target.bucket->delta().data(), target.bucket->delta_bytes);
+        PrefetchMemory(target.bucket->stored_delta().data(), target.bucket->delta_bytes);
       }
     }
     value_hashes_.resize(values_.size());
@@ -93,7 +93,8 @@ class Rewriter {
   void MergeBucket(const Target& target) {
     target_ = &target;
     entry_count_ = target.bucket->entry_count;
-    delta_.assign(target.keeps_page ? target.bucket->delta() : "");
+    delta_.clear();
+    if (target.keeps_page) target.bucket->AppendDelta(delta_);
     for (Cell cell(*target.bucket);; cell.Next()) {
       if (next_update_ < target.updates_end && cells_[next_cell_].first_spot == cell.first()) {
         const std::size_t begin = result_.bytes.size();

@@ -77,7 +77,7 @@ BucketHandle Tree::UnloadedHandle(NodeId id, const Place& place) {
   return {.tree = this,
           .place = place,
           .page = pages_.Hold(id, nodes_.PageOf(node)),
-          .delta = std::string(cache_.DeltaOf(node)),
+          .delta = cache_.DeltaOf(node),
           .root = nodes_.SubtreeOf(node),
           .version = tip_.version};
 }
@@ -153,7 +153,7 @@ bool Tree::CanChange(const Node& node, std::span<const Hash> key_hashes) const {
   for (const Hash& key_hash : key_hashes) {
     if (!cell.Seek(SpotOf(key_hash.top(), bucket->depth)).held()) return false;
   }
-  if (DeltaBytesAfter(bucket->delta(), key_hashes) > kLongestThinDeltaBytes) return false;
+  if (DeltaBytesAfter(bucket->stored_delta(), key_hashes) > kLongestThinDeltaBytes) return false;
   // Only a whole bucket can split, and when it does must not depend on what is cached.
   return bucket->entry_count + key_hashes.size() <= bucket_keys_ ||
          bucket->entry_count + CountNewKeys(*bucket, key_hashes) <= bucket_keys_;
@@ -201,7 +201,7 @@ std::optional<Located> Tree::Locate(std::span<const Hash> key_hashes) {
     target.updates_end = next += own.size();
     target.keeps_page = target.bucket->whole == 0 ||
                         (!nodes_.IsDirty(node) &&
-                         DeltaBytesAfter(target.bucket->delta(), own) <= delta_limit_bytes);
+                         DeltaBytesAfter(target.bucket->stored_delta(), own) <= delta_limit_bytes);
   }
   return located;
 }

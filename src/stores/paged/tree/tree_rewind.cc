@@ -33,13 +33,13 @@ std::unique_ptr<Tree::Reversal> Tree::ReversalOf(std::span<const Target> targets
   auto reversal = std::make_unique<Reversal>(Reversal{
       .tip = tip_, .key_count = key_count_, .node_count = nodes_.size(), .tiers = revision.tiers});
   std::size_t delta_bytes = 0;
-  for (const Target& target : targets) delta_bytes += target.bucket->delta_bytes;
+  for (const Target& target : targets) delta_bytes += target.bucket->MostDeltaBytes();
   reversal->deltas.reserve(delta_bytes);
   reversal->buckets.reserve(targets.size());
   for (const Target& target : targets) {
+    target.bucket->AppendDelta(reversal->deltas);
     reversal->buckets.push_back({target.place, nodes_.PageOf(nodes_[target.node]), target.node,
-                                 target.bucket->entry_count,
-                                 reversal->deltas.append(target.bucket->delta()).size()});
+                                 target.bucket->entry_count, reversal->deltas.size()});
   }
   reversal->tier_chains.reserve(revision.tier_chains.size() * 9 / 8);
   for (Revision::Tier& tier : reversal->tiers) {
