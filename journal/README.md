@@ -118,6 +118,7 @@ each design decision, with the options that lost and their figures. Both record 
 
 - [Making `--memory` bound a node](decisions/process-memory.md)
 - [One budget for large work](decisions/headroom.md)
+- [Lending idle memory to the cache](decisions/lending-to-the-cache.md)
 - [Limiting a block by what it costs](decisions/block-limit.md)
 - [Overload that feeds itself](decisions/overload.md)
 - [The largest inputs, and the work beside the main job](decisions/limits-and-other-work.md)

@@ -15,7 +15,7 @@ also returns jemalloc's freed pages at each look. Returning each page as it was 
 a stub's processor time while large blocks arrived, and four of them at once then missed their deadline on a busy machine.
 
 **Not built.** Shrinking the cache by the amount that is lent frees almost no slab. Watching the resident size at all times
-would make a node whose state nearly fills its memory lose its cache again and again.
+would make a node whose state nearly fills its memory lose its cache again and again. [Lending to the cache](lending-to-the-cache.md) has since done both, for a loan only.
 
 **What it does not count.** Values of unknown size, which are bounded by number. The links' large messages have
 [rules of their own](../bugs/dear-blocks-that-arrive-pass-memory-bound.md).

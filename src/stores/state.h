@@ -63,6 +63,8 @@ struct SealedShard {
   std::function<Result<Subtree>(const Visitor&)> read;
 };
 
+class CacheLender;
+
 struct StateOptions {
   Disk* disk = nullptr;
   Runtime* runtime = nullptr;
@@ -74,6 +76,7 @@ struct StateOptions {
   // As the stores were opened. Each log knows its own from then on.
   std::function<Horizon(std::string_view store_name)> horizon_of = [](auto) { return Horizon{}; };
   std::uint64_t memory_bytes = 0;
+  CacheLender* lender = nullptr;  // If set, a cache may borrow more than that from it.
   bool read_only = false;
   // Opening is kInvalid if it must replay a version that has more than this in one shard.
   std::uint64_t most_replayed_bytes = UINT64_MAX;

@@ -9,6 +9,7 @@
 #include "disk/memory_disk.h"
 #include "merkle/verify.h"
 #include "state/model_checks.h"
+#include "stores/cache_lender.h"
 #include "stores/paged/paged_state.h"
 #include "support/sim_runtime.h"
 
@@ -149,6 +150,50 @@ TEST_F(HotKeys, NeedNoReadsAndFewPagesEvenAfterARestart) {
     ASSERT_NO_FATAL_FAILURE(CutPower());
     runtime_->Sleep(std::chrono::seconds(10));
     EXPECT_LT(round(0), kHotKeys / 10);
+  });
+}
+
+TEST_F(HotKeys, ALoanHoldsMoreOfThemUntilItIsRecalled) {
+  constexpr std::size_t kKeys = 20'000;
+  constexpr std::size_t kKeysPerBlock = 500;
+  KeyValues genesis;
+  for (std::size_t i = 0; i < kKeys; ++i) genesis[Address(i)] = "00000000";
+  Model model(genesis);
+  // Changes every fifth key once. Returns the reads that it took.
+  const auto round = [&] {
+    std::uint64_t reads = 0;
+    for (std::size_t first = 0; first < kKeys / 5; first += kKeysPerBlock) {
+      std::vector<std::string> keys(kKeysPerBlock);
+      for (std::size_t i = 0; i < keys.size(); ++i) keys[i] = Address(first + i);
+      const std::string value = fmt::format("{:08}", Number(driver_->tip()));
+      std::vector<Write> writes;
+      writes.reserve(keys.size());
+      for (const std::string& key : keys) writes.push_back({key, value});
+      const TestBlock block = BlockOf(writes);
+      const std::uint64_t before = disk_->counters().reads;
+      EXPECT_EQ(*driver_->Apply(block), model.Apply(block).state_root);
+      reads += disk_->counters().reads - before;
+      EXPECT_OK(driver_->Commit(driver_->tip()));
+      runtime_->Sleep(std::chrono::seconds(1));
+    }
+    return reads;
+  };
+
+  runtime_->Run([&] {
+    CacheLender lender(1 << 30, *runtime_, [] { return 800 << 20; });
+    ASSERT_OK(CreateDirectories(*disk_, "/state"));
+    const Layout layout{.open = lender.Serving(OpenPagedState), .memory_bytes = 400'000};
+    driver_.emplace(layout, *disk_, *runtime_, "/state");
+    EXPECT_OK(driver_->Load(genesis));
+    round();
+    round();
+    EXPECT_EQ(round(), 0);
+
+    lender.Recall();
+    EXPECT_GT(round(), kKeysPerBlock);
+    CutPower();
+    ExpectTip(driver_->state(), model);
+    driver_.reset();
   });
 }
 

@@ -17,6 +17,7 @@
 #include "node/host/console.h"
 #include "node/host/process.h"
 #include "settlement/opening_state.h"
+#include "stores/cache_lender.h"
 
 namespace tallyfold {
 namespace {
@@ -186,7 +187,7 @@ class Benchmark {
                      .memory_bytes = engine_bytes,
                      .threads = options_.engine_threads(),
                      .retained_versions = options_.retained_versions,
-                     .open_state = context.open_state};
+                     .open_state = lender_.Serving(context.open_state)};
     member.pin = options_.directory + "/bench.pin";  // Its key ends with the directory.
     member.on_stage = [this](BlockStage stage, Version version) {
       clock_.EndStage(stage, version, runtime_->Now());
@@ -301,6 +302,7 @@ class Benchmark {
   const bench::TrafficOptions traffic_options_;
   const std::unique_ptr<Runtime> runtime_ = NewRealRuntime(NewLogSink(Severity::kWarning));
   const std::unique_ptr<Disk> disk_ = NewRealDisk(NewLogSink(Severity::kWarning));
+  CacheLender lender_{options_.memory_bytes, *runtime_};
   bench::Traffic traffic_;
   bench::StageClock clock_;
   bench::Network network_{*runtime_};

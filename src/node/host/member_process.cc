@@ -241,8 +241,8 @@ class MemberProcess {
     options.pin_writer = pin_writer_ = std::make_shared<replica::PinWriter>(disk(), runtime_);
     TF_ASSIGN(options.engine, EngineOptionsOf(config, stand_in_));
     TF_ASSIGN(options.engine.memory_bytes, EngineMemoryOf(setup_));
-    options.engine.open_state =
-        faults_ ? faults_->WrapState(options_.open_state) : options_.open_state;
+    options.engine.open_state = headroom_.cache_lender().Serving(
+        faults_ ? faults_->WrapState(options_.open_state) : options_.open_state);
     options.engine.cold_volume = cold_ = std::make_shared<ColdVolume>(disk(), runtime_);
     options.check_storage = [this] {
       return CheckStorage(setup_.config, setup_.network, stand_in_);

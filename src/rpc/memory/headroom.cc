@@ -81,6 +81,7 @@ Headroom::Headroom(std::uint64_t memory_bytes, Runtime& runtime)
       small_bytes_(memory_bytes / 32),
       budget_(BudgetOf(memory_bytes, small_bytes_)),
       links_(BlockLimit(memory_bytes).cost_bytes()),
+      cache_lender_(memory_bytes, runtime),
       keeper_(runtime.Spawn("headroom", [this] { Keep(); })) {}
 
 void Headroom::SetCache(std::function<void()> empty_cache) {
@@ -118,7 +119,10 @@ Result<std::unique_ptr<Pin>> Headroom::Lend(const MemoryNeed& need) {
     return std::unique_ptr<Pin>(std::move(read));
   }
   // The engine leaves room for ordinary blocks, so they never wait for a reader.
-  if (need.bytes <= budget_.limit() / 4) return std::unique_ptr<Pin>();
+  if (need.bytes <= budget_.limit() / 4) {
+    if (need.bytes > small_bytes_ && !HasRoomFor(need.bytes)) cache_lender_.Recall();
+    return std::unique_ptr<Pin>();
+  }
   auto loan = std::make_unique<BlockLoan>(*this);
   if (!loan->share().Await(need.bytes, wanted, Budget::Rank::kFirst).ok()) return given_up();
   links_.AwaitRoomToCommit(need.bytes, wanted);
@@ -156,13 +160,17 @@ void Headroom::Keep() {
   }
 }
 
+// The rest is for the small work that goes on meanwhile.
+bool Headroom::HasRoomFor(std::uint64_t bytes) const {
+  return ResidentBytes() + bytes <= memory_bytes_ - memory_bytes_ / 6;
+}
+
 void Headroom::MakeRoomFor(std::uint64_t bytes) {
-  // The rest is for the small work that goes on meanwhile.
-  const auto fits = [&] { return ResidentBytes() + bytes <= memory_bytes_ - memory_bytes_ / 6; };
-  if (fits()) return;
+  if (HasRoomFor(bytes)) return;
+  cache_lender_.Recall();
   const std::lock_guard lock(cache_mutex_);
   PurgeFreedPages();
-  if (!fits() && empty_cache_) empty_cache_();
+  if (!HasRoomFor(bytes) && empty_cache_) empty_cache_();
 }
 
 }  // namespace tallyfold

@@ -11,7 +11,9 @@
 //   - A sixth of the room is for a large message on its way in, which cannot wait. It is lent only
 //     to spare a reply on its way out.
 //   - A block or one of the node's own reads first lets the links' large messages pass.
-//   - The cache is emptied if the process would otherwise come near its bound.
+//   - If the process would otherwise come near its bound, the cache gives back what it has
+//   borrowed,
+//     and is emptied if that is not enough.
 //   - Meanwhile, above half of the bound, the allocator keeps freed pages only for a moment.
 
 #include <condition_variable>
@@ -23,6 +25,7 @@
 
 #include "rpc/memory/budget.h"
 #include "rpc/memory/link_memory.h"
+#include "stores/cache_lender.h"
 #include "tallyfold/engine.h"
 
 namespace tallyfold {
@@ -61,6 +64,7 @@ class Headroom {
   // Says that a message of this size has begun to arrive. It never waits.
   void Expect(std::uint64_t bytes);
   LinkMemory& links() { return links_; }
+  CacheLender& cache_lender() { return cache_lender_; }
   // The highest rank that waits for a loan, if any does.
   std::optional<Budget::Rank> waiting() { return budget_.waiting(); }
 
@@ -71,12 +75,14 @@ class Headroom {
   // Wakes the keeper, which looks at the process's memory for as long as there is large work.
   void Alert(std::uint64_t expected_bytes);
   void Keep();
+  bool HasRoomFor(std::uint64_t bytes) const;
   void MakeRoomFor(std::uint64_t bytes);
 
   const std::uint64_t memory_bytes_;
   const std::uint64_t small_bytes_;
   Budget budget_;
   LinkMemory links_;
+  CacheLender cache_lender_;
 
   std::mutex cache_mutex_;  // Guards the next, and is held while it runs.
   std::function<void()> empty_cache_;

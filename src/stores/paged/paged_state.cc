@@ -11,6 +11,7 @@
 
 #include "base/check.h"
 #include "base/turns.h"
+#include "stores/cache_lender.h"
 #include "stores/paged/cache/page_reader.h"
 #include "stores/paged/cache/warmer.h"
 #include "stores/paged/checkpoint/checkpointer.h"
@@ -88,6 +89,7 @@ class PagedState final : public State {
   std::unique_ptr<Memory> Bequeath() override {
     if (checkpointer_ == nullptr) return nullptr;
     warmer_.reset();
+    enrolment_.reset();
     const auto can_rewind = [&](const auto& shard) { return shard->tree().CanRewind(committed_); };
     if (!checkpointer_->Stop().ok() || !shard_turns_->error().ok() ||
         !std::ranges::all_of(shards_, can_rewind)) {
@@ -591,6 +593,20 @@ class PagedState final : public State {
           std::bind_front(&Checkpointer::RequestAnother, checkpointer_.get(), index));
     }
     warmer_.emplace(options_, shards_);
+    if (options_.lender != nullptr) enrolment_ = options_.lender->Enrol(AsBorrower());
+  }
+
+  CacheLender::Borrower AsBorrower() {
+    const auto total = [this](std::size_t Tree::Summary::* bytes) {
+      std::uint64_t sum = 0;
+      for (const auto& shard : shards_) sum += shard->tree().summary().*bytes;
+      return sum;
+    };
+    return {.loan_bytes = total(&Tree::Summary::loan_bytes),
+            .room_bytes = std::bind_front(total, &Tree::Summary::unfilled_bytes),
+            .set_loan = [this](std::uint64_t bytes) {
+              for (const auto& shard : shards_) shard->tree().SetLoan(bytes / kShardCount);
+            }};
   }
 
   Status CheckReadable(Version version) const {
@@ -689,6 +705,7 @@ class PagedState final : public State {
   // Last, so that they stop first.
   std::unique_ptr<Checkpointer> checkpointer_;
   std::optional<Warmer> warmer_;
+  std::unique_ptr<Pin> enrolment_;
 };
 
 }  // namespace

@@ -63,6 +63,8 @@ class BucketCache {
   // Leaves only the delta.
   void Strip(NodeId id);
   void Remove(NodeId id);
+  // As SlotStore's.
+  void Gather() { slots_.Gather(); }
 
  private:
   using DeltaLength = std::uint16_t;  // A bare record is this, and the delta.

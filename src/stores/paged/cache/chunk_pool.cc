@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <cstring>
 #include <functional>
 #include <memory>
 
@@ -45,6 +46,7 @@ void ChunkPool::AddRegion() {
   };
   void* start = map();
   for (; start == MAP_FAILED; start = map()) AwaitMemory();
+  region_numbers_[static_cast<char*>(start)] = regions_.size();
   regions_.emplace_back(static_cast<char*>(start), mapped_bytes);
   madvise(start, mapped_bytes, MADV_NOHUGEPAGE);
   std::size_t space_bytes = mapped_bytes;
@@ -73,15 +75,39 @@ void ChunkPool::Free(char* chunk, std::size_t size_bytes) {
   free_chunks_.push_back(chunk);
 }
 
-void ChunkPool::ReleaseFree() {
-  // The kernel would otherwise fill the gaps again, to make huge pages of them.
-  for (const std::span<char> region : regions_) {
-    madvise(region.data(), region.size(), MADV_NOHUGEPAGE);
+ChunkPool::Rank ChunkPool::RankOf(const char* chunk) const {
+  return {std::prev(region_numbers_.upper_bound(chunk))->second,
+          reinterpret_cast<std::uintptr_t>(chunk)};
+}
+
+void ChunkPool::SortFree() {
+  std::ranges::sort(free_chunks_, std::greater(), [this](const char* one) { return RankOf(one); });
+}
+
+void ChunkPool::Gather(std::span<char**> chunks) {
+  const std::size_t most = std::min(chunks.size(), free_chunks_.size());
+  SortFree();
+  std::ranges::partial_sort(chunks, chunks.begin() + most, std::greater(),
+                            [this](char** one) { return RankOf(*one); });
+  auto to = free_chunks_.rbegin();
+  for (char** const from : chunks.first(most)) {
+    if (RankOf(*from) < RankOf(*to)) break;
+    std::memcpy(*to, *from, kChunkBytes);
+    std::swap(*from, *to++);
   }
-  // It wipes all of any page that a range touches, and a page may hold several chunks.
-  std::ranges::sort(free_chunks_, std::greater());
+}
+
+void ChunkPool::ReleaseFree() {
+  SortFree();
+  std::size_t last_number = regions_.size();
   for (auto next = free_chunks_.rbegin(); next != free_chunks_.rend();) {
     char* const run = *next;
+    // The kernel would otherwise fill the gaps again, to make huge pages of them.
+    if (const std::size_t number = RankOf(run).first;
+        std::exchange(last_number, number) != number) {
+      madvise(regions_[number].data(), regions_[number].size(), MADV_NOHUGEPAGE);
+    }
+    // It wipes all of any page that a range touches, and a page may hold several chunks.
     std::size_t run_bytes = 0;
     for (; next != free_chunks_.rend() && *next == run + run_bytes; ++next)
       run_bytes += kChunkBytes;

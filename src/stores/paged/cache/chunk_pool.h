@@ -1,9 +1,12 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
+#include <map>
 #include <new>
 #include <span>
 #include <type_traits>
+#include <utility>
 #include <vector>
 
 #include "base/allocator.h"
@@ -30,6 +33,9 @@ class ChunkPool {
   char* Allocate(std::size_t size_bytes);
   void Free(char* chunk, std::size_t size_bytes);
 
+  // Moves the last of these chunks into the first free ones, and changes their pointers. Releasing
+  // what is then free breaks up no huge page but those at the end.
+  void Gather(std::span<char**> chunks);
   // Gives back to the kernel each page that holds only free chunks.
   void ReleaseFree();
 
@@ -40,12 +46,18 @@ class ChunkPool {
   static constexpr std::size_t kSlackBytes = 1 << 20;
 
   void AddRegion();
+  // Its region's number, and its address. A new pool gives its chunks out in this order.
+  using Rank = std::pair<std::size_t, std::uintptr_t>;
+  Rank RankOf(const char* chunk) const;
+  // So that the first is given out next.
+  void SortFree();
 
   const bool large_;
   const std::size_t page_bytes_;
   std::size_t huge_bytes_left_;  // How much more may lie in huge pages.
   std::vector<char*> free_chunks_;
   std::vector<std::span<char>> regions_;
+  std::map<const char*, std::size_t> region_numbers_;  // By where they start.
 };
 
 // An array that grows without moving its items, or holding room for as many again.

@@ -41,6 +41,31 @@ TEST(ChunkPool, ReleasesJustThePagesThatAreWhollyFree) {
   }
 }
 
+TEST(ChunkPool, GathersChunksWithTheirBytesIntoThoseThatItGaveOutFirst) {
+  ChunkPool pool(1 << 30);
+  std::vector<char*> given(384);  // Three regions.
+  for (char*& chunk : given) chunk = pool.Allocate(kChunkBytes);
+  std::vector<char*> chunks = given;
+  std::ranges::shuffle(chunks, std::mt19937(1));
+  for (; chunks.size() > 100; chunks.pop_back()) pool.Free(chunks.back(), kChunkBytes);
+  std::vector<char**> pointers;
+  for (char*& chunk : chunks) {
+    std::fill_n(chunk, kChunkBytes, static_cast<char>(pointers.size() + 1));
+    pointers.push_back(&chunk);
+  }
+
+  pool.Gather(pointers);
+  pool.ReleaseFree();
+
+  for (std::size_t i = 0; i < chunks.size(); ++i) {
+    EXPECT_EQ(std::count(chunks[i], chunks[i] + kChunkBytes, static_cast<char>(i + 1)),
+              kChunkBytes);
+  }
+  EXPECT_TRUE(std::ranges::is_permutation(chunks, std::span(given).first(100)));
+  EXPECT_EQ(chunks.emplace_back(pool.Allocate(kChunkBytes)), given[100]);
+  for (char* chunk : chunks) pool.Free(chunk, kChunkBytes);
+}
+
 // With huge pages to the end, the first chunk of each would make all of it resident.
 TEST(ChunkPool, HasNoResidentPageBeyondItsChunksOnceItIsNearlyFull) {
   constexpr std::size_t kExpectedBytes = 24 << 20;

@@ -76,4 +76,13 @@ std::optional<SlotStore::Owner> SlotStore::Remove(Link link) {
   return moved;
 }
 
+void SlotStore::Gather() {
+  std::vector<char**> chunks;
+  for (Class& one : classes_) {
+    if (one.chunk_bytes != ChunkPool::kChunkBytes) continue;
+    for (char*& chunk : one.chunks) chunks.push_back(&chunk);
+  }
+  pool_.Gather(chunks);
+}
+
 }  // namespace tallyfold::paged

@@ -2,7 +2,8 @@
 
 // Records of any size, with no holes between them. Each size class is a dense array of equal
 // slots, and the last record of a class moves into the slot of one that goes. So a pointer to a
-// record lasts only until the next Remove, and each record starts with the number of its owner.
+// record lasts only until the next Remove or Gather, and each record starts with the number of its
+// owner.
 
 #include <cstdint>
 #include <optional>
@@ -28,6 +29,8 @@ class SlotStore {
   Link Add(Owner owner, std::size_t size_bytes);
   // Returns the owner whose record has this link from now on, if one moved.
   std::optional<Owner> Remove(Link link);
+  // Moves records so that the pool's free chunks lie at its end. Every link stays as it is.
+  void Gather();
 
   char* At(Link link) const { return SlotAt(ClassOf(link), link % kClassSlots) + sizeof(Owner); }
   // Whether a record of this size would take the same size of slot.

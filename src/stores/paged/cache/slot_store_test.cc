@@ -35,6 +35,7 @@ TEST_P(SlotStoreTest, RecordsKeepTheirBytesAsOthersComeAndGoAndLeaveNoHoles) {
   for (int i = 0; i < 30'000; ++i) {
     const std::size_t owner = random() % records.size();
     ASSERT_NO_FATAL_FAILURE(remove(owner));
+    if (i % 1000 == 0) store.Gather();
     const std::size_t most_bytes = 2 << random() % 15;
     const std::size_t size_bytes = 1 + random() % most_bytes;
     records[owner] = {store.Add(owner, size_bytes), size_bytes};

@@ -67,7 +67,9 @@ Tree::Summary Tree::summary() const {
           .changed_bytes = changed_bytes_,
           .dirty_bytes = dirty_bytes_,
           .cached_bytes = cache_.memory_bytes(),
-          .cache_limit_bytes = CacheLimit(),
+          .cache_limit_bytes = CacheShare(),
+          .loan_bytes = loan_bytes_,
+          .unfilled_bytes = CacheLimit() - std::min(CacheLimit(), cache_.memory_bytes()),
           .cache_outgrown = evictor_.has_thinned() || thin_bytes > 0,
           .hot_key_room = (CacheLimit() - std::min(CacheLimit(), thin_bytes)) / kThinKeyBytes};
 }

@@ -88,7 +88,10 @@ class Tree {
     std::size_t changed_bytes = 0;
     std::size_t dirty_bytes = 0;  // Of the buckets that have no page.
     std::size_t cached_bytes = 0;
+    // Without the loan, since a recovery has none, and dirty buckets could not be given back.
     std::size_t cache_limit_bytes = 0;
+    std::size_t loan_bytes = 0;
+    std::size_t unfilled_bytes = 0;  // Of those two together.
     bool cache_outgrown = false;
     std::size_t hot_key_room = 0;  // About how many more keys thin buckets could hold.
   };
@@ -97,6 +100,8 @@ class Tree {
 
   // Takes memory that the shard holds elsewhere out of the cache's share.
   void SetAside(std::size_t bytes);
+  // Lets the cache pass its share by this much. What a smaller loan frees goes back to the kernel.
+  void SetLoan(std::size_t bytes);
 
   // Drops the recent versions and all but the delta of every bucket that has a page, pinned or not,
   // and gives their memory back to the kernel.
@@ -301,7 +306,8 @@ class Tree {
   DirtyBucket CopyDirty(NodeId id) const;
   // What is left beside the nodes and this much more.
   std::size_t MemoryBeside(std::size_t bytes) const;
-  std::size_t CacheLimit() const;
+  std::size_t CacheShare() const { return MemoryBeside(recent_bytes_); }
+  std::size_t CacheLimit() const { return CacheShare() + loan_bytes_; }
   // What the cache has to spare for whole buckets.
   std::size_t CacheRoom() const;
   // A whole bucket whose delta would pass this gets a new page instead.
@@ -355,6 +361,7 @@ class Tree {
   std::deque<Undo> recent_;  // Consecutive versions, ending at the tip.
   std::size_t recent_bytes_ = 0;
   std::size_t set_aside_bytes_ = 0;
+  std::size_t loan_bytes_ = 0;
 
   std::vector<NodeId> changed_;
   std::size_t changed_buckets_ = 0;

@@ -1,6 +1,7 @@
 // What the tree lets into its cache, and how it keeps that within its memory.
 
 #include <algorithm>
+#include <utility>
 
 #include "stores/paged/tree/tree.h"
 
@@ -22,8 +23,6 @@ std::size_t Tree::MemoryBeside(std::size_t bytes) const {
                   memory_bytes_ / kMemoryPerLeastCacheByte + 1);
 }
 
-std::size_t Tree::CacheLimit() const { return MemoryBeside(recent_bytes_); }
-
 std::size_t Tree::CacheRoom() const {
   const std::size_t limit_bytes = CacheLimit() - CacheLimit() / kCachePerUnsparedByte;
   return limit_bytes - std::min(limit_bytes, cache_.memory_bytes());
@@ -38,6 +37,17 @@ std::size_t Tree::DeltaLimit() const {
 void Tree::SetAside(std::size_t bytes) {
   const BothLocks locks(*this);
   set_aside_bytes_ = bytes;
+}
+
+void Tree::SetLoan(std::size_t bytes) {
+  const std::lock_guard layout(layout_mutex_);
+  std::unique_lock lock(mutex_);
+  if (std::exchange(loan_bytes_, bytes) <= bytes) return;
+  lock.unlock();
+  Trim();
+  lock.lock();
+  cache_.Gather();
+  pool_.ReleaseFree();
 }
 
 bool Tree::WhollyCached() const {
