@@ -58,7 +58,7 @@ Memory peaked at 839 MiB. The pool had no room for 0 to 3% of the bytes asked of
 
 ## What failed
 
-- **Freeing in steps** showed no gain alone. It was built whole. A removed file stayed open, and a thread cut it by 2 MiB each 4 ms once a lease proved that
+- **Freeing in steps** showed no gain alone. It was built whole in 8fa6a83a, and taken out in 082f015c. A removed file stayed open, and a thread cut it by 2 MiB each 4 ms once a lease proved that
   nobody else had it open, and only with commits going on and 4 GiB free. Holes were punched likewise. It cures a rare stall that phases of 32 s cannot show,
   so try it again in the half-hour run. A third of the removed bytes passed it by, as small files or beyond its queue.
 - **Pacing the loading of hot keys** slowed a start. Over three spans of 7 s a transfer took 0.82, 0.72 and 0.67 reads, against 0.84, 0.64 and 0.63.
