@@ -263,7 +263,7 @@ def test_a_drop_that_was_interrupted_ends_at_the_next_start(network, archive):
     shutil.rmtree(archive / "transactions")  # So that only a drop can remove it.
     network.up("--allow-faults")
     wait_for(lambda: "cannot import it now" in network.log("f0"), "the report")
-    removals = ("op=remove", "path=/archive/events", "times=forever")
+    removals = ("op=remove", "effect=none", "path=/archive/events", "times=forever")
     network.run("fault", "fail", "error=io", *removals, "--node", "f0")
     assert network.run("history", "drop", "--attached", *AGREED, code=None).returncode != 0
     network.kill("f0")
