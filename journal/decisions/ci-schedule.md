@@ -99,7 +99,18 @@ That is 25 minutes of 32 cores, and the quiet phases add four. So warm caches al
 | clippy's folder is shared between checkouts | 259 s | 1 s | 4 |
 | The quiet test of 87 s begins first, and not 33rd | | | Most of a minute of waiting, by arithmetic |
 
-By these samples a warm run now needs about 680 core-minutes, and 25 or 26 minutes. That is an estimate: no whole run was made for this entry.
+By these samples a warm run needs about 680 core-minutes, and 25 or 26 minutes. A whole run on 32 cores, with caches that were only partly warm and other work
+beside its first ten minutes, took 34:57 and 944 core-minutes. Without the 239 of those that a warm cache spares, that is about 705.
+
+| Stage | Minutes | Core-minutes |
+|---|---|---|
+| Sweeps and simulations under ASan | 28:07 | 348 |
+| clang-tidy, with 859 of 931 sources not cached | 11:45 | 175 |
+| End to end, with the quiet phase | 21:53 | 140 |
+| Tests under TSan | 15:50 | 96 |
+| Plain C++ tests | 10:11 | 82 |
+| The ASan and fuzzing builds, partly cached | 8:19 | 64 |
+| Timed tests under ASan | 8:03 | 30 |
 
 Ten slices of sweeps struck the same 827 points before and after the three small changes. The mutants `checked-file-sync`, `page-sync` and
 `new-base-sync` are still killed, and the scrub's test still fails without the random start. With two frames, a planted leak and a use after free in a
