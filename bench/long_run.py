@@ -15,6 +15,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from comparison import timeline
+from comparison.machine_time import MachineTime
 from comparison.results import LATENCY_GOAL_MS, markdown
 from comparison.systems import BUILD, NAME_DIGITS, ROOT
 from comparison.timeline import Line
@@ -52,8 +53,8 @@ def state_of(options: argparse.Namespace) -> Path:
     return Path(options.data, f"long-run-{options.accounts}-{options.block}")
 
 
-def bench(options: argparse.Namespace, *flags: object) -> Iterator[Line]:
-    """Gives each line as it is printed. The last has the figures of the whole run."""
+def bench(options: argparse.Namespace, *flags: object) -> Iterator[tuple[int, Line]]:
+    """Gives each line as it is printed, after the process's id. The last is of the whole run."""
     command = [options.program, "bench", "--json", "--data", state_of(options)]
     command += ["--accounts", options.accounts, "--name-digits", NAME_DIGITS]
     command += ["--memory", options.memory, "--block", options.block]
@@ -61,7 +62,8 @@ def bench(options: argparse.Namespace, *flags: object) -> Iterator[Line]:
     words = [str(word) for word in (*command, *flags)]
     with subprocess.Popen(words, stdout=subprocess.PIPE, text=True) as process:
         assert process.stdout is not None
-        yield from map(json.loads, process.stdout)
+        for text in process.stdout:
+            yield process.pid, json.loads(text)
     if process.returncode != 0:
         sys.exit(f"the benchmark failed with status {process.returncode}")
 
@@ -70,7 +72,7 @@ def age(options: argparse.Namespace) -> int:
     """Loads the state if it is new. It goes by transfers, so that a slow build is no younger."""
     seconds = 0.0
     while True:
-        (figures,) = bench(options, "--seconds", seconds)
+        ((_, figures),) = bench(options, "--seconds", seconds)
         transfers: int = figures["version"] * options.block
         print(f"the state has had {transfers:,} transfers", file=sys.stderr)
         if transfers >= options.age:
@@ -83,21 +85,43 @@ def measure(options: argparse.Namespace) -> tuple[list[Line], Line]:
     flags = ["--rate", options.rate, "--seconds", options.seconds, "--warmup", options.warmup]
     series: list[Line] = []
     with (options.out / "series.jsonl").open("w") as file:
-        for line in bench(options, *flags, "--interval", 1):
+        for process, line in bench(options, *flags, "--interval", 1):
             if "seconds" not in line:
                 figures = line
                 continue
+            if not series:
+                machine = MachineTime(process, state_of(options))
+            machine.sample()
             series.append(line)
             print(json.dumps(line), file=file, flush=True)
             if len(series) % SECONDS_PER_NOTE == 0:
                 worst = max(one["max_ms"] or 0 for one in series[-SECONDS_PER_NOTE:])
                 print(f"{line['seconds']:.0f} s: worst block {worst:,.0f} ms", file=sys.stderr)
+    figures["processors"] = machine.processors()
+    figures["threads"] = machine.threads()
+    figures["device"] = machine.device()
     return series, figures
+
+
+def limits(options: argparse.Namespace, figures: Line) -> dict[str, dict[str, float]]:
+    """The rate at which each part of the machine would be full, at this run's costs."""
+    cores = min(options.cores, len(os.sched_getaffinity(0)))
+    rates = {"processors": cores * 1e6 / figures["cpu_us_per_txn"]}
+    page_reads = figures["io_per_txn"]["commit_reads"]["reads"]
+    if page_reads and figures["disk_reads_per_second"]:
+        rates["the disk, doing only commits' reads"] = figures["disk_reads_per_second"] / page_reads
+    return {
+        part: {"transfers a second": rate, "reached, %": 100 * figures["txns_per_second"] / rate}
+        for part, rate in rates.items()
+    }
 
 
 def table_of(title: str, rows: dict[str, dict[str, float]]) -> str:
     titles = [title, *next(iter(rows.values()))]
-    cells = [[name, *(f"{value:,.5g}" for value in row.values())] for name, row in rows.items()]
+    cells = [
+        [name, *(f"{value:,.0f}" if value >= 1000 else f"{value:.3g}" for value in row.values())]
+        for name, row in rows.items()
+    ]
     return markdown(titles, cells)
 
 
@@ -119,6 +143,10 @@ def report(options: argparse.Namespace, aged: int, series: list[Line], figures: 
         markdown(["Measure", ""], [[name, cell.format(**figures)] for name, cell in rows.items()]),
         table_of("Blocks, ms", figures["stage_ms"]),
         table_of("For a transfer", figures["io_per_txn"]),
+        table_of("The limit of", limits(options, figures)),
+        table_of("Time, %", {"processors": figures["processors"]}),
+        table_of("Threads, cores", figures["threads"]),
+        table_of("Device", {"of the state": figures["device"]}),
     ]
     return "\n\n".join(tables) + "\n"
 

@@ -48,7 +48,10 @@ def test_the_long_run_ages_a_state_and_leaves_a_report_and_a_plot(tmp_path):
 
     assert done.stdout == (out / "report.md").read_text()
     assert "| sealing |" in done.stdout and "| slowest |" in done.stdout
-    assert json.loads((out / "result.json").read_text())["version"] > 500 / 50
+    figures = json.loads((out / "result.json").read_text())
+    assert figures["version"] > 500 / 50
+    assert "worker" in figures["threads"] and "| worker |" in done.stdout
+    assert "| The limit of |" in done.stdout
     seconds = len((out / "series.jsonl").read_text().splitlines())
     assert seconds >= 2
     rates = ElementTree.parse(out / "run.svg").find(".//{*}polyline")
