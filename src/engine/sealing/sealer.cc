@@ -1,14 +1,13 @@
 #include "engine/sealing/sealer.h"
 
 #include <algorithm>
-#include <deque>
 #include <set>
 
 #include "base/check.h"
 #include "base/io_purpose.h"
 #include "base/shortage.h"
-#include "engine/directory/reserve.h"
 #include "engine/sealing/seal_range.h"
+#include "engine/sealing/steps.h"
 #include "sealed/policy.h"
 
 namespace tallyfold {
@@ -23,37 +22,17 @@ constexpr Duration kLongestRetryPause = std::chrono::minutes(10);
 constexpr Duration kTurnOfMending = std::chrono::seconds(10);
 constexpr unsigned kMostTurnsOfMending = 2;
 constexpr Duration kPauseBetweenScrubs = std::chrono::minutes(1);
-// The smallest files of a range, marks included, take this much. A range must free more.
-constexpr std::uint64_t kLeastRoomBytes = 384 << 10;
 constexpr std::uint64_t kRoomPerRangeByte = 3;
 constexpr std::uint64_t kLogBytesPerRoomByte = 4;
 constexpr std::uint64_t kMemoryPerUnsealedByte = 16;
 constexpr std::uint64_t kMostThreads = 8;
 // Each takes about a MiB, from the quarter that a range's tables leave.
 constexpr std::uint64_t kMemoryPerThreadBytes = 4 << 20;
-// With a backlog tables wait for company, so that each byte is merged less often.
-constexpr std::size_t kBacklogTables = 12;
-// The sealer is pressed while it has much to seal this many times in one interval. A merge must
-// then make a much larger file, unless its series is long, and marks wait for several ranges.
+// The sealer is pressed while it has much to seal this many times in one interval. Marks then
+// wait for several ranges.
 constexpr std::int64_t kPressingTimes = 4;
-constexpr std::uint64_t kPressedGrowth = 10;
-constexpr std::size_t kLongStackTables = 48;
-constexpr std::uint64_t kUsualStackBytes = 6 << 20;
-constexpr std::size_t kLongSeriesFiles = 256;
 constexpr std::uint64_t kRecordsBytesPerMarks = 40 << 20;
 constexpr std::size_t kLargestNotedCertificateBytes = 4 << 10;
-
-std::vector<std::span<const ListedFile>> AllSeries(const sealed::Catalog& catalog,
-                                                   std::initializer_list<Kind> kinds) {
-  std::vector<std::span<const ListedFile>> all;
-  for (const Kind kind : kinds) {
-    for (std::size_t shard = 0; shard < kShardCount; ++shard) {
-      all.push_back(catalog.Series(kind, shard));
-    }
-  }
-  std::erase_if(all, [](const auto& series) { return series.empty(); });
-  return all;
-}
 
 }  // namespace
 
@@ -297,22 +276,16 @@ bool Sealer::MendAndDrop() {
   return run(&Sealer::Mend) && has_dropped && has_dropped_ranges;
 }
 
-bool Sealer::AreListed(std::span<const ListedFile> files) const {
-  const std::shared_ptr<const sealed::Catalog> catalog = stores_.sealed().catalog().Pin();
-  return std::ranges::all_of(files, [&](const ListedFile& file) { return catalog->Lists(file); });
-}
-
-template <typename Work>
-std::invoke_result_t<Work> Sealer::BesideSealing(const Work& work) {
+Status Sealer::BesideSealing(const std::function<Status()>& work) {
   Runtime& runtime = site_.runtime;
   std::mutex mutex;  // Guards the outcome.
   const std::unique_ptr<Condition> ended = runtime.NewCondition();
-  std::optional<std::invoke_result_t<Work>> outcome;
+  std::optional<Status> outcome;
   ++long_works_;
   publisher_.SpareDrafts(true);
   const auto run = [&] {
     const IoPurposeScope purpose(IoPurpose::kMerging, &io_backlog_);
-    auto result = work();
+    Status result = work();
     const std::lock_guard lock(mutex);
     outcome.emplace(std::move(result));
     ended->NotifyAll();
@@ -360,15 +333,6 @@ bool Sealer::HasMuchToSeal() const {
   return stores_.MeasureLogs().written_bytes - written_when_sealed_ >= kLongLogsBytes;
 }
 
-std::uint64_t Sealer::LeastGrowth(std::span<const ListedFile> series) {
-  const bool is_stack = series.front().description.kind == Kind::kTable;
-  const bool is_long = series.size() >= (is_stack ? kLongStackTables : kLongSeriesFiles);
-  // A snapshot, a proof or a chunk reads all of a stack's tables at once.
-  const bool fits =
-      !is_stack || sealed::MergingBytes(series) <= std::max(memory_bytes_ / 2, kUsualStackBytes);
-  return pace_.IsPressed() && !is_long && fits ? kPressedGrowth : 1;
-}
-
 // One thread costs commits the least, so it works alone for as long as that keeps up.
 void Sealer::ChooseWorkers() {
   if (long_works_ > 0 && workshop_.workers != nullptr) return;
@@ -385,47 +349,6 @@ sealed::Workshop Sealer::OwnWorkshop() const {
 
 std::uint64_t Sealer::LoggedBytes() const {
   return stores_.ledger().store(LedgerPart::kWriteSets).log().flushed_position();
-}
-
-// Sealing frees more than it takes, so it may use most of the reserve. That of an earlier release
-// may hold little more than the smallest range.
-Result<std::uint64_t> Sealer::RoomToSeal() const {
-  TF_ASSIGN(std::uint64_t bytes, site_.disk.FreeBytes(workshop_.records_folder));
-  for (const std::string& folder : workshop_.table_folders) {
-    TF_ASSIGN(const std::uint64_t free_bytes, site_.disk.FreeBytes(folder));
-    bytes = std::min(bytes, free_bytes);
-  }
-  const std::uint64_t usual_bytes = bytes - std::min(bytes, RecoveryBytes(site_.options));
-  const bool fits_smallest_range = bytes >= kLeastRoomBytes + kLeastRecoveryBytes;
-  return fits_smallest_range ? std::max(usual_bytes, kLeastRoomBytes) : usual_bytes;
-}
-
-// Commits are left a tenth of what the ledger can use, and room for two more segments.
-Result<bool> Sealer::HasRoom(std::uint64_t more_bytes) const {
-  struct Volume {
-    std::string folder;  // One of sealed files, if it has any.
-    std::uint64_t used_bytes = 0;
-  };
-  std::map<std::uint64_t, Volume> volumes;
-  for (const Store* store : stores_.stores()) {
-    const std::string folder = site_.DirectoryOf(store->name());
-    TF_ASSIGN(const PathFacts facts, site_.disk.Stat(folder));
-    Volume& volume = volumes[facts.volume()];
-    volume.used_bytes += store->disk_bytes();
-    if (folder == workshop_.records_folder ||
-        std::ranges::count(workshop_.table_folders, folder) > 0) {
-      volume.folder = folder;
-    }
-  }
-  for (const auto& [device, volume] : volumes) {
-    if (volume.folder.empty()) continue;
-    TF_ASSIGN(const std::uint64_t free_bytes, site_.disk.FreeBytes(volume.folder));
-    const std::uint64_t margin_bytes = volume.used_bytes / 9 +
-                                       2 * site_.options.tuning.segment_bytes +
-                                       6 * ReserveBytes(site_.options);
-    if (free_bytes < more_bytes + margin_bytes) return false;
-  }
-  return true;
 }
 
 Status Sealer::Drop() {
@@ -527,7 +450,7 @@ Status Sealer::Seal() {
   const sealed::Gap gap = sealed::FirstGap(catalog, marker->log_floor());
   first_unsealed_ = gap.first;
   if (gap.first > *goal || gap.first == unsealable_) return {};
-  TF_ASSIGN(const std::uint64_t room_bytes, RoomToSeal());
+  TF_ASSIGN(const std::uint64_t room_bytes, room_.ToSeal());
   if (room_bytes < kLeastRoomBytes) {
     goal_ = goal;
     return {};
@@ -581,18 +504,6 @@ Result<sealed::LogSpan> Sealer::LogSpanOf(const sealed::Description& table) {
   return span;
 }
 
-Status Sealer::Doubt(const Status& status, std::span<const ListedFile> files) {
-  if (!IsSealedDamage(status)) return status;
-  for (const ListedFile& file : files) stores_.sealed().Suspect(file.identity);
-  const sealed::Catalog catalog = Current();
-  for (const ListedFile& file : catalog.listed()) {
-    if (workshop_.AddressOf(file).path() == status.location().file) {
-      stores_.sealed().Suspect(file.identity);
-    }
-  }
-  return status;
-}
-
 Status Sealer::KeepSeams() {
   const Status kept = seams_.Keep(Current());
   // Raising the horizons frees space, so it must not wait for that.
@@ -600,7 +511,7 @@ Status Sealer::KeepSeams() {
 }
 
 Status Sealer::RaiseHorizons() {
-  TF_ASSIGN(const std::uint64_t room_bytes, RoomToSeal());
+  TF_ASSIGN(const std::uint64_t room_bytes, room_.ToSeal());
   return horizons_.RaiseIfDue(room_bytes < kRoomPerRangeByte * memory_bytes_);
 }
 
@@ -608,13 +519,13 @@ Status Sealer::SealMarks() {
   const sealed::Catalog catalog = Current();
   const Version floor = gate_.marker()->floor;
   const Status status = [&]() -> Status {
-    TF_ASSIGN(const bool gathers, pace_.IsPressed() ? HasRoom(kLongLogsBytes) : false);
+    TF_ASSIGN(const bool gathers, pace_.IsPressed() ? room_.Has(kLongLogsBytes) : false);
     TF_ASSIGN(const std::vector<sealed::Description> wanted,
               marks_.Wanted(catalog, gathers ? kRecordsBytesPerMarks : 0));
     if (wanted.empty()) return {};
     if (gathers && goal_ && catalog.Find(Kind::kRecords, 0, Next(wanted[0].last)) == nullptr)
       return {};
-    TF_ASSIGN(const std::uint64_t room_bytes, RoomToSeal());
+    TF_ASSIGN(const std::uint64_t room_bytes, room_.ToSeal());
     if (room_bytes == 0) return {};
     publisher_.ExpectDrafts();
     TF_ASSIGN(
@@ -624,165 +535,15 @@ Status Sealer::SealMarks() {
     has_more_ = true;
     return publisher_.Publish({.added = std::move(files)});
   }();
-  return status.code() == Code::kPruned ? Status() : Doubt(status, {});
+  return status.code() == Code::kPruned ? Status() : Doubt(stores_, workshop_, status, {});
 }
 
-sealed::MergeLimits Sealer::Limits(Version floor) const {
-  return {.floor = floor,
-          .retained_versions = site_.options.retained_versions,
-          .memory_bytes = memory_bytes_,
-          .retained_bytes = site_.options.retained_bytes};
-}
-
-Status Sealer::InEachPart(Status (Sealer::*step)(const Part&)) {
-  Status failure;
-  for (const Part& part : PartsOf(*gate_.marker())) {
-    TF_TRY(publisher_.Settle());
-    if (Status status = (this->*step)(part); failure.ok()) failure = std::move(status);
-  }
-  return failure;
-}
-
-Status Sealer::AddDigestsIn(const Part& part) {
-  TF_ASSIGN(const bool has_worked, digests_.Step(part));
-  if (has_worked) has_more_ = true;
-  return {};
-}
-
-Status Sealer::Merge() { return InEachPart(&Sealer::MergeIn); }
-
-Status Sealer::MergeIn(const Part& part) {
-  const sealed::Catalog catalog = Current(part.id);
-  sealed::MergeLimits limits = Limits(part.first);
-  std::vector<std::span<const ListedFile>> merges;
-  std::uint64_t merged_bytes = 0;
-  std::uint64_t threads = workshop_.workers == nullptr ? 1 : workshop_.workers->width();
-  for (const std::span<const ListedFile> series :
-       AllSeries(catalog, {Kind::kRecords, Kind::kTable})) {
-    const sealed::Description& first = series.front().description;
-    if (first.kind == Kind::kTable) limits.snapshots = catalog.Series(Kind::kSnapshot, first.shard);
-    limits.least_growth = LeastGrowth(series);
-    // A merge would give its digest to a table that nothing vouches for.
-    const auto unproved =
-        std::ranges::find_if(series.rbegin(), series.rend(),
-                             [&](const ListedFile& file) { return NeedsProof(file, part.first); });
-    const std::span<const ListedFile> inputs =
-        sealed::NextMerge(site_.lost_files.AfterLast({unproved.base(), series.end()}), limits);
-    if (inputs.empty() || (goal_ && series.size() < kBacklogTables)) continue;
-    const std::uint64_t bytes = sealed::BytesOf(inputs);
-    TF_ASSIGN(const bool has_room, HasRoom(merged_bytes + bytes));
-    if (!has_room) continue;
-    merges.push_back(inputs);
-    threads =
-        std::clamp<std::uint64_t>(memory_bytes_ / 2 / sealed::MergingBytes(inputs), 1, threads);
-    // Small merges share a write of the marker. Large ones free their inputs before the next.
-    merged_bytes += bytes;
-    if (merged_bytes > 4 * memory_bytes_ && merges.size() % threads == 0) break;
-  }
-  if (merges.empty()) return {};
-
-  std::vector<std::optional<ListedFile>> outputs(merges.size());
-  const auto merge = [&](std::size_t index) {
-    const std::span<const ListedFile> inputs = merges[index];
-    const Result<ListedFile> merged = sealed::MergeListed(workshop_, inputs);
-    if (!AreListed(inputs)) return Status();
-    if (merged.ok()) outputs[index] = *merged;
-    if (IsSealedDamage(merged.status())) {
-      for (const ListedFile& input : inputs) stores_.sealed().Suspect(input.identity);
-    }
-    return merged.status();
-  };
-  // In a wider pool any worker that is awake would join in, beyond the memory.
-  WorkerPool mergers(site_.runtime, "sealer", std::min<std::size_t>(threads, merges.size()));
-  Status failure = BesideSealing([&] { return mergers.TryEach(merges.size(), merge); });
-  if (!failure.ok() && !IsSealedDamage(failure)) return failure;
-
-  sealed::CatalogChange change;
-  for (std::size_t index = 0; index < merges.size(); ++index) {
-    if (!outputs[index] || !AreListed(merges[index])) continue;
-    change.added.emplace_back(*outputs[index]).range = part.id;
-    const std::span<const ListedFile> inputs = merges[index];
-    change.added.back().certificate = inputs.back().certificate;
-    if (!inputs.front().log_span.empty() &&
-        inputs.front().log_span.begin < inputs.back().log_span.end) {
-      change.added.back().log_span = {inputs.front().log_span.begin, inputs.back().log_span.end};
-    }
-    for (const ListedFile& input : inputs) change.retired.push_back(input.identity);
-  }
-  if (change.added.empty()) return failure;
-  TF_TRY(publisher_.Publish(change));
-  has_more_ = true;
-  return failure;
-}
-
-Status Sealer::MergeMarks() { return InEachPart(&Sealer::MergeMarksIn); }
-
-Status Sealer::MergeMarksIn(const Part& part) {
-  const sealed::Catalog catalog = Current(part.id);
-  sealed::MergeLimits limits = Limits(part.first);
-  limits.records = catalog.Series(Kind::kRecords);
-  std::vector<std::span<const ListedFile>> groups;
-  std::vector<ListedFile> inputs;
-  for (const std::span<const ListedFile> series : AllSeries(catalog, {Kind::kMarks})) {
-    limits.least_growth = LeastGrowth(series);
-    const std::span<const ListedFile> group = sealed::NextMerge(series, limits);
-    if (group.empty()) continue;
-    TF_ASSIGN(const bool has_room, HasRoom(sealed::BytesOf(inputs) + sealed::BytesOf(group)));
-    if (!has_room) continue;
-    groups.push_back(group);
-    inputs.insert(inputs.end(), group.begin(), group.end());
-  }
-  if (groups.empty()) return {};
-  const auto merged = BesideSealing([&] {
-    return sealed::MergeMarks(workshop_, groups, limits.floor, sealed::RootsIn(workshop_, catalog),
-                              memory_bytes_ / 2);
-  });
-  if (!AreListed(inputs) || (!merged.ok() && !AreListed(limits.records))) return {};
-  TF_TRY(Doubt(merged.status(), inputs));
-  sealed::CatalogChange change{.added = *merged};
-  for (ListedFile& file : change.added) file.range = part.id;
-  for (const ListedFile& input : inputs) change.retired.push_back(input.identity);
-  has_more_ = true;
-  return publisher_.Publish(change);
-}
-
-Status Sealer::TakeSnapshot() {
-  Status status = InEachPart(&Sealer::TakeSnapshotIn);
-  ++snapshot_shard_;
-  return status;
-}
-
-Status Sealer::TakeSnapshotIn(const Part& part) {
-  const std::size_t shard = snapshot_shard_ % kShardCount;
-  const sealed::Catalog catalog = Current(part.id);
-  ShardHistory::BaseScan base;
-  if (part.is_live()) {
-    base = stores_.state().HistoryOf(shard)->ScanBase(Prefix::Nth(shard, kShardBits));
-  } else if (!part.may_grow || sealed::StackAt(catalog, shard, part.last).snapshot == nullptr) {
+Status Sealer::AddDigests() {
+  return InEachPart(gate_, publisher_, [&](const Part& part) -> Status {
+    TF_ASSIGN(const bool has_worked, digests_.Step(part));
+    if (has_worked) has_more_ = true;
     return {};
-  }
-  const std::optional<sealed::StackFiles> stack = sealed::NextSnapshot(
-      catalog, shard, {base.version, base.base_bytes, site_.options.tuning.stack_bytes});
-  if (!stack) return {};
-  const std::uint64_t last_bytes =
-      stack->snapshot != nullptr ? stack->snapshot->file_bytes : base.base_bytes;
-  TF_ASSIGN(const bool has_room, HasRoom(last_bytes + sealed::BytesOf(stack->tables)));
-  if (!has_room) return {};
-
-  sealed::BaseReader read_base;
-  if (stack->snapshot == nullptr) read_base = [&] { return stores_.Watch(base.next()); };
-  Result<ListedFile> snapshot = BesideSealing([&]() -> Result<ListedFile> {
-    const Version version = stack->tables.back().description.last;
-    TF_ASSIGN(const auto records,
-              workshop_.Open<sealed::Records>(*catalog.Find(Kind::kRecords, 0, version)));
-    TF_ASSIGN(const auto summary, sealed::RecordsCursor(*records).Summarise(version));
-    return sealed::WriteSnapshot(workshop_, *stack, read_base, summary.end);
   });
-  if (!AreListed(stack->tables.last(1))) return {};
-  TF_TRY(Doubt(snapshot.status(), {}));
-  has_more_ = true;
-  snapshot->range = part.id;
-  return publisher_.Publish({.added = {*snapshot}});
 }
 
 Status Sealer::ScrubCatalog() {

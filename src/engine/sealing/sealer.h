@@ -16,6 +16,7 @@
 #include "engine/sealing/digest_adder.h"
 #include "engine/sealing/horizons.h"
 #include "engine/sealing/mender.h"
+#include "engine/sealing/merger.h"
 #include "engine/sealing/range_keeper.h"
 #include "engine/sealing/seams.h"
 
@@ -62,26 +63,18 @@ class Sealer {
   Status SealMarks();
   Status KeepSeams();
   Status RaiseHorizons();
-  Status AddDigests() { return InEachPart(&Sealer::AddDigestsIn); }
-  Status Merge();
-  Status MergeMarks();
-  Status TakeSnapshot();
-  Status MoveCold() { return cold_.Step(Limits(Version{0})); }
+  Status AddDigests();
+  Status Merge() { return merger_.Merge(); }
+  Status MergeMarks() { return merger_.MergeMarks(); }
+  Status TakeSnapshot() { return merger_.TakeSnapshot(); }
+  Status MoveCold() { return cold_.Step(merger_.Limits(Version{0})); }
   Status ScrubCatalog();
-  // Takes a step in the live range, and then in each older one. A failure holds no other back.
-  Status InEachPart(Status (Sealer::*step)(const Part&));
-  Status AddDigestsIn(const Part& part);
-  Status MergeIn(const Part& part);
-  Status MergeMarksIn(const Part& part);
-  Status TakeSnapshotIn(const Part& part);
 
   // Runs work that writes drafts and may take long on a thread of its own, and keeps the logs short
   // meanwhile. It also mends and drops files, so the work's inputs may be retired before it ends.
-  template <typename Work>
-  std::invoke_result_t<Work> BesideSealing(const Work& work);
+  Status BesideSealing(const std::function<Status()>& work);
   Status ShortenLogs();
   bool MendAndDrop();
-  bool AreListed(std::span<const sealed::ListedFile> files) const;
   // For another thread's call.
   Status InTurn(const std::function<Status()>& step, const std::function<bool()>& given_up = {});
   // For a step that commits wait for, so that no version up to `last` is put off for their sake.
@@ -101,19 +94,12 @@ class Sealer {
   void ReportBacklog();
   // The last version of a range that leaves room for its marks, and for the checkpoints after it.
   Version LastThatFits(Version first, Version last, std::uint64_t room_bytes) const;
-  sealed::MergeLimits Limits(Version floor) const;
   Result<sealed::LogSpan> LogSpanOf(const sealed::Description& table);
-  // If the status speaks of damage, has these files checked, and the one that it names. Returns it.
-  Status Doubt(const Status& status, std::span<const sealed::ListedFile> files);
-  std::uint64_t LeastGrowth(std::span<const sealed::ListedFile> series);
   void ChooseWorkers();
   // For sealing, which may have been given workers since the work beside it began.
   sealed::Workshop OwnWorkshop() const;
   // Sealing and the work beside it have half of the memory each.
   std::uint64_t BytesToSeal() const { return memory_bytes_ >> long_works_; }
-  Result<std::uint64_t> RoomToSeal() const;
-  // For work that frees nothing: whether every folder would keep the space that is left to commits.
-  Result<bool> HasRoom(std::uint64_t more_bytes) const;
 
   const Site& site_;
   StoreSet& stores_;
@@ -135,16 +121,26 @@ class Sealer {
   BlockingMutex step_mutex_{site_.runtime};  // Guards the rest, but for the thread.
   sealed::Workshop workshop_;
   Publisher publisher_;
+  const SealingRoom room_{stores_, workshop_};
+  Merger merger_{stores_,
+                 gate_,
+                 workshop_,
+                 publisher_,
+                 room_,
+                 {.run = std::bind_front(&Sealer::BesideSealing, this),
+                  .is_pressed = [this] { return pace_.IsPressed(); },
+                  .is_behind = [this] { return goal_.has_value(); },
+                  .on_work = [this] { has_more_ = true; }}};
   ColdMover cold_{stores_, gate_, publisher_};
   Mender mender_{stores_,
                  gate_,
                  workshop_,
                  publisher_,
                  pace_,
-                 [this](std::uint64_t bytes) { return HasRoom(bytes); },
+                 [this](std::uint64_t bytes) { return room_.Has(bytes); },
                  std::bind_front(&Sealer::RunSparing, this)};
   DigestAdder digests_{stores_, workshop_, publisher_,
-                       [this](std::uint64_t bytes) { return HasRoom(bytes); },
+                       [this](std::uint64_t bytes) { return room_.Has(bytes); },
                        std::bind_front(&Sealer::RunSparing, this)};
   RangeKeeper ranges_{stores_,
                       gate_,
@@ -156,7 +152,6 @@ class Sealer {
   SeamKeeper seams_{site_, workshop_, std::bind_front(&Sealer::RunBesideSealing, this)};
   MarksSealer marks_{gate_, workshop_, pace_};
   HorizonRaiser horizons_{stores_, gate_, committer_, workshop_, pace_, publisher_, marks_};
-  std::size_t snapshot_shard_ = 0;  // Shards take turns.
   Time seal_at_;
   Time alone_until_{};  // Unless it is pressed, it takes no workers before then.
   std::uint64_t logged_when_sealed_;
