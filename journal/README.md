@@ -59,6 +59,7 @@ each design decision, with the options that lost and their figures. Both record 
 - [Changing the validators while the ledger runs](decisions/changing-members.md)
 - [How operators, hosts and clients follow a change of validators](decisions/following-the-validators.md)
 - [High rates and bare quorums](decisions/high-rates-and-bare-quorums.md)
+- [Where the time goes in a network](decisions/where-the-time-goes-in-a-network.md)
 - [Entering an epoch with the engine running](decisions/entering-an-epoch.md)
 - [A change of members in the ledger's data](decisions/members-in-the-data.md)
 - [Cards, reloads and guests](decisions/cards.md)

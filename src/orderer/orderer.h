@@ -11,6 +11,7 @@
 #include <string>
 
 #include "base/transport.h"
+#include "protocol/block_stage.h"
 #include "protocol/certificate.h"
 #include "protocol/epoch_host.h"
 #include "protocol/genesis.h"
@@ -42,6 +43,7 @@ struct OrdererOptions {
   std::size_t threads = 4;
   EpochHost epochs;
   OrphanHolds orphans;
+  StageObserver on_stage;  // It may be empty.
 };
 
 struct OrdererStatus {

@@ -191,6 +191,7 @@ void Sequencer::EndIfReturned(NodeId from, const Certificate& offered) {
 
 void Sequencer::OnOffer(NodeId from, wire::Offer offer) {
   offered_at_ = context_.runtime.Now();
+  context_.EndStage(BlockStage::kOffered, Next(head_.version));
   NoteClients(from);
   intake_.OnOffer(from, std::move(offer));
 }
@@ -393,6 +394,7 @@ bool Sequencer::AnswerRepeatedBlock() {
 Sequencer::Slot& Sequencer::AddSlot(const Intake::NewBlock& next, Time now) {
   auto& [block, origin, cost_bytes] = next;
   head_ = wire::IdOf(*block);
+  context_.EndStage(BlockStage::kCut, head_.version);
   slot_bytes_ += BlockBytes(*block);
   if (head_.version > acknowledged_) {
     window_bytes_ += BlockBytes(*block);
@@ -413,9 +415,13 @@ void Sequencer::Order(const Intake::NewBlock& next, Time now) {
   head_is_coded_ = roster_.relays() > 0 && bytes >= context_.options.least_coded_bytes &&
                    bytes <= kMostCodedBlockBytes;
   slot.is_coded = head_is_coded_;
-  if (head_is_coded_) return BroadcastInShards(std::move(bulletin));
-  relayed_head_ = head_;
-  Broadcast(std::move(bulletin), now);
+  if (head_is_coded_) {
+    BroadcastInShards(std::move(bulletin));
+  } else {
+    relayed_head_ = head_;
+    Broadcast(std::move(bulletin), now);
+  }
+  context_.EndStage(BlockStage::kSent, head_.version);
 }
 
 Time Sequencer::NextCut() const {
@@ -448,6 +454,7 @@ void Sequencer::CertifyHighest(Time now) {
 
 void Sequencer::Publish(Certificate certificate, Time now) {
   SlotAt(certificate.header.version)->certified_at = now;
+  context_.EndStage(BlockStage::kVotes, certificate.header.version);
   // Until an era has certified something, the versions that it would give up may still return.
   if (certificate.term == term_ && EraOf(term_) > EraOf(fence_.term)) {
     fence_ = {term_, inherited_head_};
@@ -480,6 +487,7 @@ void Sequencer::Acknowledge(Time now) {
     if (slot.block->version > acknowledged_ && slot.block->version <= reached) LearnPace(slot, now);
   }
   acknowledged_ = reached;
+  context_.EndStage(BlockStage::kReports, reached);
   // Reads wait for this news, and no certificate is due that would bring it.
   if (reached >= head_.version)
     heartbeat_at_ = std::min(heartbeat_at_, now + context_.timing.retry / 10);

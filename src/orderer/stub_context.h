@@ -30,6 +30,9 @@ struct StubContext {
   void Log(Severity severity, fmt::format_string<Arguments...> format, Arguments&&... arguments) {
     runtime.Log(severity, fmt::format(format, std::forward<Arguments>(arguments)...));
   }
+  void EndStage(BlockStage stage, Version version) const {
+    if (options.on_stage) options.on_stage(stage, version);
+  }
   NodeId self() const { return view->self(); }
 
   // Moves to the newest epoch that it knows of. No campaign or term may be under way.

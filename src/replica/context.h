@@ -50,6 +50,9 @@ class Context {
   std::size_t MemoryShare(std::size_t divisor, std::size_t least, std::size_t most) const {
     return std::clamp<std::size_t>(options.engine.memory_bytes / divisor, least, most);
   }
+  void EndStage(BlockStage stage, Version version) const {
+    if (options.on_stage) options.on_stage(stage, version);
+  }
   void SendToOtherValidators(const EpochView& in, const wire::Bytes& bytes);
   template <typename... Arguments>
   void Log(Severity severity, fmt::format_string<Arguments...> format, Arguments&&... arguments) {

@@ -326,6 +326,7 @@ Time Protocol::DriveClients(Time now) {
   context_.origins.SetFence(fences_.fence());
   pinned_.SetFence(fences_.fence());
   storage_.SetPinned(pinned_.version());
+  context_.EndStage(BlockStage::kAcknowledged, submitter_.acknowledged());
   submitter_.Drive(now, refusal.ok() ? storage_.engine() : nullptr, voter_.term());
   if (!refusal.ok()) {
     reads_.FailAll(refusal);

@@ -14,13 +14,13 @@
 
 #include "base/transport.h"
 #include "base/wall_clock.h"
+#include "protocol/block_stage.h"
 #include "protocol/certificate.h"
 #include "protocol/epoch_host.h"
 #include "protocol/genesis.h"
 #include "protocol/origins.h"
 #include "protocol/status.h"
 #include "protocol/timing.h"
-#include "replica/commit/block_stage.h"
 #include "replica/custody/drop_request.h"
 #include "replica/lifecycle/resync_request.h"
 #include "settlement/ledger_view.h"
@@ -68,7 +68,7 @@ struct ReplicaOptions {
   EpochHost epochs;
   // How long after its start the process may first hear from a member that it does not know of.
   Duration calling_time{};
-  StageObserver on_stage;  // For a benchmark. It may be empty.
+  StageObserver on_stage;  // It may be empty.
 };
 
 struct Submission {

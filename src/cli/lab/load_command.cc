@@ -6,6 +6,7 @@
 #include <csignal>
 #include <deque>
 #include <memory>
+#include <mutex>
 #include <numeric>
 
 #include "base/check.h"
@@ -16,6 +17,7 @@
 #include "lab/load/schedule.h"
 #include "lab/load/senders.h"
 #include "node/host/console.h"
+#include "node/host/local_files.h"
 #include "rpc/services/answers.h"
 
 namespace tallyfold::load {
@@ -42,6 +44,7 @@ struct Arguments {
   std::uint64_t read_batch = 200;
   std::uint64_t readers = 16;
   std::uint64_t seed = 1;
+  std::string trace;
   bool json = false;
   bool quiet = false;
 };
@@ -139,10 +142,12 @@ class Run {
     std::vector<std::unique_ptr<Thread>> threads;
     threads.reserve(payers_.size() + provers_.size());
     for (Payer& payer : payers_) {
-      threads.push_back(Spawn(*transfers_, [&payer](auto items) { return payer.Pay(items); }));
+      threads.push_back(
+          Spawn(*transfers_, [this, &payer](auto& batch) { return Pay(payer, batch); }));
     }
     for (Prover& prover : provers_) {
-      threads.push_back(Spawn(*reads_, [&prover](auto items) { return prover.Read(items); }));
+      threads.push_back(
+          Spawn(*reads_, [&prover](auto& batch) { return prover.Read(batch.items); }));
     }
     Watch();
     threads.clear();
@@ -192,12 +197,31 @@ class Run {
                {"read_p99_ms", QuantileMs(read, 0.99)}});
   }
 
+  // Only once the clients have ended.
+  Status SaveTrace() const {
+    return arguments_.trace.empty() ? Status() : ReplaceFile(arguments_.trace, trace_);
+  }
+
  private:
-  std::unique_ptr<Thread> Spawn(Schedule& schedule, std::function<Status(std::uint64_t)> send) {
+  Status Pay(Payer& payer, const Batch& batch) {
+    const Time sent = runtime_->Now();
+    TF_TRY(payer.Pay(batch.items));
+    if (arguments_.trace.empty()) return {};
+    const Time answered = runtime_->Now();
+    const auto in_us = [](Time time) { return time.time_since_epoch() / 1us; };
+    const std::lock_guard lock(mutex_);
+    for (const Time due : batch.due) {
+      trace_ += fmt::format("{},{},{},{},{}\n", in_us(due), in_us(sent), in_us(answered),
+                            payer.version(), batch.items / batch.due.size());
+    }
+    return {};
+  }
+
+  std::unique_ptr<Thread> Spawn(Schedule& schedule, std::function<Status(const Batch&)> send) {
     ++running_;
     return runtime_->Spawn("client", [this, &schedule, send = std::move(send)] {
       for (Batch batch = schedule.Take(); batch.items > 0; batch = schedule.Take()) {
-        Status status = send(batch.items);
+        Status status = send(batch);
         if (!status.ok()) {
           if (!failed_.exchange(true)) error_ = std::move(status);
           break;
@@ -242,6 +266,8 @@ class Run {
   std::atomic<std::size_t> running_ = 0;
   std::atomic<bool> failed_ = false;
   Status error_;  // Written by the thread that sets failed_, and read after all have ended.
+  std::mutex mutex_;
+  std::string trace_ = "due,sent,answered,version,transfers\n";  // Guarded by mutex_.
 };
 
 // The first signal ends the run with a summary, and a second ends the process.
@@ -269,6 +295,7 @@ Status Load(const Arguments& arguments) {
   CatchInterrupts();
   const Status driven = run.Drive();
   run.PrintSummary();
+  TF_TRY(run.SaveTrace());
   TF_TRY(driven);
   return run.Audit({genesis, target.client.book});
 }
@@ -297,6 +324,8 @@ void AddLoadCommand(Command program) {
       .Between(1, kMaxBatchKeys);
   command.Add("--readers", arguments->readers, "Each has one request in flight").Between(1, 1024);
   command.Add("--seed", arguments->seed, "Picks the traffic");
+  command.Add("--trace", arguments->trace, "Write when each request was due and answered, as CSV")
+      .Named("FILE");
   command.AddFlag("--json", arguments->json, "Print the summary as JSON");
   command.AddFlag("--quiet", arguments->quiet, "Show no progress");
   command.Run([arguments] { return load::Load(*arguments); });

@@ -32,9 +32,10 @@ void StageClock::Begin(Version version, Time due) {
 }
 
 void StageClock::EndStage(BlockStage stage, Version version, Time now) {
+  if (stage > BlockStage::kCertificate) return;
   const std::lock_guard lock(mutex_);
   const auto first =
-      stage == BlockStage::kCertificate ? under_way_.begin() : under_way_.lower_bound(version);
+      CoversEarlierVersions(stage) ? under_way_.begin() : under_way_.lower_bound(version);
   for (auto block = first; block != under_way_.end() && block->first <= version; ++block) {
     std::optional<Time>& end = block->second.ends[static_cast<std::size_t>(stage)];
     if (!end) end = now;

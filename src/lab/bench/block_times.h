@@ -9,7 +9,7 @@
 #include <optional>
 #include <string_view>
 
-#include "replica/commit/block_stage.h"
+#include "protocol/block_stage.h"
 #include "tallyfold/runtime.h"
 
 namespace tallyfold::bench {
@@ -30,7 +30,7 @@ struct BlockTimes {
 class StageClock {
  public:
   void Begin(Version version, Time due);
-  // It ignores a version that has not begun.
+  // It ignores a version that has not begun, and a stage that is not the pipeline's.
   void EndStage(BlockStage stage, Version version, Time now);
   // Forgets the version. A stage whose end was not seen counts towards the next.
   BlockTimes End(Version version, Time run_start, Time now);

@@ -26,6 +26,7 @@
 #include "node/host/log_writer.h"
 #include "node/host/process.h"
 #include "node/host/scratch_file.h"
+#include "node/monitor/timeline.h"
 #include "replica/voting/pin.h"
 #include "replica/voting/pin_writer.h"
 #include "rpc/client/grpc_library.h"
@@ -150,7 +151,7 @@ class MemberProcess {
     }
     gossip_.Start(members_, server_.transport());
     if (!setup_.config.monitor.listen.empty()) {
-      TF_ASSIGN(monitor_, StartMonitor(setup_.config.monitor, context.status));
+      TF_ASSIGN(monitor_, StartMonitor(setup_.config.monitor, context.status, timeline_));
     }
     runtime_.Log(
         Severity::kInfo,
@@ -236,6 +237,7 @@ class MemberProcess {
     options.self = setup_.self;
     options.key = setup_.signing_key;
     options.epochs = Epochs();
+    options.on_stage = StageTimer();
     options.calling_time = kCallingTime;
     options.pin = config.pin;
     options.pin_writer = pin_writer_ = std::make_shared<replica::PinWriter>(disk(), runtime_);
@@ -287,6 +289,7 @@ class MemberProcess {
     options.block_transactions = config.block_transactions;
     options.fan_out = config.fan_out;
     options.orphans = orphans;
+    options.on_stage = StageTimer();
     options.queue_bytes = std::min<std::size_t>(options.queue_bytes, config.memory_bytes / 32);
     options.threads = config.threads.value_or(DefaultThreads(config.memory_bytes));
     TF_ASSIGN(orderer_, Orderer::Start(std::move(options), runtime_, transport()));
@@ -294,6 +297,12 @@ class MemberProcess {
     members_.Serve({.learn = std::bind_front(&Orderer::LearnMembers, orderer_.get()),
                     .has_settled = [](Version /*change*/) { return true; }});
     return {};
+  }
+
+  StageObserver StageTimer() {
+    return [this](BlockStage stage, Version version) {
+      timeline_.Note(stage, version, runtime_.Now());
+    };
   }
 
   EpochHost Epochs() {
@@ -341,6 +350,7 @@ class MemberProcess {
   const Time started_;
   const std::unique_ptr<Disk> real_disk_;
   Disk* const stand_in_;
+  Timeline timeline_;
   Headroom headroom_;
   CardGossip gossip_;
   Server server_;

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/check.h"
+#include "base/seconds.h"
 #include "protocol/status.h"
 
 namespace tallyfold {
@@ -40,6 +41,11 @@ class Metrics {
           {histogram.sample_count,
            is_bounded ? source.bounds_seconds(i) : std::numeric_limits<double>::infinity()});
     }
+  }
+
+  void Summary(const std::string& name, const std::string& help, std::uint64_t count, double sum,
+               Labels labels) {
+    Add(name, help, MetricType::Summary, std::move(labels)).summary = {count, sum};
   }
 
   std::string Text() const {
@@ -192,7 +198,7 @@ void AddHistory(const v1::HistoryStatus& history, Metrics& metrics) {
 
 }  // namespace
 
-std::string MetricsText(const v1::NodeStatus& status) {
+std::string MetricsText(const v1::NodeStatus& status, const Timeline& timeline) {
   Metrics metrics;
   AddStanding(status, metrics);
   for (const v1::PeerStatus& peer : status.peers()) {
@@ -211,6 +217,10 @@ std::string MetricsText(const v1::NodeStatus& status) {
   }
   metrics.Histogram("commit_latency_seconds", "From a block's ordering until it is committed.",
                     status.commit_latency());
+  for (const auto& [stage, versions, since_first_seen] : timeline.Totals()) {
+    metrics.Summary("stage_reached_seconds", "From a version's first sign until it ends the stage.",
+                    versions, ToSeconds(since_first_seen), {{"stage", std::string(stage)}});
+  }
   const v1::Process& process = status.process();
   metrics.Counter("cpu_seconds", "Processor time used.", process.cpu_seconds());
   metrics.Gauge("uptime_seconds", "Time since the process started.", process.uptime_seconds());

@@ -1,5 +1,6 @@
 #include "node/monitor/monitor.h"
 
+#include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 #include <arpa/inet.h>
 
@@ -48,13 +49,32 @@ std::optional<Page> FixedPage(std::string_view method, std::string_view path) {
     return Page{.type = "text/javascript; charset=utf-8", .body = std::string(kScript)};
   }
   if (path == "/livez") return Page{.body = "live\n"};
-  if (path == "/status.json" || path == "/metrics" || path == "/readyz") return std::nullopt;
+  if (path == "/status.json" || path == "/metrics" || path == "/readyz" || path == "/timeline")
+    return std::nullopt;
   return Page{.status = "404 Not Found"};
 }
 
-Page StatusPage(std::string_view path, const v1::NodeStatus& status) {
+struct Sources {
+  std::function<v1::NodeStatus()> describe;
+  const Timeline& timeline;
+};
+
+Page TimelinePage(std::string_view query, const Timeline& timeline) {
+  constexpr std::string_view kAfter = "after=";
+  std::uint64_t after = 0;
+  if (!query.empty() && !(query.starts_with(kAfter) &&
+                          absl::SimpleAtoi(std::string(query.substr(kAfter.size())), &after))) {
+    return {.status = "400 Bad Request", .body = "the only query is after=VERSION\n"};
+  }
+  return {.type = "text/csv", .body = timeline.Table(Version{after})};
+}
+
+Page LivePage(std::string_view path, std::string_view query, const Sources& sources) {
+  if (path == "/timeline") return TimelinePage(query, sources.timeline);
+  const v1::NodeStatus status = sources.describe();
   if (path == "/status.json") return {.type = "application/json", .body = StatusJson(status)};
-  if (path == "/metrics") return {.type = "text/plain; version=0.0.4", .body = MetricsText(status)};
+  if (path == "/metrics")
+    return {.type = "text/plain; version=0.0.4", .body = MetricsText(status, sources.timeline)};
   const bool ready =
       (status.state() == "serving" && status.stall().empty()) || status.role() == "stub";
   const char* separator = status.reason().empty() ? "" : ": ";
@@ -65,9 +85,8 @@ Page StatusPage(std::string_view path, const v1::NodeStatus& status) {
 // One request and its response. Nothing but the request's first line is used.
 class Exchange final : public Connection {
  public:
-  Exchange(IoLoop& loop, Socket socket, IoLoop& describer,
-           const std::function<v1::NodeStatus()>& describe)
-      : Connection(loop, std::move(socket)), describer_(describer), describe_(describe) {}
+  Exchange(IoLoop& loop, Socket socket, IoLoop& describer, const Sources& sources)
+      : Connection(loop, std::move(socket)), describer_(describer), sources_(sources) {}
 
   bool is_busy() const override { return asked_; }
 
@@ -86,12 +105,13 @@ class Exchange final : public Connection {
     asked_ = true;
     SetReading(false);
     const std::vector<std::string> words = absl::StrSplit(request_, absl::MaxSplits(' ', 2));
-    const std::string path = words.size() < 2 ? "" : words[1].substr(0, words[1].find('?'));
+    const std::pair<std::string, std::string> target =
+        absl::StrSplit(words.size() < 2 ? words[0] : words[1], absl::MaxSplits('?', 1));
     wants_body_ = words[0] != "HEAD";
-    if (const std::optional<Page> page = FixedPage(words[0], path)) return Respond(*page);
-    describer_.Post([weak = weak_from_this(), &loop = loop(), &describe = describe_, path] {
+    if (const std::optional<Page> page = FixedPage(words[0], target.first)) return Respond(*page);
+    describer_.Post([weak = weak_from_this(), &loop = loop(), &sources = sources_, target] {
       if (weak.expired()) return;
-      loop.Post([weak, page = StatusPage(path, describe())] {
+      loop.Post([weak, page = LivePage(target.first, target.second, sources)] {
         if (const auto self = weak.lock()) static_cast<Exchange&>(*self).Respond(page);
       });
     });
@@ -115,7 +135,7 @@ class Exchange final : public Connection {
   }
 
   IoLoop& describer_;
-  const std::function<v1::NodeStatus()>& describe_;
+  const Sources& sources_;
   std::string request_;
   bool asked_ = false;
   bool wants_body_ = true;
@@ -125,15 +145,15 @@ class Exchange final : public Connection {
 // A connection costs no thread, so idle ones keep nobody out.
 class HttpMonitor final : public Monitor {
  public:
-  HttpMonitor(const std::optional<TlsIdentity>& identity, std::function<v1::NodeStatus()> describe)
-      : describe_(std::move(describe)),
+  HttpMonitor(const std::optional<TlsIdentity>& identity, Sources sources)
+      : sources_(std::move(sources)),
         loop_("monitor", *runtime_),
         describer_("describe", *runtime_),
         exchanges_(WithinFileLimit(kMostConnections, 16)),
         listener_(loop_, [this](Descriptor accepted) {
           Socket socket(std::move(accepted), tls_ ? &*tls_ : nullptr);
           exchanges_.Admit(
-              std::make_shared<Exchange>(loop_, std::move(socket), describer_, describe_));
+              std::make_shared<Exchange>(loop_, std::move(socket), describer_, sources_));
         }) {
     if (identity) {
       tls_.emplace(TlsContext::Side::kAccepting, *identity, std::span<const std::string_view>());
@@ -148,7 +168,7 @@ class HttpMonitor final : public Monitor {
   Status Listen(std::string_view address) { return listener_.Listen(address); }
 
  private:
-  const std::function<v1::NodeStatus()> describe_;
+  const Sources sources_;
   const std::unique_ptr<Runtime> runtime_ = NewRealRuntime();
   std::optional<TlsContext> tls_;
   IoLoop loop_;
@@ -171,7 +191,8 @@ Status CheckMonitorOptions(const MonitorOptions& options) {
 }
 
 Result<std::unique_ptr<Monitor>> StartMonitor(const MonitorOptions& options,
-                                              std::function<v1::NodeStatus()> describe) {
+                                              std::function<v1::NodeStatus()> describe,
+                                              const Timeline& timeline) {
   TF_TRY(CheckMonitorOptions(options));
   std::optional<TlsIdentity> identity;
   if (!options.key.empty()) {
@@ -180,7 +201,7 @@ Result<std::unique_ptr<Monitor>> StartMonitor(const MonitorOptions& options,
     TF_ASSIGN(identity->private_key, ReadLocalFile(options.key, Secrecy::kPrivate));
     TF_TRY(CheckTlsIdentity(*identity).During(options.key));
   }
-  auto monitor = std::make_unique<HttpMonitor>(identity, std::move(describe));
+  auto monitor = std::make_unique<HttpMonitor>(identity, Sources{std::move(describe), timeline});
   TF_TRY(monitor->Listen(options.listen).During("the monitor"));
   return monitor;
 }

@@ -5,6 +5,7 @@
 //   /             the status page
 //   /status.json  what the page shows
 //   /metrics      Prometheus metrics
+//   /timeline     when the latest versions ended each stage, or with ?after=V those after that one
 //   /livez        200 for as long as the process answers, even while it is syncing or halted
 //   /readyz       200 only while a node is serving, and otherwise 503 with the reason
 
@@ -16,6 +17,8 @@
 #include "tallyfold/v1/status.pb.h"
 
 namespace tallyfold {
+
+class Timeline;
 
 struct MonitorOptions {
   std::string listen;  // "host:port".
@@ -32,8 +35,9 @@ class Monitor {
   virtual ~Monitor() = default;
 };
 
-// `describe` is called from a thread of the monitor's own.
+// `describe` is called from a thread of the monitor's own. The timeline must outlive it.
 Result<std::unique_ptr<Monitor>> StartMonitor(const MonitorOptions& options,
-                                              std::function<v1::NodeStatus()> describe);
+                                              std::function<v1::NodeStatus()> describe,
+                                              const Timeline& timeline);
 
 }  // namespace tallyfold

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <httplib.h>
 
+#include "node/monitor/timeline.h"
 #include "support/expect.h"
 
 namespace tallyfold {
@@ -31,9 +32,10 @@ int FreePort() {
 MonitorOptions At(int port) { return {.listen = "127.0.0.1:" + std::to_string(port)}; }
 
 TEST(Monitor, IsAlwaysLiveAndReadyOnlyWhileServing) {
+  const Timeline timeline;
   for (const std::string state : {"starting", "syncing", "serving", "disk_full", "halted"}) {
     const int port = FreePort();
-    const auto monitor = *StartMonitor(At(port), [&] { return StatusIn(state); });
+    const auto monitor = *StartMonitor(At(port), [&] { return StatusIn(state); }, timeline);
     httplib::Client client("127.0.0.1", port);
     EXPECT_EQ(client.Get("/livez")->status, 200);
     EXPECT_EQ(client.Get("/readyz")->status, state == "serving" ? 200 : 503);
@@ -43,11 +45,26 @@ TEST(Monitor, IsAlwaysLiveAndReadyOnlyWhileServing) {
   }
 }
 
+TEST(Monitor, ShowsWhenVersionsEndedEachStage) {
+  Timeline timeline;
+  timeline.Note(BlockStage::kReceived, Version{7}, Time(std::chrono::seconds(1)));
+  timeline.Note(BlockStage::kMarker, Version{7}, Time(std::chrono::seconds(3)));
+  const int port = FreePort();
+  const auto monitor = *StartMonitor(At(port), [] { return StatusIn("serving"); }, timeline);
+  httplib::Client client("127.0.0.1", port);
+  EXPECT_THAT(client.Get("/timeline")->body, HasSubstr("\n7,"));
+  EXPECT_THAT(client.Get("/timeline?after=7")->body, testing::Not(HasSubstr("\n7,")));
+  EXPECT_EQ(client.Get("/timeline?after=-1")->status, 400);
+  EXPECT_THAT(client.Get("/metrics")->body,
+              HasSubstr("tallyfold_stage_reached_seconds_sum{stage=\"marked\"} 2\n"));
+}
+
 TEST(Monitor, RefusesAPortThatIsInUse) {
   const auto describe = [] { return StatusIn("serving"); };
+  const Timeline timeline;
   const MonitorOptions same = At(FreePort());
-  const auto first = *StartMonitor(same, describe);
-  EXPECT_TRUE(HasCode(StartMonitor(same, describe), Code::kUnavailable));
+  const auto first = *StartMonitor(same, describe, timeline);
+  EXPECT_TRUE(HasCode(StartMonitor(same, describe, timeline), Code::kUnavailable));
 }
 
 TEST(Monitor, NeedsTlsBeyondLoopback) {

@@ -158,6 +158,7 @@ void Committer::OnAnswer(NodeId validator, const wire::Answer& answer) {
 }
 
 void Committer::AddBlock(BlockPointer block) {
+  context_.EndStage(BlockStage::kReceived, block->version);
   chain_.AddStray(std::move(block), context_.runtime.Now());
 }
 
@@ -287,6 +288,7 @@ void Committer::AddProof(Proof proof) {
   if (IsVoid(proof)) return;
   if (proof.certificate->header.version > certified() && !fence().Voids(*proof.certificate)) {
     newest_ = proof.certificate;
+    context_.EndStage(BlockStage::kCertified, certified());
   }
   if (version <= chain_.base().version) return CompareWithCommitted(std::move(proof));
 
@@ -510,6 +512,7 @@ void Committer::OnSynced(AppliedBlock applied) {
 }
 
 void Committer::OnCommitted(const Committed& committed) {
+  context_.EndStage(BlockStage::kMarker, committed.header.version);
   const Time now = context_.runtime.Now();
   for (Version version = chain_.base().version; version < committed.header.version;) {
     version = Next(version);

@@ -21,7 +21,7 @@
 #include <optional>
 #include <vector>
 
-#include "replica/commit/block_stage.h"
+#include "protocol/block_stage.h"
 #include "settlement/execution.h"
 #include "tallyfold/engine.h"
 

@@ -239,6 +239,7 @@ void Voter::StartWrite() {
       keeps_seat_ = false;
     }
     if (term == voting_term_) logged_ = std::max(logged_, through);
+    context_.EndStage(BlockStage::kLogged, logged_);
     if (promise_ && !promise_->durable && promise_->write <= write) {
       promise_->durable = true;
       SendGrant(promise_->claim.nonce);
@@ -295,6 +296,7 @@ std::vector<wire::Ballot::Signed> Voter::SignVotes() {
     }
     votes_.push_back(fresh.back());
     ++context_.counters.votes_cast;
+    context_.EndStage(BlockStage::kVoted, signed_);
   }
   return fresh;
 }
@@ -308,6 +310,7 @@ void Voter::SendBallot(NodeId stub, wire::Ballot ballot) {
   ballot.clock_ms = context_.options.wall_clock_ms();
   if (stub == stub_) {
     told_committed_ = ballot.committed;
+    if (ballot.committed) context_.EndStage(BlockStage::kReported, *ballot.committed);
     told_at_ = context_.runtime.Now();
   }
   context_.messenger.Send(stub, std::move(ballot));
