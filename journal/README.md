@@ -9,6 +9,7 @@ each design decision, with the options that lost and their figures. Both record 
 - [The log](decisions/log.md)
 - [The five ledger stores](decisions/ledger-stores.md)
 - [The paged state layout](decisions/state-layout.md)
+- [Data format 5: a base in files by prefix](decisions/data-format-5.md)
 - [Packing pages, in memory and on disk](decisions/packed-pages.md)
 - [Deltas and hot keys](decisions/deltas-and-hot-keys.md)
 - [Room for hot keys](decisions/room-for-hot-keys.md)

@@ -1,20 +1,12 @@
 #pragma once
 
-// The bytes of a sealed file: a stream that is written once, and survives any bad sector, or any
-// two neighbours, in each group.
+// The bytes of a sealed file, which is written once. It is one run of sectors with parity, under
+// the file's identity: see disk/parity.h.
 //
-//   file   = groups, of which only the last may be short
-//   group  = up to 64 data sectors, then two parity sectors, which make the XOR of the group's even
-//            sectors zero, and that of its odd ones
-//   sector = 4,088 bytes of the stream, then a checksum (fixed64)
 //   stream = the content, zeros, and a footer that ends with the last data sector
 //   footer = description, the root's offset and length, format (fixed32, now 1), "TFSEALED"
 //
-// A checksum is XXH3, seeded with the XXH3 of the identity, the data sector's number (fixed64) and
-// whether it is the last (bool). So a sector of another file or place fails, and so does a file
-// that was cut short. Parity covers the checksums too, so a mended sector is checked like any
-// other, and wrong parity cannot give wrong bytes. Every later format keeps the sectors, and the
-// footer's last two fields.
+// Every later format keeps the sectors, and the footer's last two fields.
 //
 // The root is the end of the content, and leads to the rest of it: see pieces.h.
 
@@ -27,23 +19,19 @@
 #include <string_view>
 
 #include "base/aligned_buffer.h"
+#include "disk/parity.h"
 #include "sealed/file/description.h"
 #include "tallyfold/disk.h"
 
 namespace tallyfold::sealed {
 
-inline constexpr std::size_t kSectorBytes = kPageBytes;
-inline constexpr std::size_t kSectorPayloadBytes = kSectorBytes - sizeof(std::uint64_t);
-inline constexpr std::size_t kGroupDataSectors = 64;
-inline constexpr std::size_t kGroupPayloadBytes = kGroupDataSectors * kSectorPayloadBytes;
-inline constexpr std::size_t kParitySectors = 2;
-inline constexpr std::size_t kGroupBytes = (kGroupDataSectors + kParitySectors) * kSectorBytes;
-
-// A run of a file's content.
-struct Extent {
-  std::uint64_t offset = 0;
-  std::uint64_t length = 0;
-};
+using parity::Extent;
+using parity::kGroupBytes;
+using parity::kGroupDataSectors;
+using parity::kGroupPayloadBytes;
+using parity::kParitySectors;
+using parity::kSectorBytes;
+using parity::kSectorPayloadBytes;
 
 // Where a file is, under either of its names.
 struct Address {
@@ -91,12 +79,8 @@ class SectorReader {
   const Description& description() const { return description_; }
   Extent root() const { return root_; }
   const std::string& path() const { return file_->path(); }
-  std::uint64_t file_bytes() const {
-    return (data_sectors_ + kParitySectors * group_count()) * kSectorBytes;
-  }
-  std::uint64_t group_count() const {
-    return RoundUp(data_sectors_, kGroupDataSectors) / kGroupDataSectors;
-  }
+  std::uint64_t file_bytes() const { return parity::RunBytes(data_sectors_); }
+  std::uint64_t group_count() const { return run_.group_count(); }
 
   // Mends bad sectors in memory, and leaves the file alone. An extent beyond the content is
   // kCorrupt.
@@ -124,17 +108,12 @@ class SectorReader {
 
   Status ReadFooter();
   bool Holds(Extent extent) const;
-  bool IsSound(std::uint64_t sector, std::span<const char> bytes) const;
-  // Fills `out` with sound data sectors of one group, from `first` on.
-  Status ReadSectors(std::uint64_t first, std::span<char> out) const;
-  // kIo if a failed read is why it cannot.
-  Status ReadOrMend(std::uint64_t sector, std::span<char> out) const;
-  std::size_t DataSectorsIn(std::uint64_t group) const;
+  Result<std::string> ReadStream(Extent extent) const;
 
   Disk& disk_;
   const std::unique_ptr<File> file_;
-  const Identity identity_;
   const std::uint64_t data_sectors_;
+  const parity::Run run_;
   Description description_;
   Extent root_;
   mutable std::atomic<std::uint64_t> mended_count_ = 0;
