@@ -1,8 +1,12 @@
 #include "base/coding.h"
 
+#include <bit>
+
 #include "base/check.h"
 
 namespace tallyfold {
+
+static_assert(std::endian::native == std::endian::little);
 
 void PutLengths(std::string& out, const ByteList& list) {
   PutVarint(out, list.size());
@@ -22,6 +26,20 @@ Status Reader::Finish(std::string_view what) const {
 
 std::uint64_t Reader::ReadLongVarint(std::uint8_t first) {
   std::uint64_t value = first & 0x7f;
+  // Lengths vary, so a loop would mispredict its end. Up to eight more bytes are taken as one word.
+  if (std::uint64_t word = 0; rest_.size() >= sizeof(word)) {
+    std::memcpy(&word, rest_.data(), sizeof(word));
+    const std::uint64_t ends = ~word & 0x8080808080808080;
+    const std::size_t last = std::countr_zero(ends) / 8;
+    if (ends != 0 && rest_[last] != 0) {
+      rest_.remove_prefix(last + 1);
+      word &= ends ^ (ends - 1);
+      word = (word & 0x007f007f007f007f) | (word & 0x7f007f007f007f00) >> 1;
+      word = (word & 0x00003fff00003fff) | (word & 0x3fff00003fff0000) >> 2;
+      word = (word & 0x000000000fffffff) | (word & 0x0fffffff00000000) >> 4;
+      return value | word << 7;
+    }
+  }
   for (int shift = 7; shift < 64; shift += 7) {
     const std::uint64_t byte = ReadByte();
     // A last byte of zero is a longer spelling of a shorter number.

@@ -27,6 +27,24 @@ TEST(Coding, RefusesPaddedShortAndOversizedVarints) {
   }
 }
 
+TEST(Coding, AVarintIsReadAlikeWhateverFollowsIt) {
+  for (const std::string& after : {std::string(9, '\0'), std::string(9, '\xff')}) {
+    for (int bits = 0; bits < 64; ++bits) {
+      const std::uint64_t value = 0xa5c3'96e1'7b2d'48f1 >> bits;
+      std::string bytes;
+      PutVarint(bytes, value);
+      std::string padded = bytes;
+      padded.back() = static_cast<char>(padded.back() | 0x80);
+      Reader reader(bytes.append(after));
+      EXPECT_EQ(reader.ReadVarint(), value);
+      EXPECT_EQ(reader.rest(), after);
+      Reader refusing(padded.append(1, '\0').append(after));
+      refusing.ReadVarint();
+      EXPECT_FALSE(refusing.ok());
+    }
+  }
+}
+
 TEST(Coding, ByteListRoundTripsAndEveryTruncationFails) {
   ByteList list;
   for (const char* item : {"one", "", "three"}) list.Add(item);

@@ -14,13 +14,45 @@ using sha256_kernel::Kernel;
 using sha256_kernel::kMaxLanes;
 using sha256_kernel::MessageJob;
 
-// The SHA instructions are slower than sixteen vector lanes, and faster than eight.
-Kernel FastestKernel() {
-  const Kernel vectors = sha256_kernel::VectorKernel();
-  if (vectors.lanes == kMaxLanes) return vectors;
-  const Kernel instructions = sha256_kernel::InstructionKernel();
-  return instructions.lanes != 0 ? instructions : vectors;
-}
+// The SHA instructions are slower than sixteen vector lanes, and faster than eight. So they also
+// take the jobs that would leave too many of the sixteen idle.
+class Kernels {
+ public:
+  Kernels() {
+    if (rest_.lanes == 0) return;
+    if (widest_.lanes == kMaxLanes) {
+      widest_.least_jobs = kJobsWorthAPass;
+    } else {
+      widest_ = rest_;
+    }
+  }
+
+  // The most jobs that one call takes.
+  std::size_t lanes() const { return std::max<std::size_t>(widest_.lanes, 1); }
+
+  void Run(std::uint8_t tag, std::span<const NodeJob> jobs) const {
+    if (const Kernel& kernel = For(jobs.size()); kernel.lanes != 0) {
+      return kernel.hash_nodes(tag, jobs);
+    }
+    for (const NodeJob& job : jobs) *job.out = Sha256Node(tag, *job.left, *job.right);
+  }
+  void Run(std::span<const MessageJob> jobs) const {
+    if (const Kernel& kernel = For(jobs.size()); kernel.lanes != 0) {
+      return kernel.hash_messages(jobs);
+    }
+    for (const MessageJob& job : jobs) *job.out = Sha256({job.data, job.size});
+  }
+
+ private:
+  static constexpr std::size_t kJobsWorthAPass = 10;
+
+  const Kernel& For(std::size_t count) const {
+    return count >= widest_.least_jobs ? widest_ : rest_;
+  }
+
+  Kernel widest_ = sha256_kernel::VectorKernel();
+  const Kernel rest_ = sha256_kernel::InstructionKernel();
+};
 
 // Longer messages seldom find others of their length to share a pass with.
 constexpr std::size_t kMaxLaneBlocks = 32;
@@ -30,13 +62,13 @@ class MessageBatcher {
  public:
   void Add(std::string_view message, Hash& out) {
     const std::size_t blocks = sha256_kernel::BlockCount(message.size());
-    if (blocks > kMaxLaneBlocks || kernel_.lanes == 0) {
+    if (blocks > kMaxLaneBlocks) {
       out = Sha256(message);
       return;
     }
     const std::size_t sort = blocks - 1;
     waiting_[sort][counts_[sort]++] = {message.data(), message.size(), &out};
-    if (counts_[sort] == kernel_.lanes) Run(sort);
+    if (counts_[sort] == kernels_.lanes()) Run(sort);
   }
 
   void Finish() {
@@ -47,16 +79,11 @@ class MessageBatcher {
 
  private:
   void Run(std::size_t sort) {
-    const std::span<const MessageJob> jobs(waiting_[sort].data(), counts_[sort]);
-    if (jobs.size() >= kernel_.least_jobs) {
-      kernel_.hash_messages(jobs);
-    } else {
-      for (const MessageJob& job : jobs) *job.out = Sha256({job.data, job.size});
-    }
+    kernels_.Run({waiting_[sort].data(), counts_[sort]});
     counts_[sort] = 0;
   }
 
-  const Kernel kernel_ = FastestKernel();
+  const Kernels kernels_;
   std::array<std::uint8_t, kMaxLaneBlocks> counts_{};
   std::array<std::array<MessageJob, kMaxLanes>, kMaxLaneBlocks> waiting_;
 };
@@ -72,17 +99,12 @@ void HashMessages(const Messages& messages, std::span<Hash> out) {
 // Runs job_at(0) to job_at(count - 1), in order.
 template <typename JobAt>
 void HashNodes(std::uint8_t tag, std::size_t count, const JobAt& job_at) {
-  const Kernel kernel = FastestKernel();
+  const Kernels kernels;
   std::array<NodeJob, kMaxLanes> jobs;
-  std::size_t done = 0;
-  while (kernel.lanes != 0 && count - done >= kernel.least_jobs) {
-    const std::size_t busy = std::min(kernel.lanes, count - done);
+  for (std::size_t done = 0; done < count;) {
+    const std::size_t busy = std::min(kernels.lanes(), count - done);
     for (std::size_t lane = 0; lane < busy; ++lane) jobs[lane] = job_at(done++);
-    kernel.hash_nodes(tag, {jobs.data(), busy});
-  }
-  for (; done < count; ++done) {
-    const NodeJob job = job_at(done);
-    *job.out = Sha256Node(tag, *job.left, *job.right);
+    kernels.Run(tag, {jobs.data(), busy});
   }
 }
 
@@ -108,7 +130,10 @@ void Sha256Nodes(std::uint8_t tag, std::span<const Hash> left, std::span<const H
 }
 
 void Sha256Nodes(std::uint8_t tag, std::span<const NodeJob> jobs) {
-  HashNodes(tag, jobs.size(), [&](std::size_t i) { return jobs[i]; });
+  const Kernels kernels;
+  for (std::size_t done = 0; done < jobs.size(); done += kernels.lanes()) {
+    kernels.Run(tag, jobs.subspan(done, std::min(kernels.lanes(), jobs.size() - done)));
+  }
 }
 
 }  // namespace tallyfold

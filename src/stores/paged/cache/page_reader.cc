@@ -137,6 +137,7 @@ Status PageDecoder::Decode(std::span<BucketHandle* const> handles,
   for (std::size_t i = 0; i < handles.size(); ++i) {
     const BucketHandle& handle = *handles[i];
     PrefetchMemory(handle.delta.data(), handle.delta.size());
+    if (handle.known != nullptr) PrefetchCells(handle.known.get());
     if (i + 1 < pages.size()) PrefetchMemory(pages[i + 1].data(), pages[i + 1].size());
     TF_ASSIGN(std::string_view body, handle.tree->pages().Unseal(handle.page, pages[i]));
     if (handle.page.address.packed()) {
@@ -157,14 +158,15 @@ Status PageDecoder::Adopt(std::span<BucketHandle* const> handles) {
   };
   adopting_.clear();
   for (std::size_t i = 0; i < handles.size(); ++i) {
-    is_whole(i) || handles[i]->wanted.any() ? adopting_.push_back(i) : entries_.Forget(i);
+    if (is_whole(i) || handles[i]->wanted.any()) adopting_.push_back(i);
   }
-  entries_.HashValues();
   builder_.ReserveEntries(entries_.entry_count());
   for (const std::size_t i : adopting_) {
     const BucketHandle& handle = *handles[i];
     if (is_whole(i)) {
       builder_.AddWhole(handle.place.depth, EntriesOf(i), handle.delta);
+    } else if (handle.known != nullptr) {
+      builder_.AddRecut(*handle.known, EntriesOf(i), handle.delta, handle.wanted);
     } else {
       builder_.AddThin(handle.place.depth, EntriesOf(i), handle.delta, handle.wanted);
     }
@@ -177,6 +179,7 @@ Status PageDecoder::Adopt(std::span<BucketHandle* const> handles) {
       return BadPage(handle.page, "does not match the Merkle tree");
     }
     handle.bucket = std::move(built_[i].bucket);
+    handle.known = nullptr;
   }
   return {};
 }

@@ -26,10 +26,10 @@ struct LoadOptions {
   WorkerPool* workers = nullptr;  // Shares the hashing. The reads are always the caller's.
 };
 
-// Gives each handle its bucket. The handles may belong to any shards of one disk. Each page is
-// hashed and compared with the root that the tree holds for it, so a page that is wrong under a
-// valid checksum is never used. Either all the handles are of reservations or none is, and the
-// buckets of those go only to the cache.
+// Gives each handle its bucket. The handles may belong to any shards of one disk. What is taken
+// from a page is hashed and compared with the root that the tree holds for it, so an entry that is
+// wrong under a valid checksum is never used. Either all the handles are of reservations or none
+// is, and the buckets of those go only to the cache.
 Status LoadBuckets(Disk& disk, std::span<BucketHandle* const> handles, const LoadOptions& options);
 Status LoadBuckets(Disk& disk, std::span<BucketHandle> handles, const LoadOptions& options);
 

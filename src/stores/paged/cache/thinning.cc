@@ -62,13 +62,17 @@ void Thinner::Thin(std::span<const NodeId> ids, float price, const Nodes& nodes,
     const Bucket& bucket = *cache.Find(nodes[id]);
     Spots hot;
     for (Cell cell(bucket);; cell.Next()) {
-      if (cell.held() && HeatOf(cell) > price) hot.set(cell.first());
+      if (cell.held() && HeatOf(cell) > price) {
+        if (bucket.whole != 0) {
+          TF_CHECK(hot.none() ? entries.Add(cell.entries()) : entries.Extend(cell.entries()));
+        }
+        hot.set(cell.first());
+      }
       if (cell.last()) break;
     }
     if (hot.none()) {
       cold.push_back(id);
     } else if (bucket.whole != 0) {
-      TF_CHECK(entries.Add(bucket.body()));
       whole.push_back(id);
     } else {
       builder.AddThinner(bucket, hot);
@@ -77,7 +81,6 @@ void Thinner::Thin(std::span<const NodeId> ids, float price, const Nodes& nodes,
   }
 
   entries.HashKeys();
-  entries.HashValues();
   builder.ReserveEntries(entries.entry_count());
   for (std::size_t i = 0; i < whole.size(); ++i) {
     const Bucket& bucket = *cache.Find(nodes[whole[i]]);
@@ -85,7 +88,7 @@ void Thinner::Thin(std::span<const NodeId> ids, float price, const Nodes& nodes,
     for (const EntryView& entry : entries.run(i)) {
       if (HeatOf(entry.chain) > price) hot.set(SpotOf(entry.key_hash->top(), bucket.depth));
     }
-    builder.AddThin(bucket.depth, entries.run(i), bucket.Delta(), hot);
+    builder.AddRecut(bucket, entries.run(i), bucket.Delta(), hot);
     built.push_back(whole[i]);
   }
 

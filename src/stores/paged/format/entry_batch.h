@@ -18,26 +18,33 @@ class EntryBatch {
 
   // Adds a run, and returns whether it decodes.
   [[nodiscard]] bool Add(std::string_view bytes);
-  // Adds the run that two ascending ones with hashed keys give. Where both have a key, the newer
-  // entry is taken. Their batches must stay as they are.
-  void AddMerged(std::span<const EntryView> older, std::span<const EntryView> newer);
+  // The same for more entries of the last run.
+  [[nodiscard]] bool Extend(std::string_view bytes);
 
   // Each may be called once, after the last run.
   void HashKeys() { HashMissing(&EntryView::key, &EntryView::key_hash, key_hashes_); }
   void HashValues() { HashMissing(&EntryView::value, &EntryView::value_hash, value_hashes_); }
 
+  // Puts these into a run, in place of any that have their keys. Both are ascending, with hashed
+  // keys. Their batch must stay as it is.
+  void Merge(std::size_t index, std::span<const EntryView> newer);
+
   std::size_t entry_count() const { return entries_.size(); }
   std::span<EntryView> run(std::size_t index) {
-    const std::size_t begin = index == 0 ? 0 : ends_[index - 1];
-    return std::span(entries_).subspan(begin, ends_[index] - begin);
+    return std::span(entries_).subspan(runs_[index].begin, runs_[index].end - runs_[index].begin);
   }
 
  private:
+  struct Run {
+    std::size_t begin;
+    std::size_t end;
+  };
+
   void HashMissing(std::string_view EntryView::* field, const Hash* EntryView::* hash,
                    std::vector<Hash>& hashes);
 
   std::vector<EntryView> entries_;
-  std::vector<std::size_t> ends_;
+  std::vector<Run> runs_;
   std::vector<std::string_view> messages_;
   std::vector<Hash> key_hashes_;
   std::vector<Hash> value_hashes_;

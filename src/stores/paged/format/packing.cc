@@ -58,16 +58,24 @@ class Column {
     return out + (count * width + 7) / 8;
   }
 
-  // `values` needs room for a whole last word.
-  static void Read(std::size_t count, Reader& reader, std::uint8_t* values) {
+  // Returns where the values are, of which whole vectors may be loaded: in the reader's own bytes
+  // if they need no decoding, and otherwise at `values`. That needs room for a whole last word.
+  static const std::uint8_t* Read(std::size_t count, Reader& reader, std::uint8_t* values) {
     const unsigned width = reader.ReadByte();
-    if (width > 8) return reader.Fail();
+    if (width > 8) reader.Fail();
     const std::uint64_t least = width < 8 ? EachByte(reader.ReadByte()) : 0;
     const std::string_view bytes = reader.ReadRaw((count * width + 7) / 8);
-    if (!reader.ok()) return;
+    if (!reader.ok()) return values;
     if (width == 8) {
+      if (reader.rest().size() >= kLanes)
+        return reinterpret_cast<const std::uint8_t*>(bytes.data());
       bytes.copy(reinterpret_cast<char*>(values), count);
-      return;
+      return values;
+    }
+    if (width == 0) {
+      for (std::size_t i = 0; i < count; i += kWordBytes)
+        std::memcpy(&values[i], &least, kWordBytes);
+      return values;
     }
     const std::size_t readable_bytes = bytes.size() + reader.rest().size();
     for (std::size_t i = 0, at = 0; i < count; i += kWordBytes, at += width) {
@@ -80,6 +88,7 @@ class Column {
       word = Spread(word, width) + least;
       std::memcpy(&values[i], &word, kWordBytes);
     }
+    return values;
   }
 
  private:
@@ -240,8 +249,8 @@ std::string PackBody(std::string_view body) {
   return packed;
 }
 
-void Unpacker::ReadRows(Reader& reader, std::span<const std::uint32_t> offsets, std::size_t length,
-                        char* body) {
+[[gnu::flatten]] void Unpacker::ReadRows(Reader& reader, std::span<const std::uint32_t> offsets,
+                                         std::size_t length, char* body) {
   const std::size_t rows = offsets.size();
   if (rows < kLeastRows) {
     for (const std::uint32_t offset : offsets) reader.ReadRaw(length).copy(body + offset, length);
@@ -249,12 +258,17 @@ void Unpacker::ReadRows(Reader& reader, std::span<const std::uint32_t> offsets, 
   }
   const std::size_t stride = RoundUp(rows, kLanes);
   if (columns_.size() < stride * length) columns_.resize(stride * length);
-  std::uint8_t* const columns = columns_.data();
-  for (std::size_t at = 0; at < length; ++at) Column::Read(rows, reader, columns + at * stride);
+  std::array<const std::uint8_t*, kLongestPiece> columns;
+  std::uint8_t* const decoded = columns_.data();
+  Reader own = reader;  // A copy can stay in registers, whatever bytes are stored meanwhile.
+  for (std::size_t at = 0; at < length; ++at) {
+    columns[at] = Column::Read(rows, own, decoded + at * stride);
+  }
+  reader = own;
 
   if (length < kLanes) {
     for (std::size_t at = 0; at < length; ++at) {
-      const std::uint8_t* value = columns + at * stride;
+      const std::uint8_t* value = columns[at];
       for (const std::uint32_t offset : offsets) body[offset + at] = static_cast<char>(*value++);
     }
     return;
@@ -266,7 +280,7 @@ void Unpacker::ReadRows(Reader& reader, std::span<const std::uint32_t> offsets, 
       Square square;
 #pragma GCC unroll 16
       for (std::size_t i = 0; i < kLanes; ++i) {
-        std::memcpy(&square[i], columns + (at + i) * stride + first, kLanes);
+        std::memcpy(&square[i], columns[at + i] + first, kLanes);
       }
       Transpose(square);
       for (std::size_t i = 0; i < std::min(kLanes, rows - first); ++i) {
@@ -287,7 +301,9 @@ bool Unpacker::UnpackNext(Reader& reader, std::size_t limit_bytes, std::string& 
   lengths_.resize(2 * count + kWordBytes);
   const std::array lengths{std::span(lengths_).first(count),
                            std::span(lengths_).subspan(count, count)};
-  for (const std::span<std::uint8_t> side : lengths) Column::Read(count, reader, side.data());
+  for (const std::span<std::uint8_t> side : lengths) {
+    std::memmove(side.data(), Column::Read(count, reader, side.data()), count);
+  }
   if (!reader.ok()) return false;
 
   // A counting sort. Each length has first its count, then its start, and at last its end.
@@ -314,6 +330,7 @@ bool Unpacker::UnpackNext(Reader& reader, std::size_t limit_bytes, std::string& 
   }
   if (size_bytes > limit_bytes) return false;
 
+  body.reserve(std::bit_ceil(size_bytes) - 1);
   body.resize(size_bytes);
   start = 0;
   for (const int side : {0, 1}) {

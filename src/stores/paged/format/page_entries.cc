@@ -22,7 +22,10 @@ std::optional<std::size_t> PageEntries::Decode() {
 }
 
 std::optional<std::size_t> PageEntries::MergeDeltas() {
+  constexpr std::size_t kUsualChanges = 6;
+  constexpr std::size_t kUsualEntryBytes = 56;
   changed_bytes_.clear();
+  changed_bytes_.reserve(bodies_.size() * kUsualChanges * kUsualEntryBytes);
   changed_ends_.clear();
   for (std::size_t i = 0; i < bodies_.size(); ++i) {
     const BucketBody& body = bodies_[i];
@@ -32,19 +35,18 @@ std::optional<std::size_t> PageEntries::MergeDeltas() {
   if (changed_bytes_.empty()) return std::nullopt;
 
   changed_.Clear();
+  changed_.Reserve(bodies_.size() * kUsualChanges);
   const std::string_view bytes = changed_bytes_;
   for (std::size_t i = 0, begin = 0; i < bodies_.size(); begin = changed_ends_[i++]) {
     if (!changed_.Add(bytes.substr(begin, changed_ends_[i] - begin))) return i;
   }
   changed_.HashKeys();
-  merged_.Clear();
-  merged_.Reserve(paged_.entry_count() + changed_.entry_count());
   for (std::size_t i = 0; i < bodies_.size(); ++i) {
     // Records that share a mark may be in any order.
     std::ranges::sort(changed_.run(i), [](const EntryView& a, const EntryView& b) {
       return *a.key_hash < *b.key_hash;
     });
-    merged_.AddMerged(paged_.run(i), changed_.run(i));
+    paged_.Merge(i, changed_.run(i));
   }
   return std::nullopt;
 }

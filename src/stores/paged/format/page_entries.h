@@ -1,6 +1,5 @@
 #pragma once
 
-#include <algorithm>
 #include <optional>
 #include <string>
 #include <vector>
@@ -25,23 +24,18 @@ class PageEntries {
   // Hashes the keys too. Returns the index of a body that does not decode, does not fit its delta,
   // or has keys out of order or out of place, if there is one.
   [[nodiscard]] std::optional<std::size_t> Decode();
-  // Blanks the entries of one body, which spares hashing their values.
-  void Forget(std::size_t index) { std::ranges::fill(merged().run(index), EntryView()); }
-  void HashValues() { merged().HashValues(); }
 
-  std::size_t entry_count() { return merged().entry_count(); }
-  std::span<const EntryView> of(std::size_t index) { return merged().run(index); }
+  std::size_t entry_count() const { return paged_.entry_count(); }
+  std::span<const EntryView> of(std::size_t index) { return paged_.run(index); }
 
  private:
   std::optional<std::size_t> MergeDeltas();
-  EntryBatch& merged() { return changed_bytes_.empty() ? paged_ : merged_; }
 
   std::vector<BucketBody> bodies_;
   EntryBatch paged_;
   std::string changed_bytes_;
   std::vector<std::size_t> changed_ends_;
   EntryBatch changed_;
-  EntryBatch merged_;
 };
 
 }  // namespace tallyfold::paged

@@ -73,7 +73,6 @@ Result<std::vector<HashedBucket>> MakeBuckets(std::span<const BucketBody> bodies
     if (entries.Decode()) {
       return Error(Code::kCorrupt, "a bucket's keys are malformed, out of order or out of place");
     }
-    entries.HashValues();
     builder.ReserveEntries(entries.entry_count());
     for (std::size_t i = 0; i < group.size(); ++i) {
       builder.AddWhole(group[i].place.depth, entries.of(i), group[i].delta);

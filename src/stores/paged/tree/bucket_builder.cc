@@ -32,7 +32,7 @@ void BucketBuilder::AddUnheldCell(std::size_t depth, HashPlan::Future subtree) {
                                                std::size_t depth, bool held) {
   const std::size_t begin = body_.size();
   for (const EntryView& entry : entries) {
-    if (entry.present()) plan_.AddLeaf(*entry.key_hash, *entry.value_hash);
+    if (entry.present()) PlanLeaf(entry, plan_);
     if (held) body_.append(entry.encoded);
   }
   AddCell(depth, plan_.EndLeaves(depth_ + depth), held, body_.size() - begin);
@@ -74,6 +74,30 @@ void BucketBuilder::AddThin(std::size_t depth, std::span<const EntryView> entrie
   depth_ = depth;
   Cut(entries, 0, wanted);
   EndBucket(entries.size(), /*whole=*/false, delta);
+}
+
+void BucketBuilder::AddRecut(const Bucket& known, std::span<const EntryView> entries,
+                             std::string_view delta, const Spots& wanted) {
+  depth_ = known.depth;
+  const auto take_before = [&](std::size_t spot) {
+    const auto end = std::ranges::find_if(entries, [&](const EntryView& entry) {
+      return SpotOf(entry.key_hash->top(), depth_) >= spot;
+    });
+    const std::span taken(entries.begin(), end);
+    entries = entries.subspan(taken.size());
+    return taken;
+  };
+  for (Cell cell(known);; cell.Next()) {
+    if ((wanted & SpotsOfCell(cell.first(), cell.depth())).any()) {
+      take_before(cell.first());
+      Cut(take_before(cell.end()), cell.depth(), wanted);
+    } else {
+      TF_CHECK(!cell.lone());
+      AddUnheldCell(cell.depth(), KnownSubtree(cell));
+    }
+    if (cell.last()) break;
+  }
+  EndBucket(known.entry_count, /*whole=*/false, delta);
 }
 
 void BucketBuilder::AddThinner(const Bucket& thin, const Spots& wanted) {

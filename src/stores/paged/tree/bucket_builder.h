@@ -13,6 +13,12 @@ inline HashPlan::Future KnownSubtree(const Cell& cell) {
   return HashPlan::Known(cell.hash(), cell.shape());
 }
 
+// The entry's key is hashed, and it is not deleted.
+inline void PlanLeaf(const EntryView& entry, HashPlan& plan) {
+  if (entry.value_hash != nullptr) return plan.AddLeaf(*entry.key_hash, *entry.value_hash);
+  plan.AddLeaf(*entry.key_hash, entry.value);
+}
+
 // Plans the root over cells that come from left to right, and cover a bucket.
 class CellJoiner {
  public:
@@ -43,10 +49,14 @@ class BucketBuilder {
 
   void ReserveEntries(std::size_t count) { plan_.ReserveLeaves(count); }
 
-  // These take all of a bucket's entries, hashed and in order.
+  // These take all of a bucket's entries, in order and with their keys hashed.
   void AddWhole(std::size_t depth, std::span<const EntryView> entries, std::string_view delta);
   void AddThin(std::size_t depth, std::span<const EntryView> entries, std::string_view delta,
                const Spots& wanted);
+  // The same from another form of the bucket, which must stay until Finish. Its cells that have no
+  // wanted spot keep their hashes, and their entries are not looked at and may be left out.
+  void AddRecut(const Bucket& known, std::span<const EntryView> entries, std::string_view delta,
+                const Spots& wanted);
   // Keeps those cells of a thin bucket that have a wanted spot, which is one at least. It must stay
   // until Finish, which can give no root for it.
   void AddThinner(const Bucket& thin, const Spots& wanted);

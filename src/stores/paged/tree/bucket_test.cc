@@ -126,6 +126,35 @@ TEST_F(ThinBucketTest, ThinningTwoKeysToOneGivesWhatThePageWould) {
   EXPECT_EQ(BytesOf(*built.front().bucket), BytesOf(*Thin(SpotsOf({40})).bucket));
 }
 
+TEST_F(ThinBucketTest, AColdKeyBesideAHotOneIsCheckedByItsCellAlone) {
+  const HashedBucket hot = Thin(SpotsOf({3}));
+  const auto recut = [&](std::optional<std::size_t> wrong) {
+    std::vector<EntryView> entries;
+    for (std::size_t index = 0; index < 48; ++index) entries.push_back(entry(index));
+    const Hash other = Sha256("another balance");
+    if (wrong) entries[*wrong].value_hash = &other;
+    BucketBuilder builder(BucketBuilder::Roots::kWanted);
+    builder.AddRecut(*hot.bucket, entries, "", SpotsOf({3, 40}));
+    std::vector<HashedBucket> built;
+    builder.Finish(built);
+    return built.front();
+  };
+  const std::string both(BytesOf(*Thin(SpotsOf({3, 40})).bucket));
+  EXPECT_EQ(recut({}).root, hot.root);
+  EXPECT_EQ(BytesOf(*recut({}).bucket), both);
+
+  // A wrong entry either spoils the root or has no part in the bucket.
+  std::size_t unused = 0;
+  for (std::size_t wrong = 0; wrong < 48; ++wrong) {
+    const HashedBucket made = recut(wrong);
+    if (made.root != hot.root) continue;
+    EXPECT_TRUE(wrong != 3 && wrong != 40);
+    EXPECT_EQ(BytesOf(*made.bucket), both);
+    ++unused;
+  }
+  EXPECT_GT(unused, 12);
+}
+
 TEST_F(ThinBucketTest, AHotKeysChangeIsStoredOnceAndItsDeltaComesBackWhole) {
   const auto change = [&](std::size_t index, std::string_view before, std::string_view value,
                           std::string& delta) {

@@ -30,6 +30,8 @@ struct BucketHandle {
   // It is loaded whole if it has at least this many entries, and otherwise holds the wanted spots.
   std::size_t whole_from_entries = 0;
   Spots wanted;
+  // What the cache had of it, if that was thin. Only the cells with wanted spots are hashed again.
+  BucketRef known;
   // Set if it is read for a change. It must last until the bucket is loaded.
   const CachePin* pin = nullptr;
 };

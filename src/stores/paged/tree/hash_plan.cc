@@ -1,5 +1,7 @@
 #include "stores/paged/tree/hash_plan.h"
 
+#include <bit>
+
 namespace tallyfold::paged {
 
 void HashPlan::TakeResultBlock() {
@@ -17,35 +19,46 @@ void HashPlan::AddHeight() {
 }
 
 void HashPlan::ReserveLeaves(std::size_t count) {
-  key_hashes_.reserve(count);
-  leaf_hashes_.reserve(count);
-  leaves_.reserve(kBlockResults);
+  count = std::bit_ceil(std::min(count, Forest::kGoodLeafCount)) - 1;
+  leaves_.reserve(count);
+  values_.reserve(count);
+  leaf_subtrees_.reserve(kBlockResults);
+  forest_.Reserve(count);
 }
 
 HashPlan::Future HashPlan::EndLeaves(std::size_t depth) {
-  const std::size_t count = key_hashes_.size() - (leaves_.empty() ? 0 : leaves_.back().end);
+  const std::size_t count =
+      leaves_.size() - (leaf_subtrees_.empty() ? 0 : leaf_subtrees_.back().end);
   if (count == 0) return {};
-  Leaves& leaves = leaves_.emplace_back();
-  leaves.end = key_hashes_.size();
-  leaves.depth = depth;
-  leaves.root = NewResult();
-  return {leaves.root, std::min(count, kInnerRank)};
+  Hash* const root = NewResult();
+  LeafSubtree& subtree = leaf_subtrees_.emplace_back();
+  subtree.end = leaves_.size();
+  subtree.depth = depth;
+  subtree.root = root;
+  if (leaves_.size() >= Forest::kGoodLeafCount) HashLeaves();
+  return {root, std::min(count, kInnerRank)};
 }
 
 void HashPlan::HashLeaves() {
-  Sha256Nodes(kLeafTag, key_hashes_, leaf_hashes_, leaf_hashes_);
-  std::vector<LeafRun> runs(leaves_.size());
-  for (std::size_t i = 0, begin = 0; i < runs.size(); begin = leaves_[i++].end) {
-    runs[i].key_hashes = std::span(key_hashes_).subspan(begin, leaves_[i].end - begin);
-    runs[i].leaf_hashes = std::span(leaf_hashes_).subspan(begin, leaves_[i].end - begin);
-    runs[i].depth = leaves_[i].depth;
+  if (hashes_.size() < values_.size() + leaves_.size()) hashes_.resize(2 * leaves_.size());
+  Sha256Many(values_, std::span(hashes_).first(values_.size()));
+  const Hash* value_hash = hashes_.data();
+  Hash* leaf_hash = hashes_.data() + values_.size();
+  for (std::size_t next = 0; const LeafSubtree& subtree : leaf_subtrees_) {
+    const bool is_alone = subtree.end == next + 1;
+    if (!is_alone) forest_.Begin(subtree.depth, *subtree.root);
+    for (; next < subtree.end; ++next) {
+      NodeJob& leaf = leaves_[next];
+      if (leaf.right == nullptr) leaf.right = value_hash++;
+      leaf.out = is_alone ? subtree.root : leaf_hash++;
+      if (!is_alone) forest_.Add(*leaf.left, *leaf.out);
+    }
   }
-  std::vector<Subtree> roots(runs.size());
-  RootsOf(runs, roots);
-  for (std::size_t i = 0; i < roots.size(); ++i) *leaves_[i].root = roots[i].hash;
-  key_hashes_.clear();
-  leaf_hashes_.clear();
+  Sha256Nodes(kLeafTag, leaves_);
+  forest_.Flush();
   leaves_.clear();
+  values_.clear();
+  leaf_subtrees_.clear();
 }
 
 void HashPlan::Run() {

@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <array>
 #include <memory>
+#include <string_view>
 #include <vector>
 
+#include "merkle/forest.h"
 #include "merkle/sha256_lanes.h"
 #include "merkle/sparse_tree.h"
 #include "tallyfold/types.h"
@@ -12,8 +14,8 @@
 namespace tallyfold::paged {
 
 // Lets plain recursive code describe many subtrees, and then hashes all their nodes of one height
-// together, which keeps the lanes full. Every subtree that it is given must stay in place until its
-// futures have been read. For one thread.
+// together, which keeps the lanes full. Every hash and value that it is given must stay in place
+// until its futures have been read. For one thread.
 class HashPlan {
  public:
   // A subtree whose shape is known, and whose hash will be after Run. The default one is empty.
@@ -47,8 +49,13 @@ class HashPlan {
 
   // The leaves of one subtree come in order, and are distinct.
   void AddLeaf(const Hash& key_hash, const Hash& value_hash) {
-    key_hashes_.push_back(key_hash);
-    leaf_hashes_.push_back(value_hash);
+    NodeJob& job = leaves_.emplace_back();
+    job.left = &key_hash;
+    job.right = &value_hash;
+  }
+  void AddLeaf(const Hash& key_hash, std::string_view value) {
+    leaves_.emplace_back().left = &key_hash;
+    values_.emplace_back(value.data(), value.size());
   }
   // The subtree `depth` levels down that holds the leaves since the last call.
   Future EndLeaves(std::size_t depth);
@@ -66,8 +73,8 @@ class HashPlan {
   static constexpr auto kInnerRank = static_cast<std::size_t>(Subtree::Shape::kInner);
   static constexpr std::size_t kBlockResults = 128;
 
-  struct Leaves {
-    std::size_t end;
+  struct LeafSubtree {
+    std::size_t end;  // In leaves_.
     std::size_t depth;
     Hash* root;
   };
@@ -87,9 +94,11 @@ class HashPlan {
   Hash* next_result_ = nullptr;
   Hash* results_end_ = nullptr;
 
-  std::vector<Hash> key_hashes_;
-  std::vector<Hash> leaf_hashes_;  // The values' hashes, until Run.
-  std::vector<Leaves> leaves_;
+  std::vector<NodeJob> leaves_;
+  std::vector<std::string_view> values_;  // Of the leaves that have no value hash yet.
+  std::vector<LeafSubtree> leaf_subtrees_;
+  std::vector<Hash> hashes_;  // Of those values, and then of the leaves. It never shrinks.
+  Forest forest_;
   std::vector<std::vector<NodeJob>> joins_by_height_;
 };
 

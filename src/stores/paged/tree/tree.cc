@@ -94,7 +94,10 @@ BucketHandle Tree::ThinHandle(NodeId id, const Place& place, std::size_t& room_b
     return handle;
   }
   handle.whole_from_entries = SIZE_MAX;
-  if (const Bucket* const cached = cache_.Find(nodes_[id])) handle.wanted = cached->HeldSpots();
+  if (const Bucket* const cached = cache_.Find(nodes_[id])) {
+    handle.wanted = cached->HeldSpots();
+    handle.known = CopyBucket(*cached);
+  }
   return handle;
 }
 
