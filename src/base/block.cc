@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/coding.h"
+#include "base/write_set.h"
 
 namespace tallyfold {
 
@@ -45,13 +46,7 @@ void AppendWrite(std::string& write_set, std::string_view key,
 Result<std::vector<Write>> DecodeWriteSet(std::string_view write_set) {
   std::vector<Write> writes;
   Reader reader(write_set);
-  while (!reader.done()) {
-    Write& write = writes.emplace_back();
-    write.key = reader.ReadBytes();
-    if (const std::uint64_t tag = reader.ReadVarint(); tag != 0) {
-      write.value = reader.ReadRaw(tag - 1);
-    }
-  }
+  while (!reader.done()) writes.push_back(ReadWrite(reader));
   TF_TRY(reader.Finish("a write set"));
   return writes;
 }

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <array>
 #include <bit>
-#include <cstring>
 #include <utility>
 
 #include "base/check.h"
@@ -12,28 +11,12 @@ namespace tallyfold::sealed {
 namespace {
 
 constexpr int kCompressionLevel = 1;
-// A shorter run is more likely part of a word or a counter, which zstd does better with.
-constexpr std::size_t kLeastPackedDigits = 16;
+// A frame has nine bytes of its own.
+constexpr std::size_t kLeastCompressedBytes = 16;
+// A longer column gives its memory back after its piece.
+constexpr std::size_t kMostKeptBytes = 32 << 10;
 
 enum ValueTag : std::uint64_t { kDeletionTag, kDifferenceTag, kNumberTag, kLiteralTag };
-
-constexpr std::string_view kDigits = "0123456789abcdef";
-constexpr std::uint8_t kNoDigit = 0xff;
-constexpr auto kValueOfDigit = [] {
-  std::array<std::uint8_t, 256> values{};
-  values.fill(kNoDigit);
-  for (std::uint8_t value = 0; value < 16; ++value) values[kDigits[value]] = value;
-  return values;
-}();
-constexpr auto kDigitsOfByte = [] {
-  std::array<std::array<char, 2>, 256> pairs{};
-  for (std::size_t byte = 0; byte < 256; ++byte) {
-    pairs[byte] = {kDigits[byte / 16], kDigits[byte % 16]};
-  }
-  return pairs;
-}();
-
-std::uint8_t ValueOf(char digit) { return kValueOfDigit[static_cast<std::uint8_t>(digit)]; }
 
 std::uint64_t VarintBytes(std::uint64_t number) { return (std::bit_width(number | 1) + 6) / 7; }
 
@@ -43,44 +26,34 @@ std::uint64_t Unzigzag(std::uint64_t number) { return (number >> 1) ^ -(number &
 
 }  // namespace
 
-void PackKey(std::string_view key, std::string& heads, std::string& digits) {
-  std::size_t count = 0;
-  while (count < key.size() && ValueOf(key[key.size() - 1 - count]) != kNoDigit) ++count;
-  const std::size_t packed_bytes = count < kLeastPackedDigits ? 0 : count / 2;
-  const std::size_t head_bytes = key.size() - 2 * packed_bytes;
-  PutBytes(heads, key.substr(0, head_bytes));
-  PutVarint(heads, packed_bytes);
-  digits.resize(digits.size() + packed_bytes);
-  char* next = digits.data() + digits.size() - packed_bytes;
-  for (std::size_t i = head_bytes; i < key.size(); i += 2) {
-    *next++ = static_cast<char>(ValueOf(key[i]) << 4 | ValueOf(key[i + 1]));
-  }
-}
-
 void ColumnWriter::PutValue(std::optional<std::string_view> value, LastNumber& last) {
-  if (!value) return PutVarint(columns_[kValueTags], kDeletionTag);
+  if (!value) return columns_[kValueTags].AppendVarint(kDeletionTag);
   if (value->size() != sizeof(std::uint64_t)) {
-    PutVarint(columns_[kValueTags], kLiteralTag + value->size());
-    columns_[kLiterals] += *value;
-    return;
+    columns_[kValueTags].AppendVarint(kLiteralTag + value->size());
+    return columns_[kLiterals].Append(*value);
   }
   const std::uint64_t number = Reader(*value).ReadFixed64();
-  PutVarint(columns_[kValueTags], last ? kDifferenceTag : kNumberTag);
-  PutVarint(columns_[last ? kDifferences : kNumbers], last ? Zigzag(number - *last) : number);
+  columns_[kValueTags].AppendVarint(last ? kDifferenceTag : kNumberTag);
+  columns_[last ? kDifferences : kNumbers].AppendVarint(last ? Zigzag(number - *last) : number);
   last = number;
-}
-
-std::size_t ColumnWriter::plain_bytes() const {
-  std::size_t bytes = 0;
-  for (const std::string& column : columns_) bytes += column.size();
-  return bytes;
 }
 
 std::string ColumnWriter::Finish(Compressor& compressor) {
   std::string piece;
-  for (std::string& column : columns_) {
-    PutVarint(piece, column.size());
-    PutBytes(piece, compressor.Compress(std::exchange(column, {}), kCompressionLevel));
+  piece.reserve(std::min(plain_bytes(), kMostKeptBytes));
+  for (ByteSink& column : columns_) {
+    std::string_view stored = column.view();
+    PutVarint(piece, stored.size());
+    ByteSink room;
+    if (const std::size_t bytes = stored.size(); bytes >= kLeastCompressedBytes) {
+      stored = compressor.CompressInto(room.Extend(ZSTD_compressBound(bytes)), stored,
+                                       kCompressionLevel);
+      // Only one form of a large value is held beside its piece.
+      if (bytes > kMostKeptBytes) (stored.size() < bytes ? column : room) = {};
+    }
+    PutBytes(piece, stored);
+    if (column.size() > kMostKeptBytes) column = {};
+    column.Clear();
   }
   return piece;
 }
@@ -115,6 +88,8 @@ std::optional<std::size_t> SizeOfOnlyValue(std::string_view start) {
 Result<ColumnReader> ColumnReader::Open(std::string_view piece, std::size_t count,
                                         std::size_t limit_bytes, Compressor& compressor) {
   ColumnReader result;
+  result.buffers_.reserve(count);
+  result.columns_.reserve(count);
   Reader reader(piece);
   for (std::size_t column = 0; column < count; ++column) {
     const std::uint64_t plain_bytes = reader.ReadVarint();
@@ -131,16 +106,6 @@ Result<ColumnReader> ColumnReader::Open(std::string_view piece, std::size_t coun
   }
   TF_TRY(reader.Finish("a piece"));
   return result;
-}
-
-void PackedKey::AppendTo(std::string& out) const {
-  out += head;
-  out.resize(out.size() + 2 * digits.size());
-  char* next = out.data() + out.size() - 2 * digits.size();
-  for (const char byte : digits) {
-    std::memcpy(next, kDigitsOfByte[static_cast<std::uint8_t>(byte)].data(), 2);
-    next += 2;
-  }
 }
 
 std::optional<std::string_view> ColumnReader::ReadValue(LastNumber& last) {

@@ -8,8 +8,7 @@
 // A column that is stored shorter than its plain length is one zstd frame. The first columns of
 // every piece hold keys and values:
 //
-//   key    in kKeyHeads, its head (bytes) and half the length of its tail (varint); in kKeyDigits,
-//          the tail as two digits a byte. The tail is an even run of lower-case hex digits.
+//   key    in kKeyHeads and kKeyDigits, as in packed_key.h
 //   value  in kValueTags, a varint:
 //            0      a deletion
 //            1      eight bytes: in kDifferences, the zigzag varint of their big-endian number less
@@ -29,6 +28,7 @@
 #include <vector>
 
 #include "base/coding.h"
+#include "sealed/file/packed_key.h"
 #include "stores/ledger/zstd_contexts.h"
 #include "tallyfold/status.h"
 
@@ -51,34 +51,24 @@ enum SharedColumn : std::size_t {
 // A key's last eight-byte value in the piece so far.
 using LastNumber = std::optional<std::uint64_t>;
 
-// The two outputs may be one string.
-void PackKey(std::string_view key, std::string& heads, std::string& digits);
-
 class ColumnWriter {
  public:
   explicit ColumnWriter(std::size_t count) : columns_(count) {}
 
-  std::string& operator[](std::size_t column) { return columns_[column]; }
+  ByteSink& operator[](std::size_t column) { return columns_[column]; }
   void PutKey(std::string_view key) { PackKey(key, columns_[kKeyHeads], columns_[kKeyDigits]); }
   void PutValue(std::optional<std::string_view> value, LastNumber& last);
 
-  std::size_t plain_bytes() const;
+  std::size_t plain_bytes() const {
+    std::size_t bytes = 0;
+    for (const ByteSink& column : columns_) bytes += column.size();
+    return bytes;
+  }
   // Returns the piece, and empties the columns.
   std::string Finish(Compressor& compressor);
 
  private:
-  std::vector<std::string> columns_;
-};
-
-struct PackedKey {
-  std::string_view head;
-  std::string_view digits;  // Two a byte.
-
-  static PackedKey Read(Reader& heads, Reader& digits) {
-    return {.head = heads.ReadBytes(), .digits = digits.ReadRaw(heads.ReadVarint())};
-  }
-  void AppendTo(std::string& out) const;
-  friend bool operator==(const PackedKey&, const PackedKey&) = default;
+  std::vector<ByteSink> columns_;
 };
 
 // The bytes that a piece says its columns have, found without unpacking any.

@@ -7,6 +7,8 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/write_set.h"
+#include "sealed/file/lanes.h"
 
 namespace tallyfold::sealed {
 namespace {
@@ -39,6 +41,34 @@ std::size_t MostKeys(std::size_t limit_bytes) {
 }
 
 std::string_view NameIn(std::string_view key) { return key.substr(key.find('/') + 1); }
+
+// Where a name first lies in a text, or npos. A name has at least two bytes.
+std::size_t FindName(std::string_view text, std::string_view name) {
+  constexpr std::size_t kLanes = sizeof(ByteLanes);
+  constexpr std::size_t kMostFalseStarts = 8;
+  const std::size_t starts = text.size() - name.size() + 1;
+  std::size_t at = 0;
+  // Few places begin and end as the name does, unless the text repeats itself.
+  for (std::size_t tried = 0; at < starts && tried < kMostFalseStarts;) {
+    if (at + kLanes <= starts) {
+      const std::size_t lane = FirstTrue(
+          (LoadLanes(&text[at]) == static_cast<std::uint8_t>(name.front())) &
+          (LoadLanes(&text[at + name.size() - 1]) == static_cast<std::uint8_t>(name.back())));
+      at += lane;
+      if (lane == kLanes) continue;
+    } else if (text[at] != name.front() || text[at + name.size() - 1] != name.back()) {
+      ++at;
+      continue;
+    }
+    if (text.substr(at, name.size()) == name) return at;
+    ++at;
+    ++tried;
+  }
+  if (at == starts) return std::string_view::npos;
+  // Unlike string_view::find, this is not quadratic on such text.
+  const void* const found = memmem(&text[at], text.size() - at, name.data(), name.size());
+  return found == nullptr ? std::string_view::npos : static_cast<const char*>(found) - text.data();
+}
 
 void PutChangedRoots(std::string& out, const ShardRoots& before, const ShardRoots& after,
                      const std::optional<Hash>& validators = std::nullopt) {
@@ -153,10 +183,13 @@ class Decoder {
   struct Key {
     PackedKey packed;
     LastNumber last;
-    std::optional<std::uint32_t> unpacked;  // Its place in unpacked_.
+    bool is_unpacked = false;
+    std::uint32_t begin = 0;  // These are in unpacked_.
+    std::uint32_t name = 0;
+    std::uint32_t end = 0;
   };
 
-  static constexpr std::size_t kBytesPerKey = sizeof(Key) + sizeof(std::size_t);
+  static constexpr std::size_t kBytesPerKey = sizeof(Key);
 
   bool ok() { return columns_[kSlices].ok(); }
   void Fail() { columns_[kSlices].Fail(); }
@@ -205,18 +238,19 @@ class Decoder {
       written_.emplace_back();
       return Spend(kLeastWriteBytes);
     }
-    if (!key.unpacked) {
-      const std::size_t key_bytes = key.packed.head.size() + 2 * key.packed.digits.size();
-      if (!MayGrow(unpacked_.bytes().size(), key_bytes)) return;
-      key.unpacked = unpacked_.size();
-      key.packed.AppendTo(unpacked_.buffer());
-      unpacked_.EndItem();
+    if (!key.is_unpacked) {
+      if (!MayGrow(unpacked_.size(), key.packed.size())) return;
+      key.is_unpacked = true;
+      key.begin = unpacked_.size();
+      const std::string_view name = NameIn(key.packed.AppendTo(unpacked_));
+      key.end = unpacked_.size();
+      key.name = key.end - name.size();
     }
     std::string& write_set = out->write_sets.buffer();
     const std::size_t before = write_set.size();
-    const std::string_view whole_key = unpacked_[*key.unpacked];
+    const std::string_view whole_key = unpacked_.view().substr(key.begin, key.end - key.begin);
     if (!MayGrow(before, kBytesPerWrite + whole_key.size() + value.value_or("").size())) return;
-    written_.push_back(*key.unpacked);
+    written_.push_back(number - 1);
     AppendWrite(write_set, whole_key, value);
     Spend(write_set.size() - before);
   }
@@ -228,12 +262,14 @@ class Decoder {
     };
     for (std::size_t passed = 0; ok();) {
       const std::string_view literal = columns_[kLiterals].ReadRaw(columns_[kCuts].ReadVarint());
-      if (out != nullptr) append(literal);
+      if (out != nullptr && !literal.empty()) append(literal);
       const std::uint64_t step = columns_[kCuts].ReadVarint();
       if (step == 0) break;
       if (step > written_.size() - passed) return Fail();
       passed += step;
-      if (out != nullptr) append(NameIn(unpacked_[written_[passed - 1]]));
+      if (out == nullptr) continue;
+      const Key& key = keys_[written_[passed - 1]];
+      append(unpacked_.view().substr(key.name, key.end - key.name));
     }
     if (out != nullptr) out->EndItem();
   }
@@ -245,8 +281,8 @@ class Decoder {
   std::size_t largest_buffer_bytes_ = 0;
   std::size_t plain_bytes_ = 0;
   std::vector<Key> keys_;
-  ByteList unpacked_;
-  std::vector<std::uint32_t> written_;  // In unpacked_, the keys of the transaction at hand.
+  ByteSink unpacked_;
+  std::vector<std::uint32_t> written_;  // In keys_, the keys of the transaction at hand.
 };
 
 Result<Decoder> DecoderOf(std::string_view piece, Compressor& compressor, std::size_t limit_bytes) {
@@ -260,11 +296,11 @@ Result<Decoder> DecoderOf(std::string_view piece, Compressor& compressor, std::s
 
 RecordsPieceEncoder::RecordsPieceEncoder(const Boundary& start)
     : columns_(kColumns), shard_roots_(start.shard_roots) {
-  std::string& out = columns_[kHashes];
-  out = EncodeHeader(start.header);
+  std::string out = EncodeHeader(start.header);
   PutVarint(out, start.index());
   for (const Hash& peak : start.frontier.peaks()) PutHash(out, peak);
   PutChangedRoots(out, {}, start.shard_roots);
+  columns_[kHashes].Append(out);
 }
 
 void RecordsPieceEncoder::Add(const TransactionRecords& transaction) {
@@ -287,43 +323,43 @@ void RecordsPieceEncoder::EncodeQueued() {
 
 void RecordsPieceEncoder::Encode(const TransactionRecords& transaction) {
   // The coding is canonical, so writes that parse give the same bytes again.
-  const Result<std::vector<Write>> parsed = DecodeWriteSet(transaction.write_set);
-  const std::span<const Write> writes = parsed.ok() ? *parsed : std::span<const Write>();
-  PutVarint(columns_[kWrites], parsed.ok() ? writes.size() + 1 : 0);
-  if (!parsed.ok()) PutText(transaction.write_set, {});
-  for (const Write& write : writes) {
-    auto known = keys_.find(write.key);
-    PutVarint(columns_[kWrites], known == keys_.end() ? 0 : known->second.number);
-    if (known == keys_.end()) {
+  Reader reader(transaction.write_set);
+  writes_.clear();
+  while (!reader.done()) writes_.push_back(ReadWrite(reader));
+  if (!reader.ok()) writes_.clear();
+  columns_[kWrites].AppendVarint(reader.ok() ? writes_.size() + 1 : 0);
+  if (!reader.ok()) PutText(transaction.write_set, {});
+  for (const Write& write : writes_) {
+    const std::size_t number = keys_.NumberOf(write.key);
+    const bool is_new = number == last_numbers_.size();
+    columns_[kWrites].AppendVarint(is_new ? 0 : number + 1);
+    if (is_new) {
       columns_.PutKey(write.key);
-      known =
-          keys_.emplace(write.key, KeyState{static_cast<std::uint32_t>(keys_.size() + 1)}).first;
+      last_numbers_.emplace_back();
     }
-    columns_.PutValue(write.value, known->second.last);
+    columns_.PutValue(write.value, last_numbers_[number]);
   }
   for (const std::string_view text :
        {transaction.transaction, transaction.outcome, transaction.events}) {
-    PutText(text, writes);
+    PutText(text, writes_);
   }
   ++slice_size_;
 }
 
 void RecordsPieceEncoder::PutText(std::string_view text, std::span<const Write> writes) {
   const auto put_literal = [this](std::string_view literal, std::size_t step) {
-    columns_[kLiterals] += literal;
-    PutVarint(columns_[kCuts], literal.size());
-    PutVarint(columns_[kCuts], step);
+    columns_[kLiterals].Append(literal);
+    columns_[kCuts].AppendVarint(literal.size());
+    columns_[kCuts].AppendVarint(step);
   };
   std::size_t passed = 0;
-  for (std::size_t i = 0; i < writes.size(); ++i) {
+  for (std::size_t i = 0; i < writes.size() && text.size() >= kLeastNameBytes; ++i) {
     const std::string_view name = NameIn(writes[i].key);
     if (name.size() < kLeastNameBytes || name.size() > text.size()) continue;
     const std::size_t value_bytes = i == 0 ? 0 : writes[i - 1].value.value_or("").size();
     const std::string_view near = text.substr(0, value_bytes + kSearchBytes + name.size());
-    // Unlike string_view::find, this is not quadratic on text that repeats itself.
-    const void* const found = memmem(near.data(), near.size(), name.data(), name.size());
-    if (found == nullptr) continue;
-    const std::size_t offset = static_cast<const char*>(found) - text.data();
+    const std::size_t offset = FindName(near, name);
+    if (offset == std::string_view::npos) continue;
     put_literal(text.substr(0, offset), i + 1 - passed);
     passed = i + 1;
     text.remove_prefix(offset + name.size());
@@ -333,16 +369,17 @@ void RecordsPieceEncoder::PutText(std::string_view text, std::span<const Write> 
 
 void RecordsPieceEncoder::EndVersion(const VersionEnd& end) {
   TF_CHECK(queued_.empty() && (slice_size_ > 0 || plain_bytes_ < kRecordsPieceBytes));
-  PutVarint(columns_[kSlices], 2 * std::exchange(slice_size_, 0) + 1);
-  PutHash(columns_[kHashes], end.block);
-  PutChangedRoots(columns_[kHashes], shard_roots_, end.shard_roots, end.validators);
+  columns_[kSlices].AppendVarint(2 * std::exchange(slice_size_, 0) + 1);
+  std::string hashes(end.block.view());
+  PutChangedRoots(hashes, shard_roots_, end.shard_roots, end.validators);
+  columns_[kHashes].Append(hashes);
   shard_roots_ = end.shard_roots;
   plain_bytes_ += kVersionBytes;
 }
 
 std::string RecordsPieceEncoder::Finish(Compressor& compressor) {
   TF_CHECK(queued_.empty() && plain_bytes_ > 0);
-  if (slice_size_ > 0) PutVarint(columns_[kSlices], 2 * slice_size_);
+  if (slice_size_ > 0) columns_[kSlices].AppendVarint(2 * slice_size_);
   return columns_.Finish(compressor);
 }
 

@@ -25,7 +25,6 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <map>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -33,6 +32,7 @@
 #include "merkle/ledger_leaves.h"
 #include "sealed/file/columns.h"
 #include "sealed/records/boundary.h"
+#include "sealed/records/key_numbers.h"
 
 namespace tallyfold::sealed {
 
@@ -58,17 +58,14 @@ class RecordsPieceEncoder {
   std::string Finish(Compressor& compressor);
 
  private:
-  struct KeyState {
-    std::uint32_t number = 0;
-    LastNumber last;
-  };
   void Encode(const TransactionRecords& transaction);
   void PutText(std::string_view text, std::span<const Write> writes);
 
   std::vector<TransactionRecords> queued_;
   ColumnWriter columns_;
-  // Ordered, since clients choose the keys and could make them collide in a hash table.
-  std::map<std::string, KeyState, std::less<>> keys_;
+  KeyNumbers keys_;
+  std::vector<LastNumber> last_numbers_;  // For each key.
+  std::vector<Write> writes_;             // Scratch for one transaction.
   ShardRoots shard_roots_;
   std::uint64_t slice_size_ = 0;
   std::size_t plain_bytes_ = 0;

@@ -26,7 +26,7 @@ class RecordsTest : public testing::Test, public Rig {
     const std::string piece = Encode(block.records);
     ColumnReader reader = *ColumnReader::Open(piece, kColumns, kRecordsPieceBytes, compressor);
     ColumnWriter columns(kColumns);
-    for (std::size_t i = 0; i < kColumns; ++i) columns[i] = reader[i].rest();
+    for (std::size_t i = 0; i < kColumns; ++i) columns[i].Append(reader[i].rest());
     return columns;
   }
 
@@ -195,11 +195,11 @@ TEST_F(RecordsTest, TheDecoderTakesNoMoreKeysThanCouldDiffer) {
 
   // One transaction deletes the empty key, which is listed as new each time.
   ColumnWriter columns = ColumnsOfOneTransaction();
-  columns[kWrites].clear();
-  PutVarint(columns[kWrites], 1 + 2 * kCount);
-  columns[kWrites].append(2 * kCount, 0);
-  columns[kKeyHeads].assign(4 * kCount, 0);
-  columns[kValueTags].assign(2 * kCount, 0);
+  columns[kWrites].Clear();
+  columns[kWrites].AppendVarint(1 + 2 * kCount);
+  columns[kWrites].Append(std::string(2 * kCount, 0));
+  columns[kKeyHeads].Append(std::string(4 * kCount, 0));
+  columns[kValueTags].Append(std::string(2 * kCount, 0));
   const std::string piece = columns.Finish(compressor);
   EXPECT_TRUE(HasCode(RecordsPiece::Decode(piece, compressor, limit), Code::kCorrupt));
   EXPECT_TRUE(
@@ -208,7 +208,9 @@ TEST_F(RecordsTest, TheDecoderTakesNoMoreKeysThanCouldDiffer) {
 
 TEST_F(RecordsTest, OneTransactionIsNotSoughtAmongMoreVersionsThanAPieceHolds) {
   ColumnWriter columns = ColumnsOfOneTransaction();
-  columns[kSlices].insert(0, 1000, 1);
+  const std::string slices = std::string(1000, 1).append(columns[kSlices].view());
+  columns[kSlices].Clear();
+  columns[kSlices].Append(slices);
   EXPECT_TRUE(
       HasCode(RecordsPiece::DecodeOne(columns.Finish(compressor), Version{1001}, 0, compressor),
               Code::kCorrupt));

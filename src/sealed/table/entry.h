@@ -25,7 +25,12 @@ struct Position {
   static Position EndOf(const Hash& key_hash, Version version) {
     return {key_hash, version, std::numeric_limits<std::uint32_t>::max()};
   }
-  friend auto operator<=>(const Position&, const Position&) = default;
+  friend bool operator==(const Position&, const Position&) = default;
+  // Neighbours are often of one key, and equal hashes are quicker to tell than to order.
+  friend std::strong_ordering operator<=>(const Position& a, const Position& b) {
+    if (a.key_hash != b.key_hash) return a.key_hash <=> b.key_hash;
+    return a.version != b.version ? a.version <=> b.version : a.index <=> b.index;
+  }
 };
 
 // It points into whatever gave it.

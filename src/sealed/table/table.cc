@@ -154,7 +154,7 @@ Result<bool> TableCursor::SeekAtOrBefore(const Position& position) {
 
 Result<bool> TableCursor::SkipThrough(const Position& position) {
   // Most keys have one entry.
-  if (row_ + 1 < row_count() && position < (*piece_)[row_ + 1].position) return true;
+  if (row_ + 1 < row_count() && position < piece_->position(row_ + 1)) return true;
   return SeekAtOrBefore(position);
 }
 
@@ -175,8 +175,7 @@ Result<bool> TableCursor::Find(const Hash& key_hash, Version version) {
   return found && position().key_hash == key_hash;
 }
 
-Result<bool> TableCursor::Next() {
-  if (++row_ < row_count()) return true;
+Result<bool> TableCursor::NextPiece() {
   row_ = 0;
   return Load(pieces_.Next());
 }
@@ -223,10 +222,15 @@ Status MergeTables(std::span<const Table* const> tables, TableWriter& out) {
   }
   while (!heap.empty()) {
     std::ranges::pop_heap(heap, std::greater(), &Head::position);
-    TableCursor& cursor = *heap.back().cursor;
+    const auto [first, cursor] = heap.back();
     heap.pop_back();
-    TF_TRY(out.Add(cursor));
-    TF_TRY(push(cursor, cursor.Next()));
+    // The next table's entries of this key all come after this table's.
+    Result<bool> moved = true;
+    while (moved.ok() && *moved && cursor->position().key_hash == first.key_hash) {
+      TF_TRY(out.Add(*cursor));
+      moved = cursor->Next();
+    }
+    TF_TRY(push(*cursor, moved));
   }
   return {};
 }

@@ -90,7 +90,7 @@ class TableCursor {
   Result<bool> SkipThrough(const Position& position);
   // To the key's last write at or before the version.
   Result<bool> Find(const Hash& key_hash, Version version);
-  Result<bool> Next();
+  Result<bool> Next() { return ++row_ < row_count() ? true : NextPiece(); }
   Result<bool> Previous();
 
   struct Seek {
@@ -100,7 +100,7 @@ class TableCursor {
   // Reads in parallel what the cursors need for their next moves. Each one's positions ascend.
   static void Preload(std::span<const Seek> seeks);
 
-  Position position() const { return piece_ ? (*piece_)[row_].position : unread_; }
+  Position position() const { return piece_ ? piece_->position(row_) : unread_; }
   // Of the key and the value together. None for a deletion.
   std::optional<std::size_t> size_bytes() const;
   // An entry lasts until the next move.
@@ -113,6 +113,7 @@ class TableCursor {
   void DropLargeValue();
 
  private:
+  Result<bool> NextPiece();
   // Takes up the piece that pieces_ has moved to, if it has moved.
   Result<bool> Load(const Result<bool>& moved);
   // `start` is as much of the piece as has been read.

@@ -7,10 +7,7 @@
 
 #include <array>
 #include <cstddef>
-#include <deque>
-#include <memory>
-#include <span>
-#include <string>
+#include <optional>
 #include <vector>
 
 #include "sealed/table/table.h"
@@ -28,22 +25,18 @@ class TableBuilder {
   Status Drain(std::size_t shard, TableWriter& out);
 
  private:
-  // Entries are kept packed and without their hashes, since a longer range needs fewer syncs.
-  struct Row {
-    const char* bytes = nullptr;  // In a chunk.
-    std::uint32_t length = 0;
-    std::uint32_t order = 0;  // The bits of the key's hash that follow the shard's.
-
-    std::string_view view() const { return {bytes, length}; }
-  };
+  // Entries are kept packed and without their hashes, since a longer range needs fewer syncs and
+  // merges.
   struct Shard {
-    std::deque<Row> rows;
-    std::vector<std::unique_ptr<char[]>> chunks;
-    std::span<char> room;  // The unused end of a chunk.
+    std::vector<ByteSink> chunks;
+    std::size_t open_chunk = 0;  // The one that takes short rows.
+    std::size_t room_bytes = 0;  // In that.
     std::size_t chunk_bytes = 0;
+    std::size_t row_count = 0;
   };
 
-  std::string packed_;  // Scratch for one entry.
+  std::optional<Version> first_;  // That was added.
+  ByteSink packed_;               // Scratch for one entry.
   std::array<Shard, kShardCount> shards_;
 };
 

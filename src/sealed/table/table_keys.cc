@@ -49,9 +49,10 @@ Result<ByteList> KeysOf(std::string_view piece, Compressor& compressor) {
   TF_ASSIGN(ColumnReader columns,
             ColumnReader::Open(piece, kKeyColumns, kLargePieceBytes, compressor));
   ByteList keys;
+  ByteSink key;
   while (!columns[kKeyHeads].done() && columns[kKeyHeads].ok()) {
-    columns.ReadKey().AppendTo(keys.buffer());
-    keys.EndItem();
+    key.Clear();
+    keys.Add(columns.ReadKey().AppendTo(key));
   }
   TF_TRY(columns.Finish("the keys of a table"));
   return keys;

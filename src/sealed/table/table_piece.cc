@@ -24,15 +24,15 @@ void TablePieceEncoder::Add(const Entry& entry) {
   const Position& position = entry.position;
   TF_CHECK(empty() || last_ < position);
   if (empty() || position.key_hash != last_.key_hash) {
-    if (!empty()) PutVarint(columns_[kCounts], count_);
+    if (!empty()) columns_[kCounts].AppendVarint(count_);
     columns_.PutKey(entry.key);
     count_ = 0;
     last_ = {};
     number_.reset();
   }
   const bool same_version = count_ > 0 && position.version == last_.version;
-  PutVarint(columns_[kVersions], Number(position.version) - Number(last_.version));
-  PutVarint(columns_[kIndexes], same_version ? position.index - last_.index - 1 : position.index);
+  columns_[kVersions].AppendVarint(Number(position.version) - Number(last_.version));
+  columns_[kIndexes].AppendVarint(same_version ? position.index - last_.index - 1 : position.index);
   columns_.PutValue(entry.value, number_);
   last_ = position;
   ++count_;
@@ -40,7 +40,7 @@ void TablePieceEncoder::Add(const Entry& entry) {
 
 std::string TablePieceEncoder::Finish(Compressor& compressor) {
   TF_CHECK(!empty());
-  PutVarint(columns_[kCounts], std::exchange(count_, 0));
+  columns_[kCounts].AppendVarint(std::exchange(count_, 0));
   return columns_.Finish(compressor);
 }
 
@@ -71,15 +71,17 @@ Result<TablePiece> TablePiece::Decode(std::string_view bytes, Compressor& compre
   }
   TablePiece piece;
   piece.rows_.reserve(most_rows);
-  piece.values_.Reserve(most_rows, most_rows * sizeof(std::uint64_t));
+  piece.keys_.reserve(std::min(most_rows, counts.rest().size()));
+  // It is all that the columns can give, so nothing moves once it is pointed to.
+  piece.bytes_ = ByteSink(columns[kKeyHeads].rest().size() + 2 * columns[kKeyDigits].rest().size() +
+                          columns[kLiterals].rest().size() + most_rows * sizeof(std::uint64_t));
   for (std::uint32_t key = 0; !counts.done(); ++key) {
     const std::uint64_t count = counts.ReadVarint();
     if (count == 0 || count > most_rows - piece.rows_.size()) {
       counts.Fail();
       break;
     }
-    columns.ReadKey().AppendTo(piece.keys_.buffer());
-    piece.keys_.EndItem();
+    piece.keys_.push_back(columns.ReadKey().AppendTo(piece.bytes_));
     LastNumber number;
     Row row{.key = key};
     for (std::uint64_t i = 0; i < count; ++i) {
@@ -92,9 +94,10 @@ Result<TablePiece> TablePiece::Decode(std::string_view bytes, Compressor& compre
       }
       const std::optional<std::string_view> value = columns.ReadValue(number);
       row.version = Version{version};
-      row.is_deletion = !value;
+      row.value = value ? piece.bytes_.view().data() + piece.bytes_.size() : nullptr;
+      row.value_bytes = value ? value->size() : 0;
+      if (value) piece.bytes_.Append(*value);
       piece.rows_.push_back(row);
-      piece.values_.Add(value.value_or(""));
     }
   }
   TF_TRY(columns.Finish("a piece of a table"));
@@ -105,13 +108,6 @@ Result<TablePiece> TablePiece::Decode(std::string_view bytes, Compressor& compre
     return Error(Code::kCorrupt, "the keys in a piece of a table are out of order");
   }
   return piece;
-}
-
-Entry TablePiece::operator[](std::size_t index) const {
-  const Row& row = rows_[index];
-  return {.position = PositionOf(row),
-          .key = keys_[row.key],
-          .value = row.is_deletion ? std::nullopt : std::optional(values_[index])};
 }
 
 std::size_t TablePiece::CountAtOrBefore(const Position& position) const {

@@ -59,7 +59,13 @@ class TablePiece {
   static Result<TablePiece> Decode(std::string_view piece, Compressor& compressor);
 
   std::size_t size() const { return rows_.size(); }
-  Entry operator[](std::size_t index) const;
+  Entry operator[](std::size_t index) const {
+    const Row& row = rows_[index];
+    Entry entry{PositionOf(row), keys_[row.key]};
+    if (row.value != nullptr) entry.value = {row.value, row.value_bytes};
+    return entry;
+  }
+  Position position(std::size_t index) const { return PositionOf(rows_[index]); }
   std::size_t CountAtOrBefore(const Position& position) const;
 
  private:
@@ -67,16 +73,17 @@ class TablePiece {
     Version version{};
     std::uint32_t index = 0;
     std::uint32_t key = 0;
-    bool is_deletion = false;
+    const char* value = nullptr;  // Null for a deletion.
+    std::size_t value_bytes = 0;
   };
   Position PositionOf(const Row& row) const {
     return {key_hashes_[row.key], row.version, row.index};
   }
 
-  ByteList keys_;
+  ByteSink bytes_;  // Of the keys and the values.
+  std::vector<std::string_view> keys_;
   std::vector<Hash> key_hashes_;
   std::vector<Row> rows_;
-  ByteList values_;  // For each row.
 };
 
 }  // namespace tallyfold::sealed

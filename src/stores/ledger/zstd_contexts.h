@@ -52,14 +52,19 @@ class ZstdContexts {
  public:
   // One zstd frame, or `plain` itself if that is no longer.
   std::string Compress(std::string plain, int level) {
-    const std::size_t room = ZSTD_compressBound(plain.size());
-    const auto packed = std::make_unique_for_overwrite<char[]>(room);
+    const auto room = std::make_unique_for_overwrite<char[]>(ZSTD_compressBound(plain.size()));
+    const std::string_view packed = CompressInto(room.get(), plain, level);
+    if (packed.size() == plain.size()) return plain;
+    return std::string(packed);
+  }
+  // The same with no copy. `room` has ZSTD_compressBound bytes.
+  std::string_view CompressInto(char* room, std::string_view plain, int level) {
     const std::size_t length = compressors_.With([&](ZSTD_CCtx* context) {
-      return ZSTD_compressCCtx(context, packed.get(), room, plain.data(), plain.size(), level);
+      return ZSTD_compressCCtx(context, room, ZSTD_compressBound(plain.size()), plain.data(),
+                               plain.size(), level);
     });
     TF_CHECK(ZSTD_isError(length) == 0);
-    if (length >= plain.size()) return plain;
-    return {packed.get(), length};
+    return length >= plain.size() ? plain : std::string_view(room, length);
   }
 
   // kCorrupt unless the frame gives exactly `plain_bytes`.
