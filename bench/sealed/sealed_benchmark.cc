@@ -11,6 +11,7 @@
 #include "base/check.h"
 #include "disk/files.h"
 #include "disk/memory_disk.h"
+#include "sealed/merging.h"
 #include "sealed/sealing.h"
 #include "sealed/stack.h"
 #include "settlement/execution.h"
@@ -205,6 +206,9 @@ void Run(std::span<char*> arguments) {
     stacks.push_back(*Stack::Of({OpenTable(workshop, merged)}));
   }
 
+  const double merge_records_us =
+      Microseconds([&] { Must(MergeListed(workshop, catalog.Series(Kind::kRecords)).status()); });
+
   const auto versions = static_cast<double>(Number(ledger.tip().header.version));
   const auto print = [&](std::string_view name, double amount, std::string_view unit) {
     fmt::print("{:<28} {:8.2f} {} a transfer {:10.1f} a version\n", name,
@@ -216,6 +220,7 @@ void Run(std::span<char*> arguments) {
   print("hash and write records", add_us, "us");
   print("write tables, and prove all", finish_us, "us");
   print("merge tables, and prove", merge_us, "us");
+  print("merge records, and prove", merge_records_us, "us");
   const Address newest = workshop.AddressOf(catalog.Series(Kind::kRecords).back());
   TimeReads(ledger, *Records::Open(*disk, newest, compressor), stacks, per_block);
 }

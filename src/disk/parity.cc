@@ -211,6 +211,36 @@ Result<bool> Run::ReadOrMend(std::uint64_t sector, std::span<char> out) const {
       .At({.file = file_->path(), .offset = OffsetOf(sector), .length = kSectorBytes});
 }
 
+Result<bool> Run::ReadGroup(std::uint64_t group, std::span<char> sectors) const {
+  const Status all = ReadExactly(*file_, offset_ + group * kGroupBytes, sectors);
+  if (!MayBeDamage(all)) TF_TRY(all);
+  bool is_whole = all.ok();
+  const std::size_t count = DataSectorsIn(group);
+  std::array<char, kSectorBytes> parity{};
+  for (std::size_t i = count; is_whole && i < count + kParitySectors; ++i) {
+    XorOthers(sectors, i, parity);
+    is_whole = std::ranges::equal(parity, SectorOf(sectors, i));
+  }
+  for (std::size_t i = 0; is_whole && i < count; ++i) {
+    is_whole = IsSound(group * kGroupDataSectors + i, SectorOf(sectors, i));
+  }
+  return is_whole;
+}
+
+Result<std::string> Run::ReadIfWhole(std::uint64_t group) const {
+  TF_CHECK(group < group_count());
+  const std::size_t count = DataSectorsIn(group);
+  const AlignedBuffer sectors(RunBytes(count));
+  TF_ASSIGN(const bool is_whole, ReadGroup(group, sectors.span()));
+  std::string bytes;
+  if (!is_whole) return bytes;
+  bytes.reserve(count * kSectorPayloadBytes);
+  for (std::size_t i = 0; i < count; ++i) {
+    bytes += sectors.view().substr(i * kSectorBytes, kSectorPayloadBytes);
+  }
+  return bytes;
+}
+
 Result<bool> Run::Scrub(std::uint64_t group, File* writable) const {
   TF_CHECK(group < group_count());
   if (writable != nullptr && writable->id() != file_->id()) {
@@ -222,19 +252,8 @@ Result<bool> Run::Scrub(std::uint64_t group, File* writable) const {
   const std::span<char> data = sectors.span().first(count * kSectorBytes);
   const AlignedBuffer scratch(kSectorBytes);
 
-  const Status all = ReadExactly(*file_, offset, sectors.span());
-  if (!MayBeDamage(all)) TF_TRY(all);
-  if (all.ok()) {
-    bool is_whole = true;
-    for (std::size_t i = count; i < count + kParitySectors; ++i) {
-      XorOthers(sectors.span(), i, scratch.span());
-      is_whole = is_whole && std::ranges::equal(scratch.span(), SectorOf(sectors.span(), i));
-    }
-    for (std::size_t i = 0; i < count; ++i) {
-      is_whole = is_whole && IsSound(group * kGroupDataSectors + i, SectorOf(data, i));
-    }
-    if (is_whole) return false;
-  }
+  TF_ASSIGN(const bool is_whole, ReadGroup(group, sectors.span()));
+  if (is_whole) return false;
 
   TF_TRY(ReadSectors(group * kGroupDataSectors, data).status());
   if (writable == nullptr) return true;

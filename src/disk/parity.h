@@ -85,6 +85,8 @@ class Run {
   Extent Locate(Extent part) const;
   bool Extract(Extent part, std::string_view located, std::string& out) const;
 
+  // A group's part of the stream, from one read. It is empty if any sector is bad, parity included.
+  Result<std::string> ReadIfWhole(std::uint64_t group) const;
   // Checks a whole group, its parity too, and returns whether a sector was bad. Given this file
   // opened for writing, it also rewrites that sector durably.
   Result<bool> Scrub(std::uint64_t group, File* writable = nullptr) const;
@@ -93,6 +95,8 @@ class Run {
   std::uint64_t OffsetOf(std::uint64_t sector) const;
   std::size_t DataSectorsIn(std::uint64_t group) const;
   bool IsSound(std::uint64_t sector, std::span<const char> bytes) const;
+  // Reads a group, and says whether every sector of it is right.
+  Result<bool> ReadGroup(std::uint64_t group, std::span<char> sectors) const;
   // Fills `out` with sound data sectors of one group, from `first` on, and counts those it mended.
   Result<std::size_t> ReadSectors(std::uint64_t first, std::span<char> out) const;
   // Whether it needed parity. kIo if a failed read is why it cannot.

@@ -14,69 +14,9 @@ namespace {
 
 // A smaller version is not worth waking a worker for.
 constexpr std::size_t kLeastSharedTransactions = 100;
-constexpr std::size_t kGroupsPerThread = 4;
-
-// Every piece starts with over a kilobyte, so files that are this small together get new pieces.
-constexpr std::uint64_t kMostRepackedBytes = 256 << 10;
 
 // One piece of marks is being read, while the last is held both plain and encoded.
 constexpr std::uint64_t kMarksPiecesPerThread = 3;
-
-// Opens a file that was just written, and notes its size.
-template <typename Opened>
-Result<Opened> ReadBack(const Workshop& workshop, ListedFile& file) {
-  const Address address = workshop.AddressOf(file);
-  TF_ASSIGN(Opened opened, Opened::Open(workshop.disk, address, workshop.compressor));
-  // A proof reads no parity, and would pass a sector that parity had to mend.
-  TF_TRY(CheckSectors(opened.sectors(), workshop.workers));
-  const std::string& path = opened.sectors().path();
-  if (opened.description() != file.description) {
-    return Error(Code::kCorrupt, "{} does not read back as it was written", path)
-        .At({.file = path});
-  }
-  file.file_bytes = opened.sectors().file_bytes();
-  return opened;
-}
-
-template <typename Opened>
-Result<ListedFile> MergeFiles(const Workshop& workshop, std::span<const ListedFile> files) {
-  std::vector<std::shared_ptr<const Opened>> opened;
-  std::vector<const Opened*> inputs;
-  for (const ListedFile& file : files) {
-    TF_ASSIGN(opened.emplace_back(), workshop.Open<Opened>(file));
-    inputs.push_back(opened.back().get());
-  }
-  return Merge(workshop, inputs);
-}
-
-Result<bool> StartsWithRoots(const Records& file) {
-  const Version before = Previous(file.description().first);
-  bool has_roots = false;
-  TF_TRY(file.VisitRoots(before, before, [&](Version, const ShardRoots& roots) {
-    has_roots = roots != ShardRoots{};
-  }));
-  if (has_roots) return true;
-  // The state may have been empty.
-  TF_ASSIGN(const Boundary start, RecordsCursor(file).Start());
-  return start.MatchesHeader();
-}
-
-Status Repack(const Workshop& workshop, std::span<const Records* const> files,
-              const Address& address) {
-  TF_ASSIGN(const Boundary start, RecordsCursor(*files.front()).Start());
-  TF_ASSIGN(RecordsWriter writer,
-            RecordsWriter::Create(workshop.disk, address, start, workshop.compressor,
-                                  workshop.records_piece_bytes));
-  for (const Records* file : files) {
-    RecordsCursor cursor(*file);
-    for (Version at = file->description().first; at <= file->description().last; at = Next(at)) {
-      TF_ASSIGN(const VersionRecords version, cursor.Read(at));
-      TF_ASSIGN(const RecordsCursor::Summary summary, cursor.Summarise(at));
-      TF_TRY(writer.Add(version.header, summary.end.shard_roots, version.records));
-    }
-  }
-  return writer.Finish().status();
-}
 
 Status AddWrites(const Slice& slice, TableBuilder& tables) {
   return ForEachEntry(slice.version, slice.first_index, slice.records.write_sets,
@@ -93,39 +33,24 @@ Result<ListedFile> WriteTable(const Workshop& workshop, const Description& descr
                                 workshop.compressor, workshop.table_piece_bytes));
   TF_TRY(fill(writer));
   TF_TRY(writer.Finish());
-  TF_ASSIGN(Table table, ReadBack<Table>(workshop, file));
-  TF_ASSIGN(file.digest, table.pieces().ReadDigest());
-  TF_TRY(table.Expect(file.digest.value_or(Hash{})));
-  TF_TRY(expected.Prove(table));
+  TF_TRY(ReadBack<Table>(workshop, file, [&](Table& table) -> Status {
+    TF_ASSIGN(file.digest, table.pieces().ReadDigest());
+    TF_TRY(table.Expect(file.digest.value_or(Hash{})));
+    return expected.Prove(table);
+  }));
+  if (const auto sum = expected.ForMerging()) workshop.sums->Keep(file.identity, *sum);
   return file;
 }
 
 Result<ListedFile> ProveRecords(const Workshop& workshop, ListedFile file,
                                 const std::function<Status(const Slice&)>& take) {
-  TF_ASSIGN(const Records records, ReadBack<Records>(workshop, file));
-  TF_TRY(records.Prove(file.description.last_header, take, workshop.WorkersFor(file.description)));
+  const Description& range = file.description;
+  KeyedSum sum = workshop.sums->Zero();
+  TF_TRY(ReadBack<Records>(workshop, file, [&](const Records& records) {
+    return records.Prove(range.last_header, take, workshop.WorkersFor(range), &sum);
+  }));
+  workshop.sums->Keep(file.identity, sum);
   return file;
-}
-
-Status CheckSectors(const SectorReader& sectors, WorkerPool* workers) {
-  const auto check = [&](std::size_t group) -> Status {
-    TF_ASSIGN(const bool is_bad, sectors.Scrub(group));
-    if (!is_bad) return {};
-    return Error(Code::kCorrupt, "{} does not read back as it was written", sectors.path())
-        .At({.file = sectors.path()});
-  };
-  return Crew{workers, sectors.group_count() / kGroupsPerThread}.TryEach(sectors.group_count(),
-                                                                         check);
-}
-
-Address Workshop::AddressOf(const ListedFile& file) const {
-  if (file.is_cold()) return {file.cold_folder, file.identity};
-  const bool is_of_shard = file.description.kind != Kind::kRecords;
-  return {is_of_shard ? table_folders.at(file.description.shard) : records_folder, file.identity};
-}
-
-WorkerPool* Workshop::WorkersFor(const Description& description) const {
-  return description.largest_transaction_bytes > kRecordsPieceBytes ? nullptr : workers;
 }
 
 Result<RangeSealer> RangeSealer::Begin(const Workshop& workshop, const Boundary& start) {
@@ -194,7 +119,7 @@ void RangeSealer::DeferTables() {
 Result<std::vector<ListedFile>> RangeSealer::Finish() {
   const Workshop& workshop = *workshop_;
   // The sums come from the stored records as they are proved, and not from what built the tables.
-  const std::vector<WriteSum> zeros(kShardCount, WriteSum(workshop.runtime));
+  const std::vector<WriteSum> zeros(kShardCount, WriteSum(workshop.sums->Zero()));
   std::vector<WriteSum> sums = zeros;
   std::mutex sums_mutex;
   const auto add_up = [&](const Slice& slice) -> Status {
@@ -229,47 +154,6 @@ Result<std::vector<ListedFile>> RangeSealer::Finish() {
   return files;
 }
 
-Result<ListedFile> Merge(const Workshop& workshop, std::span<const Table* const> tables) {
-  TF_ASSIGN(const Description description, DescribeMerged(tables));
-  WriteSum sum(workshop.runtime, TableCursor::LargeValues::kCopied);
-  for (const Table* table : tables) TF_TRY(sum.Add(*table));
-  return WriteTable(workshop, description, sum,
-                    [&](TableWriter& writer) { return MergeTables(tables, writer); });
-}
-
-Result<ListedFile> Merge(const Workshop& workshop, std::span<const Records* const> files) {
-  if (files.empty()) return Error(Code::kInvalid, "there are no records to join");
-  ListedFile merged{Identity::Random(workshop.runtime), files.front()->description()};
-  for (const Records* file : files.subspan(1)) {
-    if (merged.description.Extend(file->description())) continue;
-    return Error(Code::kMismatch, "{} does not follow version {}", file->sectors().path(),
-                 Number(merged.description.last));
-  }
-  std::uint64_t bytes = 0;
-  for (const Records* file : files) bytes += file->sectors().file_bytes();
-  bool copies_pieces =
-      bytes > kMostRepackedBytes || merged.description.largest_version_bytes > kRecordsPieceBytes;
-  for (std::size_t i = 1; copies_pieces && i < files.size(); ++i) {
-    TF_ASSIGN(copies_pieces, StartsWithRoots(*files[i]));
-  }
-  if (!copies_pieces) {
-    TF_TRY(Repack(workshop, files, workshop.AddressOf(merged)));
-    return ProveRecords(workshop, merged, [](const Slice&) { return Status(); });
-  }
-  TF_ASSIGN(SectorWriter sectors, SectorWriter::Create(workshop.disk, workshop.AddressOf(merged)));
-  PieceWriter writer(std::move(sectors));
-  HighNodes nodes;
-  for (const Records* file : files) TF_TRY(file->CopyPieces(writer, nodes));
-  TF_TRY(nodes.WriteTo(writer));
-  TF_TRY(writer.Finish(merged.description));
-  return ProveRecords(workshop, merged, [](const Slice&) { return Status(); });
-}
-
-Result<ListedFile> MergeListed(const Workshop& workshop, std::span<const ListedFile> files) {
-  return files.front().description.kind == Kind::kTable ? MergeFiles<Table>(workshop, files)
-                                                        : MergeFiles<Records>(workshop, files);
-}
-
 Result<std::shared_ptr<const Records>> OpenForRoots(const Workshop& workshop,
                                                     const Catalog& catalog, Version version) {
   const ListedFile* const own = catalog.Find(Kind::kRecords, 0, version);
@@ -277,7 +161,7 @@ Result<std::shared_ptr<const Records>> OpenForRoots(const Workshop& workshop,
     auto records = workshop.Open<Records>(*next);
     if (own == nullptr || own == next) return records;
     // The next file only saves reads, so trouble with it must not cost this version.
-    const Result<bool> suits = records.ok() ? StartsWithRoots(**records) : false;
+    const Result<bool> suits = records.ok() ? (*records)->StartsWithRoots() : false;
     if (suits.ok() && *suits) return records;
   }
   return own == nullptr ? std::shared_ptr<const Records>() : workshop.Open<Records>(*own);
@@ -331,8 +215,8 @@ Result<std::vector<ListedFile>> WriteMarks(const Workshop& workshop,
   const Crew crew{workshop.workers,
                   memory_bytes / kMarksPiecesPerThread / workshop.marks_piece_bytes};
   std::vector<ListedFile> files(wanted.size());
-  std::vector<std::optional<Marks>> opened(wanted.size());
-  std::vector<const Marks*> written(wanted.size());
+  std::vector<KeyedSum> sums(wanted.size(), workshop.sums->Zero());
+  MarksProof proof(floor);
   const auto write = [&](std::size_t index) -> Status {
     ListedFile& file = files[index];
     file = {Identity::Random(workshop.runtime), wanted[index]};
@@ -340,46 +224,21 @@ Result<std::vector<ListedFile>> WriteMarks(const Workshop& workshop,
     MarksWriter writer(std::move(sectors), workshop.marks_piece_bytes);
     TF_TRY(fill(wanted[index], writer));
     TF_TRY(writer.Finish(wanted[index]));
-    TF_ASSIGN(Marks marks, ReadBack<Marks>(workshop, file));
-    written[index] = &opened[index].emplace(std::move(marks));
-    return {};
+    return ReadBack<Marks>(workshop, file,
+                           [&](const Marks& marks) { return proof.Add(marks, &sums[index]); });
   };
   TF_TRY(crew.TryEach(wanted.size(), write));
-  TF_TRY(ProveMarks(written, floor, roots, crew));
+  TF_TRY(proof.Check(roots));
+  for (std::size_t i = 0; i < files.size(); ++i) workshop.sums->Keep(files[i].identity, sums[i]);
   return files;
 }
 
 Result<ListedFile> ProveWrittenMarks(const Workshop& workshop, ListedFile file,
                                      const RootSource& roots) {
-  TF_ASSIGN(const Marks marks, ReadBack<Marks>(workshop, file));
-  TF_TRY(ProveMarks(std::array{&marks}, Version{0}, roots));
+  MarksProof proof(Version{0});
+  TF_TRY(ReadBack<Marks>(workshop, file, [&](const Marks& marks) { return proof.Add(marks); }));
+  TF_TRY(proof.Check(roots));
   return file;
-}
-
-Result<std::vector<ListedFile>> MergeMarks(const Workshop& workshop,
-                                           std::span<const std::span<const ListedFile>> groups,
-                                           Version floor, const RootSource& roots,
-                                           std::uint64_t memory_bytes) {
-  std::vector<Description> wanted;
-  std::array<std::span<const ListedFile>, kShardCount> inputs;
-  for (const std::span<const ListedFile> group : groups) {
-    TF_CHECK(LastRun(group).size() == group.size());
-    Description& merged = wanted.emplace_back(group.front().description);
-    merged.last = group.back().description.last;
-    merged.last_header = group.back().description.last_header;
-    inputs[merged.shard] = group;
-  }
-  const auto fill = [&](const Description& merged, MarksWriter& writer) -> Status {
-    for (const ListedFile& file : inputs[merged.shard]) {
-      TF_ASSIGN(const auto marks, workshop.Open<Marks>(file));
-      if (marks->description() != file.description) {
-        return Error(Code::kCorrupt, "{} is not what the catalog lists", marks->sectors().path());
-      }
-      TF_TRY(marks->ForEachPiece(std::bind_front(&MarksWriter::Add, &writer)));
-    }
-    return {};
-  };
-  return WriteMarks(workshop, wanted, fill, floor, roots, memory_bytes);
 }
 
 Result<Stack> OpenStack(const StackFiles& files, const TableOpener& open) {
@@ -425,8 +284,9 @@ Result<ListedFile> WriteSnapshot(const Workshop& workshop, std::uint8_t shard, c
       }));
   TF_TRY(added);
   TF_TRY(writer.Finish());
-  TF_ASSIGN(const Table snapshot, ReadBack<Table>(workshop, file));
-  TF_TRY(ProveSnapshot(snapshot, end.shard_roots[shard]));
+  TF_TRY(ReadBack<Table>(workshop, file, [&](const Table& snapshot) {
+    return ProveSnapshot(snapshot, end.shard_roots[shard]);
+  }));
   return file;
 }
 

@@ -15,49 +15,13 @@
 #include <string>
 #include <vector>
 
-#include "base/check.h"
-#include "sealed/catalog.h"
 #include "sealed/policy.h"
-#include "sealed/records/records.h"
-#include "sealed/state/marks.h"
 #include "sealed/state/shard_state.h"
 #include "sealed/table/table_builder.h"
 #include "sealed/table/write_sum.h"
+#include "sealed/workshop.h"
 
 namespace tallyfold::sealed {
-
-// Where files go, and with what. It must outlive what it is given to. Any thread may use it.
-struct Workshop {
-  Disk& disk;
-  Runtime& runtime;
-  Compressor& compressor;
-  std::string records_folder;
-  std::array<std::string, kShardCount> table_folders;
-  std::size_t records_piece_bytes = kRecordsPieceBytes;
-  std::size_t table_piece_bytes = kTablePieceBytes;
-  std::size_t marks_piece_bytes = kMarksPieceBytes;
-  WorkerPool* workers = nullptr;  // Each takes about a MiB.
-  ListCache* lists = nullptr;     // For the files that Open gives.
-  Disk* cold_disk = &disk;
-
-  Disk& DiskOf(const ListedFile& file) const { return file.is_cold() ? *cold_disk : disk; }
-  Address AddressOf(const ListedFile& file) const;
-  // None if the file's pieces may be large, since each worker would hold one.
-  WorkerPool* WorkersFor(const Description& description) const;
-  template <typename Opened>
-  Result<std::shared_ptr<const Opened>> Open(const ListedFile& file) const {
-    TF_ASSIGN(Opened opened, Opened::Open(DiskOf(file), AddressOf(file), compressor));
-    if constexpr (std::is_same_v<Opened, Table>) {
-      if (file.digest) TF_TRY(opened.Expect(*file.digest));
-    }
-    // Lists that were read with no digest must not serve once the table has one.
-    if (file.description.kind != Kind::kTable || file.digest) opened.KeepListsIn(lists);
-    return std::make_shared<const Opened>(std::move(opened));
-  }
-};
-
-// Reads every sector, parity included. One that parity would have to mend is kCorrupt too.
-Status CheckSectors(const SectorReader& sectors, WorkerPool* workers = nullptr);
 
 // Turns consecutive versions into one file of records and a table for every shard. After an error
 // it can only be abandoned. One thread at a time may call it.
@@ -98,12 +62,6 @@ class RangeSealer {
   bool defers_tables_ = false;
 };
 
-// Each writes one file in place of consecutive ones, which are oldest first. Any thread may call
-// them. A table is proved against a second reading of its inputs, and records are hashed afresh.
-Result<ListedFile> Merge(const Workshop& workshop, std::span<const Table* const> tables);
-Result<ListedFile> Merge(const Workshop& workshop, std::span<const Records* const> files);
-Result<ListedFile> MergeListed(const Workshop& workshop, std::span<const ListedFile> files);
-
 Result<ListedFile> WriteTable(const Workshop& workshop, const Description& description,
                               WriteSum& expected, const std::function<Status(TableWriter&)>& fill);
 // For a file of records that was just written. `take` is as for Records::Prove.
@@ -124,8 +82,8 @@ Result<ListedFile> WriteFloor(const Workshop& workshop, const VersionRecords& ve
                               const RootSource& roots);
 
 Description DescribeMarks(std::uint8_t shard, const Header& before, const Header& last);
-// This and MergeMarks write several files, so that one reading of the roots proves them all. They
-// take as many of the workers as fit in `memory_bytes`, and those call `fill` together.
+// It writes several files, so that one reading of the roots proves them all. It
+// takes as many of the workers as fit in `memory_bytes`, and those call `fill` together.
 using MarksSource = std::function<Status(const Description&, MarksWriter&)>;
 Result<std::vector<ListedFile>> WriteMarks(const Workshop& workshop,
                                            std::span<const Description> wanted,
@@ -134,11 +92,6 @@ Result<std::vector<ListedFile>> WriteMarks(const Workshop& workshop,
 // For a file of marks that was just written.
 Result<ListedFile> ProveWrittenMarks(const Workshop& workshop, ListedFile file,
                                      const RootSource& roots);
-// Each group is of another shard, and its files are consecutive.
-Result<std::vector<ListedFile>> MergeMarks(const Workshop& workshop,
-                                           std::span<const std::span<const ListedFile>> groups,
-                                           Version floor, const RootSource& roots,
-                                           std::uint64_t memory_bytes = 0);
 
 // `open` gives each of the files.
 using TableOpener = std::function<Result<std::shared_ptr<const Table>>(const ListedFile&)>;

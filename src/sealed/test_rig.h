@@ -12,6 +12,7 @@
 #include "disk/fault_disk.h"
 #include "disk/files.h"
 #include "disk/memory_disk.h"
+#include "sealed/merging.h"
 #include "sealed/sealing.h"
 #include "sealed/stack.h"
 #include "support/expect.h"

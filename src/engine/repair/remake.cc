@@ -12,6 +12,7 @@
 #include "engine/repair/frame_source.h"
 #include "engine/sealing/deletion.h"
 #include "engine/sealing/sealed_ledger.h"
+#include "sealed/merging.h"
 #include "sealed/table/write_sum.h"
 #include "stores/paged/repair/refetch.h"
 

@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "engine/repair/remake.h"
+#include "sealed/merging.h"
 
 namespace tallyfold {
 namespace {

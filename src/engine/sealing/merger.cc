@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "engine/sealing/steps.h"
 #include "engine/sealing/table_proofs.h"
+#include "sealed/merging.h"
 #include "sealed/policy.h"
 
 namespace tallyfold {

@@ -68,6 +68,7 @@ sealed::Workshop SealedFiles::WorkshopOn(Disk& disk, Disk* cold_disk) {
   // One piece is being read, while the last is held both plain and encoded.
   workshop.marks_piece_bytes = std::clamp<std::uint64_t>(
       SealingBytes(site_.options) / 4, sealed::kMarksPieceBytes / 8, sealed::kMarksPieceBytes);
+  workshop.sums = proved_sums_;
   workshop.cold_disk = cold_disk != nullptr ? cold_disk : &site_.cold->disk();
   return workshop;
 }

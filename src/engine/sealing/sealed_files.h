@@ -145,6 +145,8 @@ class SealedFiles {
   // A sync takes the shards in turn, so it must hold more parts than there are shards.
   sealed::PartCache exported_parts_{
       std::min<std::size_t>(SealedReadBytes(site_.options) / 2, 8 << 20), kShardCount + 4};
+  std::shared_ptr<sealed::ProvedSums> proved_sums_ =
+      std::make_shared<sealed::ProvedSums>(site_.runtime);
   sealed::Workshop workshop_;
   sealed::CurrentCatalog catalog_{sealed::Catalog()};
   SealedScrubber scrubber_;

@@ -116,15 +116,15 @@ class SealedVerifier {
       if (file.description.kind == Kind::kMarks) by_end[file.description.last].push_back(&file);
     }
     for (const auto& [last, files] : by_end) {
-      std::vector<std::shared_ptr<const sealed::Marks>> whole;
-      std::vector<const sealed::Marks*> provable;
+      sealed::MarksProof proof(floor_);
+      Status proved;
       for (const ListedFile* file : files) {
         TF_ASSIGN(const auto opened, OpenReadable<sealed::Marks>(*file));
-        if (opened != nullptr && HasRecordsOf(file->description)) {
-          provable.push_back(whole.emplace_back(opened).get());
+        if (opened != nullptr && HasRecordsOf(file->description) && proved.ok()) {
+          proved = proof.Add(*opened);
         }
       }
-      const Status proved = sealed::ProveMarks(provable, floor_, roots_);
+      if (proved.ok()) proved = proof.Check(roots_);
       TF_TRY(proved.code() == Code::kCorrupt ? Differs(proved.location().file, proved)
                                              : CountIfLost(proved));
     }

@@ -88,6 +88,7 @@ SectorReader::SectorReader(Disk& disk, std::unique_ptr<File> file, const Identit
                            std::uint64_t data_sectors)
     : disk_(disk),
       file_(std::move(file)),
+      identity_(identity),
       data_sectors_(data_sectors),
       run_(disk, *file_, RunOf(identity), 0, data_sectors) {}
 
@@ -146,9 +147,33 @@ Result<std::string> SectorReader::Read(Extent extent) const {
 Result<std::string> SectorReader::ReadStream(Extent extent) const {
   std::string bytes;
   bytes.reserve(extent.length);
+  if (read_back_) {
+    TF_ASSIGN(extent, ReadBackInto(bytes, extent));
+  }
   TF_ASSIGN(const std::size_t mended, run_.Read(extent, bytes));
   if (mended > 0) mended_count_ += mended;
   return bytes;
+}
+
+void SectorReader::BeginReadBack() const { read_back_ = ReadBack{}; }
+
+Result<Extent> SectorReader::ReadBackInto(std::string& bytes, Extent extent) const {
+  auto& [groups, last_group] = *read_back_;
+  while (extent.length > 0) {
+    const std::uint64_t group = extent.offset / kGroupPayloadBytes;
+    if (group == groups) {
+      TF_ASSIGN(std::string whole, run_.ReadIfWhole(group));
+      if (whole.empty()) break;
+      last_group = std::move(whole);
+      ++groups;
+    }
+    if (group + 1 != groups) break;
+    const std::string_view part =
+        std::string_view(last_group).substr(extent.offset % kGroupPayloadBytes, extent.length);
+    bytes += part;
+    extent = {extent.offset + part.size(), extent.length - part.size()};
+  }
+  return extent;
 }
 
 void SectorReader::ReadTogether(std::span<Wanted> wanted) {

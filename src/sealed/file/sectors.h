@@ -14,6 +14,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -77,6 +78,7 @@ class SectorReader {
   static Result<std::unique_ptr<SectorReader>> Open(Disk& disk, const Address& address);
 
   const Description& description() const { return description_; }
+  const Identity& identity() const { return identity_; }
   Extent root() const { return root_; }
   const std::string& path() const { return file_->path(); }
   std::uint64_t file_bytes() const { return parity::RunBytes(data_sectors_); }
@@ -85,6 +87,12 @@ class SectorReader {
   // Mends bad sectors in memory, and leaves the file alone. An extent beyond the content is
   // kCorrupt.
   Result<std::string> Read(Extent extent) const;
+
+  // For whoever has just written the file, and reads it on one thread at a time. From now on, a
+  // read that comes to the next group reads all of it, checks its parity too, and keeps it.
+  void BeginReadBack() const;
+  // So many groups, from the first on, were thus found to be whole.
+  std::uint64_t groups_read_back() const { return read_back_ ? read_back_->groups : 0; }
 
   struct Wanted {
     const SectorReader* file = nullptr;
@@ -103,20 +111,29 @@ class SectorReader {
   Result<bool> Scrub(std::uint64_t group, File* writable = nullptr) const;
 
  private:
+  struct ReadBack {
+    std::uint64_t groups = 0;
+    std::string last_group;  // Its part of the stream.
+  };
+
   SectorReader(Disk& disk, std::unique_ptr<File> file, const Identity& identity,
                std::uint64_t data_sectors);
 
   Status ReadFooter();
   bool Holds(Extent extent) const;
   Result<std::string> ReadStream(Extent extent) const;
+  // Appends as much of the extent as reading back has or can take next, and gives the rest.
+  Result<Extent> ReadBackInto(std::string& bytes, Extent extent) const;
 
   Disk& disk_;
   const std::unique_ptr<File> file_;
+  const Identity identity_;
   const std::uint64_t data_sectors_;
   const parity::Run run_;
   Description description_;
   Extent root_;
   mutable std::atomic<std::uint64_t> mended_count_ = 0;
+  mutable std::optional<ReadBack> read_back_;
 };
 
 }  // namespace tallyfold::sealed

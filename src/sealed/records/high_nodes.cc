@@ -84,6 +84,15 @@ bool HighNodes::IsPieceFull() const {
   return pieces_.empty() || pieces_.back().hashes.size() == kPieceBytes;
 }
 
+void HighNodes::AddTo(KeyedSum& sum) const {
+  for (const Piece& piece : pieces_) {
+    std::uint64_t number = NumberIn(piece.label);
+    for (Reader hashes(piece.hashes); !hashes.done(); ++number) {
+      sum.Add(KeyedSum::Item::kNode, hashes.ReadHash(), LabelOf(number));
+    }
+  }
+}
+
 Status HighNodes::WriteTo(PieceWriter& file) const {
   for (const Piece& piece : pieces_) TF_TRY(file.Add(piece.label, piece.hashes));
   return {};

@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "merkle/accumulator.h"
+#include "sealed/file/keyed_sum.h"
 #include "sealed/file/pieces.h"
 
 namespace tallyfold::sealed {
@@ -30,6 +31,8 @@ class HighNodes {
   // Take the nodes that come next.
   void Add(const HighNodes& later);
   void AddPiece(std::string_view label, std::string_view hashes);
+  // The sum does not depend on where pieces begin.
+  void AddTo(KeyedSum& sum) const;
   Status WriteTo(PieceWriter& file) const;
   // Whether the rest of a file, from the cursor's piece on, is exactly these nodes.
   Result<bool> AreAt(PieceCursor& cursor) const;

@@ -11,9 +11,9 @@
 
 namespace tallyfold::sealed {
 
-// Numbers keys from zero, in the order that they first come. Clients choose the keys, and could make
-// them collide in a hash table, so one that finds no place near its own goes to an ordered map.
-// One thread at a time may call it.
+// Numbers keys from zero, in the order that they first come. Clients choose the keys, and could
+// make them collide in a hash table, so one that finds no place near its own goes to an ordered
+// map. One thread at a time may call it.
 class KeyNumbers {
  public:
   std::size_t NumberOf(std::string_view key);

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "merkle/sha256.h"
 
 namespace tallyfold::sealed {
 namespace {
@@ -213,10 +214,11 @@ Result<RecordsPiece> Records::DecodePiece(std::string_view label, std::string_vi
 }
 
 Status Records::Prove(const Hash& last_header, const std::function<Status(const Slice&)>& take,
-                      WorkerPool* workers) const {
+                      WorkerPool* workers, KeyedSum* sum) const {
   struct Part {
     std::string label;
     std::string bytes;
+    Hash hash;
     Boundary start;
     Boundary end;
     HighNodes nodes;
@@ -246,6 +248,7 @@ Status Records::Prove(const Hash& last_header, const std::function<Status(const 
     const auto pass = [&](std::size_t task) -> Status {
       if (task == 0) return workers == nullptr ? Status() : read(next);
       Part& part = parts[task - 1];
+      if (sum != nullptr) part.hash = Sha256(part.bytes);
       TF_ASSIGN(const RecordsPiece piece, DecodePiece(part.label, std::exchange(part.bytes, {})));
       part.start = part.end = piece.start;
       for (const Slice& slice : piece.slices) {
@@ -266,6 +269,7 @@ Status Records::Prove(const Hash& last_header, const std::function<Status(const 
       }
       at = part.end;
       nodes.Add(part.nodes);
+      if (sum != nullptr) sum->Add(KeyedSum::Item::kPiece, part.hash, part.label);
     }
   }
   if (found) {
@@ -278,7 +282,33 @@ Status Records::Prove(const Hash& last_header, const std::function<Status(const 
       at->frontier.size() != claim.end_leaf) {
     return wrong;
   }
+  if (sum != nullptr) nodes.AddTo(*sum);
   return {};
+}
+
+Status Records::AddUp(const HighNodes& nodes, KeyedSum& sum) const {
+  PieceCursor cursor(file_);
+  TF_ASSIGN(bool found, cursor.Next());
+  while (found && !HighNodes::IsLabel(cursor.label())) {
+    TF_ASSIGN(const Hash hash, cursor.Stream());
+    sum.Add(KeyedSum::Item::kPiece, hash, cursor.label());
+    TF_ASSIGN(found, cursor.Next());
+  }
+  if (!found) return {};
+  nodes.AddTo(sum);
+  TF_ASSIGN(const bool are_stored, nodes.AreAt(cursor));
+  return are_stored ? Status() : file_.Blame(Error(Code::kCorrupt, "the high nodes are wrong"));
+}
+
+Result<bool> Records::StartsWithRoots() const {
+  const Version before = Previous(description().first);
+  bool has_roots = false;
+  TF_TRY(VisitRoots(before, before,
+                    [&](Version, const ShardRoots& roots) { has_roots = roots != ShardRoots{}; }));
+  if (has_roots) return true;
+  // The state may have been empty.
+  TF_ASSIGN(const Boundary start, RecordsCursor(*this).Start());
+  return start.MatchesHeader();
 }
 
 Status Records::CopyPieces(PieceWriter& out, HighNodes& nodes) const {

@@ -99,8 +99,14 @@ class Records {
   // Hashes the whole file, through its index. It succeeds only if every version in it leads to the
   // header with this hash, which the caller trusts. `take` sees each slice in order, before the
   // result is known, and its error ends the walk. Workers hold a piece each, and call it together.
+  // `sum` gets what AddUp would give it.
   Status Prove(const Hash& last_header, const std::function<Status(const Slice&)>& take,
-               WorkerPool* workers = nullptr) const;
+               WorkerPool* workers = nullptr, KeyedSum* sum = nullptr) const;
+  // Sums the pieces of records as they are stored, and the high nodes. kCorrupt unless those are
+  // `nodes`.
+  Status AddUp(const HighNodes& nodes, KeyedSum& sum) const;
+  // Whether it has the shard roots of the version before its first.
+  Result<bool> StartsWithRoots() const;
   // A piece stands alone, so it can be part of a longer file as it is. The file's high nodes are
   // added to `nodes`.
   Status CopyPieces(PieceWriter& out, HighNodes& nodes) const;

@@ -1,10 +1,10 @@
 #include "sealed/state/marks.h"
 
 #include <algorithm>
-#include <mutex>
 #include <utility>
 
 #include "base/check.h"
+#include "merkle/sha256.h"
 
 namespace tallyfold::sealed {
 namespace {
@@ -13,36 +13,6 @@ std::string LabelOf(Version first) {
   std::string label;
   PutFixed64(label, Number(first));
   return label;
-}
-
-// The roots that one piece gives, and the true ones so far, each as a chain of hashes.
-struct Claim {
-  const Marks* file = nullptr;
-  Version first{};
-  Version last{};
-  Hash claimed;
-  Hash found;
-};
-
-// The claims are in order of their first versions, and leave none out up to `last`.
-Status CheckClaims(std::span<Claim> claims, Version last, const RootSource& roots) {
-  auto next = claims.begin();
-  std::vector<Claim*> open;
-  TF_TRY(roots(next->first, last, [&](Version version, const ShardRoots& truth) {
-    std::erase_if(open, [&](const Claim* claim) { return claim->last < version; });
-    while (next != claims.end() && next->first == version) open.push_back(&*next++);
-    for (Claim* claim : open) {
-      claim->found = InnerHash(claim->found, truth[claim->file->description().shard].hash);
-    }
-  }));
-  for (const Claim& claim : claims) {
-    if (claim.found == claim.claimed) continue;
-    const std::string& path = claim.file->sectors().path();
-    return Error(Code::kCorrupt, "{} does not give the roots of versions {} to {}", path,
-                 Number(claim.first), Number(claim.last))
-        .At({.file = path});
-  }
-  return {};
 }
 
 }  // namespace
@@ -72,8 +42,9 @@ Result<Marks> Marks::Open(Disk& disk, const Address& address, Compressor& /*comp
   return Marks(std::move(file));
 }
 
-Result<MarksPiece> Marks::ReadPiece(PieceCursor& cursor) const {
+Result<MarksPiece> Marks::ReadPiece(PieceCursor& cursor, KeyedSum* sum) const {
   TF_ASSIGN(const std::string bytes, cursor.Read());
+  if (sum != nullptr) sum->Add(KeyedSum::Item::kPiece, Sha256(bytes), cursor.label());
   Result<MarksPiece> piece =
       MarksPiece::Decode(Version{Reader(cursor.label()).ReadFixed64()}, bytes);
   TF_TRY(file_.Blame(piece.status()));
@@ -96,12 +67,12 @@ Result<MarksPiece> Marks::PieceAt(Version version) const {
   return file_.Blame(Error(Code::kNotFound, "there are no marks of version {}", Number(version)));
 }
 
-Status Marks::ForEachPiece(const std::function<Status(MarksPiece)>& take) const {
+Status Marks::ForEachPiece(const std::function<Status(MarksPiece)>& take, KeyedSum* sum) const {
   PieceCursor cursor(file_);
   Version next = description().first;
   TF_ASSIGN(bool found, cursor.Next());
   while (found && cursor.label() == LabelOf(next)) {
-    TF_ASSIGN(MarksPiece piece, ReadPiece(cursor));
+    TF_ASSIGN(MarksPiece piece, ReadPiece(cursor, sum));
     next = Next(piece.last());
     TF_TRY(take(std::move(piece)));
     TF_ASSIGN(found, cursor.Next());
@@ -110,28 +81,70 @@ Status Marks::ForEachPiece(const std::function<Status(MarksPiece)>& take) const 
   return file_.Blame(Error(Code::kCorrupt, "the pieces are not of the file's versions"));
 }
 
-Status ProveMarks(std::span<const Marks* const> files, Version floor, const RootSource& roots,
-                  const Crew& crew) {
-  std::mutex mutex;  // Guards the claims.
-  std::vector<Claim> claims;
-  TF_TRY(crew.TryEach(files.size(), [&](std::size_t index) {
-    const Marks* const file = files[index];
-    return file->ForEachPiece([&](const MarksPiece& piece) {
-      if (piece.marks.empty() || piece.last() < floor) return Status();
-      Claim claim{file, std::max(Previous(piece.first), floor), piece.last()};
-      const std::vector<Hash> given = piece.Roots();
-      for (const Hash& root : std::span(given).last(Number(claim.last) - Number(claim.first) + 1)) {
-        claim.claimed = InnerHash(claim.claimed, root);
-      }
-      const std::lock_guard lock(mutex);
-      claims.push_back(claim);
-      return Status();
-    });
+Status Marks::CopyPieces(PieceWriter& out) const {
+  PieceCursor cursor(file_);
+  TF_ASSIGN(bool found, cursor.Next());
+  while (found) {
+    TF_ASSIGN(const std::string bytes, cursor.Read());
+    TF_TRY(out.Add(cursor.label(), bytes));
+    TF_ASSIGN(found, cursor.Next());
+  }
+  return {};
+}
+
+Status Marks::AddUp(KeyedSum& sum) const {
+  PieceCursor cursor(file_);
+  TF_ASSIGN(bool found, cursor.Next());
+  while (found) {
+    TF_ASSIGN(const Hash hash, cursor.Stream());
+    sum.Add(KeyedSum::Item::kPiece, hash, cursor.label());
+    TF_ASSIGN(found, cursor.Next());
+  }
+  return {};
+}
+
+Status MarksProof::Add(const Marks& file, KeyedSum* sum) {
+  const auto path = std::make_shared<const std::string>(file.sectors().path());
+  const auto add = [&](const MarksPiece& piece) {
+    if (piece.marks.empty() || piece.last() < floor_) return Status();
+    Claim claim{path, file.description().shard, std::max(Previous(piece.first), floor_),
+                piece.last()};
+    const std::vector<Hash> given = piece.Roots();
+    for (const Hash& root : std::span(given).last(Number(claim.last) - Number(claim.first) + 1)) {
+      claim.claimed = InnerHash(claim.claimed, root);
+    }
+    const std::lock_guard lock(mutex_);
+    claims_.push_back(claim);
+    return Status();
+  };
+  return file.ForEachPiece(add, sum);
+}
+
+Status MarksProof::CheckClaims(std::span<Claim> claims, Version last, const RootSource& roots) {
+  auto next = claims.begin();
+  std::vector<Claim*> open;
+  TF_TRY(roots(next->first, last, [&](Version version, const ShardRoots& truth) {
+    std::erase_if(open, [&](const Claim* claim) { return claim->last < version; });
+    while (next != claims.end() && next->first == version) open.push_back(&*next++);
+    for (Claim* claim : open) {
+      claim->found = InnerHash(claim->found, truth[claim->shard].hash);
+    }
   }));
-  std::ranges::stable_sort(claims, {}, &Claim::first);
-  for (auto begin = claims.begin(), end = begin; begin != claims.end(); begin = end) {
+  for (const Claim& claim : claims) {
+    if (claim.found == claim.claimed) continue;
+    const std::string& path = *claim.path;
+    return Error(Code::kCorrupt, "{} does not give the roots of versions {} to {}", path,
+                 Number(claim.first), Number(claim.last))
+        .At({.file = path});
+  }
+  return {};
+}
+
+Status MarksProof::Check(const RootSource& roots) {
+  std::ranges::stable_sort(claims_, {}, &Claim::first);
+  for (auto begin = claims_.begin(), end = begin; begin != claims_.end(); begin = end) {
     Version last = begin->last;
-    for (; end != claims.end() && end->first <= last; ++end) last = std::max(last, end->last);
+    for (; end != claims_.end() && end->first <= last; ++end) last = std::max(last, end->last);
     TF_TRY(CheckClaims({begin, end}, last, roots));
   }
   return {};

@@ -5,12 +5,14 @@
 
 #include <cstddef>
 #include <functional>
+#include <memory>
+#include <mutex>
 #include <optional>
 #include <span>
 #include <vector>
 
-#include "base/worker_pool.h"
 #include "sealed/file/columns.h"
+#include "sealed/file/keyed_sum.h"
 #include "sealed/file/pieces.h"
 #include "sealed/records/boundary.h"
 #include "sealed/state/marks_piece.h"
@@ -51,11 +53,15 @@ class Marks {
   Result<std::vector<Hash>> At(Version version) const;
   Result<MarksPiece> PieceAt(Version version) const;
   // Oldest first. kCorrupt unless the pieces hold exactly the file's versions.
-  Status ForEachPiece(const std::function<Status(MarksPiece)>& take) const;
+  // `sum` gets what AddUp would give it.
+  Status ForEachPiece(const std::function<Status(MarksPiece)>& take, KeyedSum* sum = nullptr) const;
+  // These two take the pieces as they are stored.
+  Status CopyPieces(PieceWriter& out) const;
+  Status AddUp(KeyedSum& sum) const;
 
  private:
   explicit Marks(PieceFile file) : file_(std::move(file)) {}
-  Result<MarksPiece> ReadPiece(PieceCursor& cursor) const;
+  Result<MarksPiece> ReadPiece(PieceCursor& cursor, KeyedSum* sum = nullptr) const;
 
   PieceFile file_;
 };
@@ -63,9 +69,33 @@ class Marks {
 // Gives the trusted roots of each version from `first` to `last`, in order.
 using RootSource = std::function<Status(Version first, Version last, const RootVisitor&)>;
 
-// kCorrupt unless the marks give their shard's root at every version from the floor up. The files
-// share one reading of the roots.
-Status ProveMarks(std::span<const Marks* const> files, Version floor, const RootSource& roots,
-                  const Crew& crew = {});
+// Proves that marks give their shard's root at every version from the floor up. Its files share one
+// reading of the roots.
+class MarksProof {
+ public:
+  explicit MarksProof(Version floor) : floor_(floor) {}
+
+  // Reads a file, which need not stay open. Threads may call it together.
+  Status Add(const Marks& file, KeyedSum* sum = nullptr);
+  // The last call. kCorrupt unless all are right.
+  Status Check(const RootSource& roots);
+
+ private:
+  // The roots that one piece gives, and the true ones so far, each as a chain of hashes.
+  struct Claim {
+    std::shared_ptr<const std::string> path;
+    std::uint8_t shard = 0;
+    Version first{};
+    Version last{};
+    Hash claimed;
+    Hash found;
+  };
+  // They are in order of their first versions, and leave none out up to `last`.
+  static Status CheckClaims(std::span<Claim> claims, Version last, const RootSource& roots);
+
+  const Version floor_;
+  std::mutex mutex_;
+  std::vector<Claim> claims_;  // Guarded by mutex_.
+};
 
 }  // namespace tallyfold::sealed

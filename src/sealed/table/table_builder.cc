@@ -159,7 +159,8 @@ void TableBuilder::Add(const Entry& entry) {
 
 std::size_t TableBuilder::memory_bytes() const {
   // Shards are sorted a few at a time.
-  std::size_t bytes = sizeof(Rank) * std::ranges::max_element(shards_, {}, &Shard::row_count)->row_count;
+  std::size_t bytes =
+      sizeof(Rank) * std::ranges::max_element(shards_, {}, &Shard::row_count)->row_count;
   for (const Shard& shard : shards_) bytes += shard.chunk_bytes;
   return bytes;
 }
@@ -183,7 +184,9 @@ Status TableBuilder::Drain(std::size_t shard, TableWriter& out) {
   // Rows that tie are nearly always of one key, and were added in order.
   const auto settle_tie = [&](std::size_t begin) {
     std::size_t end = begin + 1;
-    const auto ties = [&] { return end < ranks.size() && (ranks[end] ^ ranks[begin]) <= kPlaceMask; };
+    const auto ties = [&] {
+      return end < ranks.size() && (ranks[end] ^ ranks[begin]) <= kPlaceMask;
+    };
     if (!ties()) return end;
     bool is_sorted = true;
     for (PackedEntry last = entry_of(ranks[begin]); ties(); ++end) {

@@ -185,7 +185,9 @@ TEST_F(TableTest, TheSumFindsAnyDifferenceInAnyOrder) {
   EXPECT_EQ(prove([](Writes& all) { all.insert(all.end(), 2, FoundWrite(all[9])); }),
             Code::kCorrupt);
   EXPECT_EQ(prove([](Writes& all) { all[0].value = ""; }), Code::kCorrupt);
-  EXPECT_EQ(prove([](Writes& all) { all[1].key += "0"; }), Code::kCorrupt);
+  EXPECT_EQ(prove([](Writes& all) { all[1].position.key_hash = ModelSha256(all[1].key += "0"); }),
+            Code::kCorrupt);
+  EXPECT_EQ(prove([](Writes& all) { all[1].position.key_hash.bytes[31] ^= 1; }), Code::kCorrupt);
   EXPECT_EQ(prove([](Writes& all) { ++all[1].position.index; }), Code::kCorrupt);
   EXPECT_EQ(prove([](Writes& all) { all[1].position.version = Version{4}; }), Code::kCorrupt);
 }

@@ -1,15 +1,15 @@
 #include "sealed/table/write_sum.h"
 
-#include <vector>
+#include <array>
+#include <bit>
 
 #include "base/check.h"
-#include "merkle/sha256_lanes.h"
 
 namespace tallyfold::sealed {
 namespace {
 
-// Enough to fill the hash's lanes, and little enough to stay in the cache.
-constexpr std::size_t kBatchBytes = 32 << 10;
+// Well short of what a merge leaves unread.
+constexpr std::size_t kLargeEntryBytes = kLargePieceBytes / 2;
 
 Status Wrong(const Table& table, std::string_view what) {
   const std::string& path = table.sectors().path();
@@ -19,36 +19,31 @@ Status Wrong(const Table& table, std::string_view what) {
 }  // namespace
 
 void WriteSum::Add(const Entry& entry) {
-  std::string& message = pending_.buffer();
-  PutIdentity(message, key_);
-  PutFixed64(message, Number(entry.position.version));
-  PutFixed32(message, entry.position.index);
-  AppendWrite(message, entry.key, entry.value);
-  pending_.EndItem();
-  if (message.size() >= kBatchBytes) HashPending();
+  const auto& [key_hash, version, index] = entry.position;
+  const auto place = std::bit_cast<std::array<char, 12>>(
+      std::array{static_cast<std::uint32_t>(Number(version) >> 32),
+                 static_cast<std::uint32_t>(Number(version)), index});
+  const std::string_view value = entry.value.value_or("");
+  sum_.Add(entry.value ? KeyedSum::Item::kWrite : KeyedSum::Item::kDeletion, key_hash,
+           {place.data(), place.size()}, value);
+  if (entry.key.size() + value.size() > kLargeEntryBytes) has_large_entry_ = true;
 }
 
 void WriteSum::Add(WriteSum& part) {
-  TF_CHECK(part.key_ == key_);
-  part.HashPending();
-  for (std::size_t i = 0; i < sum_.size(); ++i) sum_[i] += part.sum_[i];
+  TF_CHECK(part.sum_.SharesKeyWith(sum_));
+  sum_.Add(part.sum_.Settle());
+  has_large_entry_ = has_large_entry_ || part.has_large_entry_;
 }
 
-void WriteSum::HashPending() {
-  if (pending_.empty()) return;
-  std::vector<Hash> hashes(pending_.size());
-  Sha256Many(pending_, hashes);
-  for (const Hash& hash : hashes) {
-    Reader words(hash.view());
-    for (std::uint64_t& word : sum_) word += words.ReadFixed64();
-  }
-  pending_ = {};
+std::optional<KeyedSum> WriteSum::ForMerging() const {
+  const bool differs = has_large_entry_ && large_values_ != TableCursor::LargeValues::kCopied;
+  return differs ? std::nullopt : std::optional(sum_);
 }
 
 Status WriteSum::Add(const TableCursor& cursor) {
   if (const PieceCursor* const piece = cursor.unread_piece()) {
     TF_ASSIGN(const Hash hash, piece->Stream());
-    Add({cursor.position(), piece->label(), hash.view()});
+    sum_.Add(KeyedSum::Item::kPiece, hash, piece->label());
   } else {
     Add(cursor.entry());
   }
@@ -74,11 +69,10 @@ Status WriteSum::Add(const Table& table, Version after, Version last) {
 }
 
 Status WriteSum::Prove(const Table& table, Version after, Version last) {
-  WriteSum stored(key_, large_values_);
+  WriteSum stored(sum_.Zero(), large_values_);
   TF_TRY(stored.Add(table, after, last));
-  stored.HashPending();
-  HashPending();
-  return stored.sum_ == sum_ ? Status() : Wrong(table, "does not hold the writes that it should");
+  if (stored.sum_.Settle() == sum_.Settle()) return {};
+  return Wrong(table, "does not hold the writes that it should");
 }
 
 }  // namespace tallyfold::sealed

@@ -1,15 +1,15 @@
 #pragma once
 
 // Proves a table against write sets, or a merged table against its inputs, without sorting either
-// side. Each side adds up a keyed hash of its entries. The sums are equal only if the entries are,
-// whatever their order. Sums are never stored, so they are no part of the format.
+// side. Each side adds up its entries, as in keyed_sum.h.
 //
 // The two sides must be read separately. A sum that was taken from the writer's own buffer would
 // agree with whatever had gone wrong in it.
 
-#include <array>
-#include <cstdint>
+#include <optional>
+#include <utility>
 
+#include "sealed/file/keyed_sum.h"
 #include "sealed/table/table.h"
 
 namespace tallyfold::sealed {
@@ -17,17 +17,23 @@ namespace tallyfold::sealed {
 // One thread at a time may call it.
 class WriteSum {
  public:
-  // Draws a key, so that nobody can choose writes whose hashes cancel. If both sides are tables,
-  // large entries may be summed as they were copied.
+  // If both sides are tables, large entries may be summed as they were copied.
+  explicit WriteSum(KeyedSum zero,
+                    TableCursor::LargeValues large_values = TableCursor::LargeValues::kAlways)
+      : sum_(std::move(zero)), large_values_(large_values) {}
   explicit WriteSum(Runtime& runtime,
                     TableCursor::LargeValues large_values = TableCursor::LargeValues::kAlways)
-      : key_(Identity::Random(runtime)), large_values_(large_values) {}
+      : WriteSum(KeyedSum(runtime), large_values) {}
 
+  // The key's hash stands for the key. Neither a table nor a write set stores it, so whoever reads
+  // one has just computed it.
   void Add(const Entry& entry);
   // Adds what another thread has gathered under the same key.
   void Add(WriteSum& part);
+  // Adds what ForMerging gave for a table.
+  void Add(const KeyedSum::Total& table) { sum_.Add(table); }
   // Does now the hashing that would otherwise be left for a later call.
-  void HashPending();
+  void HashPending() { sum_.Settle(); }
   // Reads the whole table through its index. kCorrupt unless its entries ascend, and are of its
   // shard and versions. Every seek in a table that passes gives the right entry. Here and below,
   // only the entries of versions above `after` and up to `last` are summed.
@@ -35,16 +41,15 @@ class WriteSum {
 
   // kCorrupt unless the table passes that check, and holds exactly the entries added so far.
   Status Prove(const Table& table, Version after = {}, Version last = Version{UINT64_MAX});
+  // The sum as a merge would find it. There is none if it has read an entry that a merge copies.
+  std::optional<KeyedSum> ForMerging() const;
 
  private:
-  WriteSum(const Identity& key, TableCursor::LargeValues large_values)
-      : key_(key), large_values_(large_values) {}
   Status Add(const TableCursor& cursor);
 
-  Identity key_;
+  KeyedSum sum_;
   TableCursor::LargeValues large_values_;
-  ByteList pending_;
-  std::array<std::uint64_t, 4> sum_{};
+  bool has_large_entry_ = false;
 };
 
 }  // namespace tallyfold::sealed
