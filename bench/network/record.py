@@ -51,8 +51,7 @@ def compare_clock(reference: tuple[str, int]) -> list[int] | None:
     with socket.socket(type=socket.SOCK_DGRAM) as asker:
         asker.settimeout(0.5)
         try:
-            asker.connect(reference)
-            asker.send(STAMP.pack(now_us(), 0))
+            asker.sendto(STAMP.pack(now_us(), 0), reference)
             sent, theirs = STAMP.unpack(asker.recv(STAMP.size))
         except OSError:
             return None
