@@ -19,7 +19,8 @@ from record import CPU_STATES
 from records import Host, Stages, Usage
 
 # A validator's way through one version: the stage that ends each step, what it is, and its kind.
-# Two of the stages are the stub's. A step that had ended before its turn takes no time.
+# Two of the stages are the stub's, and the waits for those include its own message's way there.
+# A step that had ended before its turn takes no time.
 STEPS = (
     ("received", "The block's way from the stub", "sending"),
     ("started", "Queued behind earlier blocks", "waiting"),

@@ -25,6 +25,7 @@ INTERVAL_SECONDS = 2
 PATIENCE_SECONDS = 30
 CPU_STATES = ("user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal")
 COUNTERS = ("transactions_committed", "peer_sent_bytes", "terms_taken", "submissions_overloaded")
+ROOTS = ("state_root", "accumulator_root")
 # A version's row may still grow until this many later ones have reached the last stage.
 UNSETTLED_VERSIONS = 16
 STAMP = struct.Struct("!qq")
@@ -89,7 +90,7 @@ class Member:
                 "state": status["state"],
                 "pid": status["process"]["pid"],
                 "version": int(status.get("version", 0)),
-                "root": status.get("header", {}).get("accumulator_root", "")[:12],
+                "root": "".join(status.get("header", {}).get(root, "")[:8] for root in ROOTS),
                 "sealed": int(status.get("storage", {}).get("sealed_version", 0)),
                 "disk_bytes": int(status.get("storage", {}).get("disk_bytes", 0)),
                 "counters": {name: int(status["counters"].get(name, 0)) for name in COUNTERS}
