@@ -150,9 +150,9 @@ class LocalEngine final : public Engine {
   Status Repair(RepairSource* peers) override { return lifecycle_.Repair(peers); }
   Status RepairBesideCommits(RepairSource* peers) override {
     TF_ASSIGN(Session* const session, lifecycle_.Writable(Phase::kLive));
-    TF_ASSIGN(const bool has_mended, RepairLive(gate(), *session->committer, peers));
-    if (has_mended) lifecycle_.CountRepair();
-    return {};
+    const LiveRepaired repaired = RepairLive(gate(), *session->committer, peers);
+    if (repaired.has_mended) lifecycle_.CountRepair();
+    return repaired.obstacle;
   }
   using Engine::Discard;
   Status Discard(Keeping keeping) override { return lifecycle_.Discard(keeping); }

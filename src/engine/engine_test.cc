@@ -135,6 +135,9 @@ TEST(Engine, ARunThatFailsAfterMakingRoomFailsTheNext) {
   ledger.disk->Inject(
       {.operations = Operations::kRead, .path = "state_15/pages_", .times = Fault::kForever});
   ledger.Reopen();
+  // The base would give the pages again.
+  ledger.disk->Inject(
+      {.operations = Operations::kRead, .path = "state_15/base_", .times = Fault::kForever});
   std::string key = "k";
   while (ShardOf(Sha256(key)) != kShardCount - 1) key += "k";
   BlockBuilder unreadable;

@@ -70,7 +70,8 @@ Result<std::unique_ptr<StoreSet>> StoreSet::Open(const Site& site, const Overall
                         .sealed_shard = std::bind_front(SealedShardAt, std::ref(*set)),
                         .committed_roots = std::bind_front(&Ledger::StateRoots, &set->ledger_),
                         .find_sealed = std::bind_front(&SealedFiles::FindLogged, &set->sealed_),
-                        .find_keys = std::bind_front(&SealedFiles::FindKeys, &set->sealed_)}));
+                        .find_keys = std::bind_front(&SealedFiles::FindKeys, &set->sealed_),
+                        .on_damage = std::bind_front(&DamageLog::AddState, &site.damage)}));
   for (const LedgerPart part : kLedgerParts) set->stores_.push_back(&set->ledger_.store(part));
   for (Store* store : set->state_->stores()) set->stores_.push_back(store);
   TF_CHECK(std::ranges::equal(set->stores_, StoreNames(), {}, &Store::name));

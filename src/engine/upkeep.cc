@@ -474,6 +474,12 @@ Time Upkeep::Scrub() {
   const std::uint64_t budget_bytes =
       reading_back_ ? kLongestStepBytes
                     : std::clamp<std::uint64_t>(rate / 4, 64 << 10, kLongestStepBytes);
+  // This comes on top of the rate, so that a node that restarts often still gets to the rest.
+  if (!reading_back_ && !has_scrubbed_old_logs_) {
+    const auto logs = stores_.Watch(stores_.state().ScrubOldLogs(budget_bytes));
+    Report("scrubbing", logs.status());
+    has_scrubbed_old_logs_ = logs.ok() && logs->pass_ended;
+  }
   Result<State::ScrubStep> step = State::ScrubStep{};
   if (scrub_stage_ == kLedgerStage) step = stores_.ledger().Scrub(budget_bytes);
   if (scrub_stage_ == kStateStage) step = stores_.Watch(stores_.state().Scrub(budget_bytes));
@@ -484,7 +490,11 @@ Time Upkeep::Scrub() {
 
   std::uint64_t charged_bytes = std::max<std::uint64_t>(checked_bytes, kPageBytes);
   pass_bytes_ += charged_bytes;
-  const bool pass_ended = (!step.ok() || step->pass_ended) && ++scrub_stage_ >= kScrubStages;
+  // The state's scrub goes on past damage.
+  const bool stage_ended =
+      step.ok() ? step->pass_ended
+                : scrub_stage_ != kStateStage || step.status().code() != Code::kCorrupt;
+  const bool pass_ended = stage_ended && ++scrub_stage_ >= kScrubStages;
   bool markers_whole = true;
   if (pass_ended) {
     charged_bytes += kLeastBytesPerPass - std::min(pass_bytes_, kLeastBytesPerPass);

@@ -107,6 +107,7 @@ class Upkeep {
   Time floor_rest_until_{};
   std::size_t scrub_stage_ = 0;
   std::uint64_t pass_bytes_ = 0;
+  bool has_scrubbed_old_logs_ = false;
   bool partial_pass_ = false;
   bool reading_back_ = false;  // This pass was asked for.
 

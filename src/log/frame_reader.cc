@@ -32,7 +32,7 @@ void FrameReader::DropLongRead() {
   end_ = first_;
 }
 
-Result<const char*> FrameReader::Raw(std::uint64_t number, std::uint64_t wanted) {
+Result<char*> FrameReader::Raw(std::uint64_t number, std::uint64_t wanted) {
   TF_CHECK(number < limit_);
   if (!Holds(number)) {
     const std::uint64_t count = std::max(read_ahead_, std::min(wanted, kLargestReadSectors));
@@ -43,8 +43,9 @@ Result<const char*> FrameReader::Raw(std::uint64_t number, std::uint64_t wanted)
 
 Result<std::optional<Sector>> FrameReader::Checked(std::uint64_t number, std::uint64_t wanted) {
   if (number < segments_.begin() || number >= limit_) return std::nullopt;
-  TF_ASSIGN(const char* const bytes, Raw(number, wanted));
-  return segments_.format().DecodeSector(number, bytes);
+  TF_ASSIGN(char* const bytes, Raw(number, wanted));
+  return uses_parity_ ? segments_.DecodeOrRebuild(number, bytes)
+                      : segments_.format().DecodeSector(number, bytes);
 }
 
 Result<FrameInfo> FrameReader::HeaderAround(std::uint64_t number) {

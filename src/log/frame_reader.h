@@ -17,12 +17,14 @@ class FrameReader {
       : segments_(segments), limit_(limit_sector), read_ahead_(read_ahead_sectors) {}
 
   void set_limit(std::uint64_t sector) { limit_ = sector; }
+  // For those who look for damage, from whom parity must not hide any.
+  void IgnoreParity() { uses_parity_ = false; }
   // Frees the memory that a large frame took beyond the reading ahead.
   void DropLongRead();
 
   // The sector's bytes, unchecked, until the next call. `wanted` says how many the caller expects
   // to go on to.
-  Result<const char*> Raw(std::uint64_t number, std::uint64_t wanted = 1);
+  Result<char*> Raw(std::uint64_t number, std::uint64_t wanted = 1);
   // Gives nothing if the sector is damaged or out of range.
   Result<std::optional<Sector>> Checked(std::uint64_t number, std::uint64_t wanted = 1);
 
@@ -48,6 +50,7 @@ class FrameReader {
   Segments& segments_;
   std::uint64_t limit_;
   const std::uint64_t read_ahead_;
+  bool uses_parity_ = true;
   AlignedBuffer window_;
   std::uint64_t first_ = 0;
   std::uint64_t end_ = 0;

@@ -20,7 +20,7 @@ constexpr std::size_t kKeptBufferBytes = 128 << 10;
 
 std::size_t MemoryOf(const Frame& frame) { return sizeof(Frame) + frame.payload.capacity(); }
 
-Status WriteFrames(std::span<const std::shared_ptr<const Frame>> frames, const logs::Format& format,
+Status WriteFrames(std::span<const std::shared_ptr<const Frame>> frames, logs::Segments& segments,
                    AlignedBuffer& buffer, logs::SegmentWriter& writer) {
   std::uint64_t first = FirstSector(frames.front()->info);
   const std::uint64_t end = EndSector(frames.back()->info);
@@ -30,10 +30,12 @@ Status WriteFrames(std::span<const std::shared_ptr<const Frame>> frames, const l
   std::size_t filled = 0;
   for (const auto& frame : frames) {
     for (auto number = FirstSector(frame->info); number < EndSector(frame->info); ++number) {
-      format.EncodeSector(frame->info, frame->payload, number, buffer.data() + filled);
+      segments.format().EncodeSector(frame->info, frame->payload, number, buffer.data() + filled);
       filled += kSectorBytes;
       if (filled == buffer.size() || number + 1 == end) {
         TF_TRY(writer.Write(first, buffer.span().first(filled)));
+        if (logs::Parity* parity = segments.parity())
+          parity->Add(first, buffer.span().first(filled));
         first = number + 1;
         filled = 0;
       }
@@ -50,6 +52,7 @@ void Log::Parts::Reset(const std::optional<Progress>& end) {
   const std::lock_guard lock(mutex);
   writable = false;
   tip = flushed = before_frames = end;
+  opened_position = end ? end->end_position : 0;
   frames.clear();
   released_frames = released_bytes = 0;
   landmarks.clear();
@@ -118,7 +121,7 @@ Status Log::Flush(Version version) {
   }
   if (due.empty()) return {};
 
-  log.first_error = WriteFrames(due, log.format, log.write_buffer, *log.writer);
+  log.first_error = WriteFrames(due, log.segments, log.write_buffer, *log.writer);
   if (!log.first_error.ok()) return log.first_error;
   const std::lock_guard lock(log.mutex);
   log.flushed = due.back()->info.progress;
@@ -154,6 +157,11 @@ std::uint64_t Log::begin_position() const { return logs::PositionOf(parts_->segm
 std::uint64_t Log::segment_bytes() const { return parts_->segments.StartOf(1) * kSectorBytes; }
 
 std::uint64_t Log::flushed_position() const { return logs::PositionOf(parts_->FlushedSector()); }
+
+std::uint64_t Log::opened_position() const {
+  const std::lock_guard lock(parts_->mutex);
+  return parts_->opened_position;
+}
 
 std::uint64_t Log::disk_bytes() const {
   const std::uint64_t begin = parts_->segments.begin();

@@ -15,6 +15,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
@@ -43,6 +44,9 @@ struct LogOptions {
   // How much of the newest released frames stays in memory for reads.
   std::size_t cache_bytes = 0;
   Horizon horizon;
+  // If set, the log keeps parity in memory of all that it writes or scrubs. A read then does
+  // without a bad sector where it can, and reports it here, from any thread.
+  std::function<void(const Status&)> on_rebuilt;
 };
 
 // Where a frame lies. The frame after it starts at `progress.end_position`.
@@ -168,6 +172,8 @@ class Log {
   std::uint64_t segment_bytes() const;
   // The end of the flushed frames.
   std::uint64_t flushed_position() const;
+  // Where it ended when it was last examined or cut.
+  std::uint64_t opened_position() const;
   // About how much the segments take, found with no I/O.
   std::uint64_t disk_bytes() const;
   // About how much the frames of a flushed version and those after it take, of those that are kept.
@@ -222,6 +228,16 @@ class Log {
   // Durably rewrites every damaged segment label, which a scrub reports at the segment's first
   // position. Rewrite does the same for the segments that it touches.
   Status MendLabels();
+
+  // The positions that the file at a location holds, if it is a segment of this log.
+  std::optional<std::pair<std::uint64_t, std::uint64_t>> SegmentAt(const Location& location) const;
+  // The first sector from a position on that reads have had to rebuild from parity.
+  std::optional<std::uint64_t> NextRebuilt(std::uint64_t position) const;
+  // Durably writes back the patch of bad sectors that starts at a position, or its segment's bad
+  // label, beside appends and drops. False if parity cannot give them. All the writing happens
+  // inside `guard`, because a sync that fails may drop an append's bytes in the same file.
+  using WriteGuard = std::function<Status(const std::function<Status()>&)>;
+  Result<bool> RestoreFromParity(std::uint64_t position, const WriteGuard& guard);
 
  private:
   friend class LogScanner;

@@ -64,11 +64,11 @@ Run TakeRun(std::span<const Fetch>& fetches) {
 }
 
 // `bytes` start at the fetch's first sector.
-Status Unpack(const Fetch& fetch, const char* bytes) {
+Status Unpack(const Fetch& fetch, char* bytes) {
   LogRead& read = *fetch.read;
   read.bytes.reserve(std::min<std::uint64_t>(read.length, (fetch.end - fetch.first) * kBodyBytes));
   for (std::uint64_t number = fetch.first; number < fetch.end; ++number, bytes += kSectorBytes) {
-    const std::optional<Sector> sector = fetch.segments->format().DecodeSector(number, bytes);
+    const std::optional<Sector> sector = fetch.segments->DecodeOrRebuild(number, bytes);
     if (!sector) return fetch.segments->Unreadable(number);
     if (sector->frame_start > fetch.first) break;
     read.bytes.append(sector->body.substr(number == fetch.first ? read.position % kBodyBytes : 0,
@@ -111,7 +111,7 @@ void FetchBatch(std::span<const Fetch>& fetches) {
       status = run.segments().Read(run.first, piece(run));
     }
     for (const Fetch& fetch : run.fetches) {
-      const char* const bytes = piece(run).data() + (fetch.first - run.first) * kSectorBytes;
+      char* const bytes = piece(run).data() + (fetch.first - run.first) * kSectorBytes;
       fetch.read->status = status.ok() ? Unpack(fetch, bytes) : status;
     }
   }

@@ -24,7 +24,9 @@ constexpr std::uint64_t kRewriteSectors = 2048;
 // Reopens the files, because an open one goes on reading well after its name has gone.
 FrameReader FreshReader(Segments& segments, std::uint64_t limit) {
   segments.CloseAll();
-  return {segments, limit, 1};
+  FrameReader reader(segments, limit, 1);
+  reader.IgnoreParity();
+  return reader;
 }
 
 Result<bool> HasWholeLabel(Segments& segments, std::uint64_t index) {
@@ -101,6 +103,9 @@ Result<Log::Scrubbed> Log::Scrub(std::uint64_t position, std::uint64_t length) c
     const std::uint64_t index = segments.IndexOf(number);
     TF_ASSIGN(const std::optional<Sector> sector, reader.Checked(number, end - number));
     bool whole = sector.has_value();
+    if (logs::Parity* parity = segments.parity(); parity != nullptr && whole) {
+      parity->Add(number, {sector->body.data(), kSectorBytes});
+    }
     if (whole && number == segments.StartOf(index)) {
       TF_ASSIGN(whole, HasWholeLabel(segments, index));
     }
@@ -197,6 +202,63 @@ Status Log::MendLabels() {
     if (!whole) TF_TRY(writer.WriteLabel(index));
   }
   return writer.Sync();
+}
+
+std::optional<std::pair<std::uint64_t, std::uint64_t>> Log::SegmentAt(
+    const Location& location) const {
+  const Segments& segments = parts_->segments;
+  const std::optional<std::uint64_t> sector = segments.SectorAt(location);
+  if (!sector) return std::nullopt;
+  const std::uint64_t index = segments.IndexOf(*sector);
+  return std::pair(PositionOf(segments.StartOf(index)), PositionOf(segments.StartOf(index + 1)));
+}
+
+std::optional<std::uint64_t> Log::NextRebuilt(std::uint64_t position) const {
+  const logs::Parity* const parity = parts_->segments.parity();
+  const auto sector = parity == nullptr ? std::nullopt : parity->NextRebuilt(SectorOf(position));
+  return sector ? std::optional(PositionOf(*sector)) : std::nullopt;
+}
+
+Result<bool> Log::RestoreFromParity(std::uint64_t position, const WriteGuard& guard) {
+  Segments& segments = parts_->segments;
+  logs::Parity* const parity = segments.parity();
+  const std::uint64_t unit = segments.unit_sectors();
+  const std::uint64_t index = segments.IndexOf(SectorOf(position));
+  const std::uint64_t first = RoundDown(SectorOf(position), unit);
+  const std::uint64_t limit = std::min({first + logs::Parity::kWidth, segments.StartOf(index + 1),
+                                        RoundDown(parts_->FlushedSector(), unit)});
+  if (parity == nullptr || first >= limit) return false;
+  segments.CloseAll();
+  TF_ASSIGN(const std::string label, segments.ReadLabel(index));
+  const bool is_label_bad = label != segments.format().EncodeLabel(segments.StartOf(index));
+  // A file that is missing or another's is not a matter of sectors.
+  const Format::Label judged = segments.format().JudgeLabel(label);
+  if (label.empty() || judged == Format::Label::kForeign || judged == Format::Label::kNewer)
+    return segments.StartOf(index + 1) <= segments.begin();
+
+  const AlignedBuffer buffer((limit - first) * kSectorBytes);
+  TF_TRY(segments.Read(first, buffer.span()));
+  std::uint64_t end = first;
+  for (auto number = std::max(first, segments.begin()); number < limit && number < end + unit;
+       ++number) {
+    char* const bytes = buffer.data() + (number - first) * kSectorBytes;
+    // One that read badly only once is written too.
+    if (segments.format().DecodeSector(number, bytes) && parity->NextRebuilt(number) != number)
+      continue;
+    if (!parity->Rebuild(number, bytes)) return number < segments.begin();
+    end = RoundUp(number + 1, unit);
+  }
+  if (end == first && !is_label_bad) return true;
+  TF_TRY(guard([&] {
+    logs::SegmentWriter writer(segments, logs::SegmentWriter::Purpose::kOverwrite);
+    Status written = is_label_bad ? writer.WriteLabel(index) : Status();
+    if (written.ok())
+      written = writer.Write(first, buffer.span().first((end - first) * kSectorBytes));
+    if (written.ok()) written = writer.Sync();
+    return segments.StartOf(index + 1) <= segments.begin() ? Status() : written;
+  }));
+  parity->OnWrittenBack(first, end);
+  return true;
 }
 
 Result<Progress> Log::Rewrite(const std::optional<Progress>& before, Version version,

@@ -45,6 +45,7 @@ struct Log::Parts {
   Horizon horizon;
   std::optional<Progress> tip;
   std::optional<Progress> flushed;
+  std::uint64_t opened_position = 0;
   // The newest frames, in order. The first `released_frames` are only a cache.
   std::deque<std::shared_ptr<const Frame>> frames;
   std::optional<Progress> before_frames;

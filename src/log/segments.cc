@@ -67,8 +67,18 @@ Status Segments::Unreadable(std::uint64_t sector) const {
       .At(Locate(sector));
 }
 
+std::optional<Sector> Segments::DecodeOrRebuild(std::uint64_t sector, char* bytes) {
+  const std::optional<Sector> read = format_.DecodeSector(sector, bytes);
+  if (read || sector < begin() || !parity_.Rebuild(sector, bytes)) return read;
+  if (const Status damage = Unreadable(sector); damage.code() == Code::kCorrupt) {
+    options_.on_rebuilt(damage);
+  }
+  return format_.DecodeSector(sector, bytes);
+}
+
 Result<std::vector<std::uint64_t>> Segments::Load() {
   CloseAll();
+  parity_.Clear();
   unit_sectors_ = disk_.SectorBytes(options_.directory) / kSectorBytes;
   begin_ = 0;
   std::vector<std::uint64_t> indexes;
@@ -120,6 +130,7 @@ Status Segments::Cut(std::uint64_t end) {
 Status Segments::DropBelow(std::uint64_t sector) {
   const std::uint64_t kept = IndexOf(sector);
   TF_ASSIGN(const std::vector<std::string> names, disk_.List(options_.directory));
+  parity_.DropBelow(std::max(StartOf(kept), horizon_.load()));
   begin_ = std::max(begin_.load(), StartOf(kept));
   CloseAll();
   for (const std::string& name : names) {
@@ -195,7 +206,7 @@ Result<std::unique_ptr<File>> SegmentWriter::Open(std::uint64_t index, OpenMode 
 Status SegmentWriter::MoveTo(std::uint64_t index, OpenMode mode) {
   if (file_ && index_ == index) return {};
   TF_TRY(SyncFile());
-  TF_ASSIGN(file_, Open(index, mode));
+  TF_ASSIGN(file_, Open(index, purpose_ == Purpose::kOverwrite ? OpenMode::kWrite : mode));
   index_ = index;
   // A file that exists may be one that an interrupted repair made and never synced.
   unsynced_name_ = true;

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "log/format.h"
+#include "log/parity.h"
 
 namespace tallyfold::logs {
 
@@ -42,6 +43,11 @@ class Segments {
   // Why a sector failed its checks: kPruned or kCorrupt.
   Status Unreadable(std::uint64_t sector) const;
 
+  // Null unless the options ask for it.
+  Parity* parity() { return options_.on_rebuilt ? &parity_ : nullptr; }
+  // Checks a sector that has been read. If parity can stand in for a bad one, it changes `bytes`.
+  std::optional<Sector> DecodeOrRebuild(std::uint64_t sector, char* bytes);
+
   // Lists the directory, and returns the indexes of the segments from the horizon's on, in order.
   Result<std::vector<std::uint64_t>> Load();
   // Drops every sector from `end` on.
@@ -65,6 +71,7 @@ class Segments {
   std::uint64_t unit_sectors_ = 1;
   std::atomic<std::uint64_t> begin_ = 0;
   std::atomic<std::uint64_t> horizon_ = 0;
+  Parity parity_{*this};
 
   std::mutex mutex_;
   // Guarded by mutex_. The most recently used is last.
@@ -75,7 +82,8 @@ class Segments {
 class SegmentWriter {
  public:
   // Only a repair may make a segment again from its middle. For an append that would hide a hole.
-  enum class Purpose : std::uint8_t { kAppend, kRepair };
+  // An overwrite makes none, so it may run beside a drop.
+  enum class Purpose : std::uint8_t { kAppend, kRepair, kOverwrite };
   SegmentWriter(Segments& segments, Purpose purpose) : segments_(segments), purpose_(purpose) {}
 
   // `bytes` are whole sectors in an aligned buffer.

@@ -93,6 +93,9 @@ struct StateOptions {
   // Gives those keys of one shard that are cheap to find in sealed files, each at most once. The
   // hashes ascend.
   std::function<void(std::span<const Hash>, const KeyTaker&)> find_keys = [](auto, auto&) {};
+  // Is told of bad bytes that a read has done without, and that State::Mend should put back. Any
+  // thread may call it.
+  std::function<void(const Status&)> on_damage = [](const Status&) {};
 };
 
 enum class StackCheck : std::uint8_t {
@@ -125,6 +128,20 @@ struct StateRepair {
   std::function<Status(const StackNeed&)> mend_stack;
   // Where damage was met, if it was. That spares a search of the other large shards.
   std::vector<Location> met_at;
+};
+
+// What a mend beside commits may draw on. No floor or horizon takes effect while it runs.
+struct LiveMending {
+  Version floor{};
+  Version log_floor{};  // The oldest version that the Merkle store's log must hold.
+  // Proved entries from peers, or kUnavailable, or kPruned.
+  std::function<Result<EntryList>(Version, const Prefix&)> fetch;
+  // Runs a write to a log where no commit can end before its error has latched (C4).
+  std::function<Status(const std::function<Status()>&)> between_commits;
+  // Writes the Merkle store's frames around a bad sector again. False if only Repair can.
+  using FrameMaker = std::function<Result<std::string>(Version)>;
+  std::function<Result<bool>(std::uint64_t position, const FrameMaker&)> rewrite_merkle;
+  std::function<bool()> should_stop;
 };
 
 struct StateRepaired {
@@ -329,6 +346,9 @@ class State {
   // state cannot mend while it runs is kCorrupt.
   virtual Result<ScrubStep> Scrub(std::uint64_t /*budget_bytes*/) { return ScrubStep{}; }
 
+  // The same for the logs that the state was opened with, once. That gives them parity.
+  virtual Result<ScrubStep> ScrubOldLogs(std::uint64_t /*budget_bytes*/) { return ScrubStep{}; }
+
   // The scrub follows memory. This reads what else a start would need, of each checkpoint from
   // before the version. Called on the thread that scrubs.
   virtual Status CheckCheckpointsBefore(Version /*version*/) { return {}; }
@@ -336,6 +356,12 @@ class State {
   // Starts a new pass part of the way through, from 0 up to 1, so that a node that restarts often
   // still checks everything in time. Called on the thread that scrubs.
   virtual void StartScrubAt(double /*share*/) {}
+
+  // Durably mends the file at a location, beside reads and commits, on one thread. False if only
+  // Repair can.
+  virtual Result<bool> Mend(const Location& /*damage*/, const LiveMending& /*mending*/) {
+    return false;
+  }
 
   // Mends the files of a state that has just been opened, which must then be opened again.
   virtual Result<StateRepaired> Repair(const StateRepair& /*repair*/) {

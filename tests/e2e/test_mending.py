@@ -229,3 +229,25 @@ def test_a_node_answers_while_it_repairs_an_old_version(make_cluster):
     wait_for(lambda: "repaired versions" in cluster.log("v0"), "the repair")
     assert segment.read_bytes() == whole
     assert "repairing its stores" not in cluster.log("v0")
+
+
+def test_bad_sectors_of_the_state_are_mended_with_no_rollback(make_cluster):
+    cluster = make_cluster("--accounts", 50_000, validators=1)
+    cluster.stop("v0")
+    edit(cluster.directory / "v0/node.toml", r"^scrub_per_second.*", 'scrub_per_second = "256MiB"')
+    cluster.start("v0")
+    open_accounts(cluster)
+    pay_bob(cluster, 60)
+    data = data_of(cluster, "v0")
+    for pattern in ("state_02/*.log", "merkle/*.log", "merkle/tree_03_*[0-9]"):
+        path = max(data.glob(pattern))
+        with path.open("r+b") as file:
+            file.seek(path.stat().st_size // 1024 * 512)
+            file.write(b"x" * 512)
+    wait_for(lambda: cluster.log("v0").count(" beside commits in ") == 3, "three repairs")
+    pay_bob(cluster, 1)
+    status = status_of(cluster, "v0")
+    assert status["storage"]["damage"] == []
+    assert int(status["counters"]["rollbacks"]) == 0
+    cluster.stop("v0")
+    tallyfold("verify", "--data", data)

@@ -9,7 +9,7 @@ from harness import finish_load, spawn, wait_for
 from known_issues import known_issue, promised
 from test_cold_tier import ColdNode
 from test_filling_in import puts
-from test_mending import flip_middle, segments
+from test_mending import segments
 from test_sealing import PAYER
 from test_sync import data_of, floor_of, open_accounts, pay_bob, status_of
 from test_volumes import add_below, mount  # noqa: F401
@@ -33,14 +33,14 @@ def comes_true(condition, seconds):
     return holds
 
 
-@known_issue("A repair of the state pauses its node")
-def test_a_node_answers_while_it_repairs_its_state(make_cluster):
+@known_issue("Losing a whole file pauses its node")
+def test_a_node_answers_while_it_makes_a_lost_log_again(make_cluster):
     cluster = make_cluster("--allow-faults", "--segment-size", "64KiB")
     open_accounts(cluster)
     pay_bob(cluster, 40)
     cluster.converge()
     cluster.fault("v0", "hold op=write store=merkle")
-    flip_middle(segments(cluster, "v0", "merkle")[0])
+    segments(cluster, "v0", "merkle")[0].unlink()
     cluster.wait_for_state("v0", "recovering")
     read = cluster.run("get", "--node", "v0", "--timeout", "2s", "account", "bob", code=None)
     cluster.fault("v0", "release")

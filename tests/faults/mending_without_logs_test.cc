@@ -983,23 +983,30 @@ TEST(BadPages, AreMadeAgainByWhoeverMeetsThemWithNoRecovery) {
   }
 }
 
-TEST(BadPages, EmptyTheCacheAtTheNextRollback) {
-  CrashRig::Run(Options(1 + ExtraSeed()), [](CrashRig& rig) {
-    ASSERT_OK(Age(rig));
-    ASSERT_OK(rig.Open());
-    ASSERT_OK(rig.engine().Compact());
-    Spoils(kFolder, "pages_")(rig);
-    ASSERT_TRUE(ReadsBackWhole(rig));
-    ASSERT_OK(rig.Prepare(WideBlock("dropped")));
-    bool loaded = false;
-    rig.observe = [&](Operations operation, const std::string& path) {
-      loaded = loaded || (operation == Operations::kRead && path.find("/tree_") != path.npos);
-    };
-    ASSERT_OK(rig.Recover());
-    rig.observe = nullptr;
-    EXPECT_TRUE(loaded);
-    ExpectMended(rig);
-  });
+TEST(BadPages, EmptyTheCacheAtARollbackOfTheVersionThatMetThem) {
+  for (const bool is_met_earlier : {false, true}) {
+    CrashRig::Run(Options(1 + ExtraSeed()), [&](CrashRig& rig) {
+      ASSERT_OK(Age(rig));
+      ASSERT_OK(rig.Open());
+      ASSERT_OK(rig.engine().Compact());
+      Spoils(kFolder, "pages_")(rig);
+      if (is_met_earlier) {
+        ASSERT_TRUE(ReadsBackWhole(rig));
+      }
+      ASSERT_OK(rig.Prepare(WideBlock("dropped")));
+      ASSERT_EQ(ReadsBackWhole(rig), is_met_earlier);
+      bool loaded = false;
+      rig.observe = [&](Operations operation, const std::string& path) {
+        loaded = loaded || (operation == Operations::kRead && path.find("/tree_") != path.npos);
+      };
+      ASSERT_OK(rig.Recover());
+      rig.observe = nullptr;
+      EXPECT_NE(loaded, is_met_earlier);
+      ExpectEngineMatches(rig.engine(), rig.model());
+      ASSERT_OK(MendWithPeer(rig));
+      ExpectMended(rig);
+    });
+  }
 }
 
 struct MendingSweep : SweepTest {

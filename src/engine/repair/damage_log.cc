@@ -9,6 +9,7 @@ namespace tallyfold {
 namespace {
 
 constexpr std::size_t kMaxLedgerDamage = 64;
+constexpr std::size_t kMostFilesPerStore = 4;
 constexpr std::size_t kMostUnlistedSpans = 1024;
 constexpr Duration kSecondLookInterval = std::chrono::seconds(10);
 
@@ -28,6 +29,11 @@ Damage Describe(const LedgerDamage& damage) {
 bool IsSame(const LedgerDamage& damage, const LedgerDamage& other) {
   return other.part == damage.part && other.version == damage.version &&
          other.position == damage.position;
+}
+
+bool IsInFile(const Location& location, const Status& state_error) {
+  const Location other = state_error.location();
+  return other.store == location.store && other.file == location.file;
 }
 
 // A read knows only the version and a scrub only the position, so some pairs have no order.
@@ -83,7 +89,8 @@ std::vector<DamageNote> KnownDamage::Notes() const {
         std::find(names.begin() + kLedgerParts.size(), names.end(), error.location().store);
     const std::size_t store =
         name == names.end() ? DamageNote::kSomeStateStore : name - names.begin();
-    notes.push_back({.store = static_cast<std::uint8_t>(store)});
+    const DamageNote note{.store = static_cast<std::uint8_t>(store)};
+    if (std::ranges::count(notes, note.store, &DamageNote::store) == 0) notes.push_back(note);
   }
   return notes;
 }
@@ -123,13 +130,17 @@ void DamageLog::AddState(const Status& error) {
   {
     const std::lock_guard lock(mutex_);
     const Location location = error.location();
-    const auto listed = std::ranges::find(known_.state, location.store,
-                                          [](const Status& one) { return one.location().store; });
-    if (listed != known_.state.end()) {
-      // What was recalled does not say which bytes are bad.
-      if (!listed->location().file.empty() || location.file.empty()) return;
-      known_.state.erase(listed);
+    const auto count = [&](const auto& matches) {
+      return static_cast<std::size_t>(std::ranges::count_if(known_.state, matches));
+    };
+    const std::size_t in_store =
+        count([&](const Status& one) { return one.location().store == location.store; });
+    if (count(std::bind_front(IsInFile, location)) > 0 || in_store >= kMostFilesPerStore ||
+        (location.file.empty() && in_store > 0)) {
+      return;
     }
+    // What was recalled does not say which bytes are bad.
+    std::erase_if(known_.state, std::bind_front(IsInFile, Location{.store = location.store}));
     known_.state.push_back(error);
     ++changes_;
   }
@@ -221,6 +232,13 @@ void DamageLog::ForgetLedgerIf(const std::function<bool(const LedgerDamage&)>& i
   for (const LedgerDamage& damage : before) {
     if (is_mended(damage)) ForgetUnlistedWith(damage);
   }
+}
+
+void DamageLog::ForgetState(const Location& mended) {
+  const std::lock_guard lock(mutex_);
+  std::erase_if(known_.state, std::bind_front(IsInFile, mended));
+  std::erase_if(left_.state, std::bind_front(IsInFile, mended));
+  ++changes_;
 }
 
 void DamageLog::Replace(KnownDamage left) {

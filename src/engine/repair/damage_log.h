@@ -16,7 +16,7 @@ namespace tallyfold {
 
 struct KnownDamage {
   std::vector<LedgerDamage> ledger;
-  // The first error in each store. The state finds its own bad bytes again.
+  // The first error in each file, or else in each store. The state finds the other bad bytes.
   std::vector<Status> state;
 
   bool empty() const { return ledger.empty() && state.empty(); }
@@ -50,6 +50,7 @@ class DamageLog {
   // Reads the logs, unless it has looked for the frames of all the damage that it knows.
   void FindFrames(Ledger& ledger, std::span<Store* const> stores);
   void ForgetLedgerIf(const std::function<bool(const LedgerDamage&)>& is_mended);
+  void ForgetState(const Location& mended);
   void Clear() { Replace({}); }
   // With what a repair had to leave. That, and damage to still older versions, may then take only
   // half of the room, so that damage that can be mended is always noticed.

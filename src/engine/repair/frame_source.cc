@@ -16,6 +16,15 @@ bool LacksSource(const Status& status) {
          status.code() == Code::kUnavailable;
 }
 
+Result<EntryList> FetchEntries(const View& view, RepairSource* peers, Version version,
+                               const Prefix& prefix) {
+  if (peers == nullptr) return Error(Code::kUnavailable, "only peers have what is lost");
+  if (const auto own = SummaryAt(view, version); own.ok())
+    return peers->FetchEntries(own->header, prefix);
+  TF_ASSIGN(const VersionRecords theirs, peers->FetchRecords(version));
+  return peers->FetchEntries(theirs.header, prefix);
+}
+
 View ViewForRepair(StoreSet& stores) {
   static_cast<void>(stores.LoadCatalog());
   return {.marker = std::make_shared<const OverallMarker>(stores.opened_at()), .stores = &stores};

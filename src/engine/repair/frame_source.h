@@ -14,6 +14,10 @@ bool LacksSource(const Status& status);
 // Stores that have not been resumed, with their catalog if it can be read.
 View ViewForRepair(StoreSet& stores);
 
+// Proved entries of a version from `peers`, which may be null.
+Result<EntryList> FetchEntries(const View& view, RepairSource* peers, Version version,
+                               const Prefix& prefix);
+
 // Encodes a ledger store's frames again, from the other stores or the sealed files where it can and
 // otherwise from peers. One thread at a time may use it.
 class FrameSource {

@@ -370,15 +370,7 @@ Result<StateRepaired> RepairState(StoreSet& stores, const RepairJob& job, Pace& 
                        }
                        return ledger.StateRoot(version);
                      },
-                     .fetch = [&](Version version, const Prefix& prefix) -> Result<EntryList> {
-                       if (peers == nullptr)
-                         return Error(Code::kUnavailable, "only peers have what is lost");
-                       if (const auto own = SummaryAt(view, version); own.ok()) {
-                         return peers->FetchEntries(own->header, prefix);
-                       }
-                       TF_ASSIGN(const VersionRecords theirs, peers->FetchRecords(version));
-                       return peers->FetchEntries(theirs.header, prefix);
-                     },
+                     .fetch = std::bind_front(FetchEntries, view, peers),
                      .mend_stack = std::bind_front(&StackRepair::Mend, &stacks)};
   for (const Status& met : job.known.state) repair.met_at.push_back(met.location());
   // With no peers there is nobody to wait for.

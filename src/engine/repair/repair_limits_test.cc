@@ -132,7 +132,7 @@ TEST_F(HardRepair, WithNoPeersTheStateIsMendedBesideRecordsThatCannotBe) {
   DamageFrames("transactions", 20);
   DamageFrames("state_02", 10);
   ASSERT_NO_FATAL_FAILURE(ScrubUntilItNames("state_02"));
-  ASSERT_TRUE(Names("transactions"));
+  ASSERT_TRUE(ledger.Eventually([&] { return Names("transactions"); }));
   EXPECT_OK(ledger.engine->Repair(nullptr));
   EXPECT_FALSE(Names("state_02"));
   EXPECT_TRUE(Names("transactions"));

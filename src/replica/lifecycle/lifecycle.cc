@@ -18,6 +18,8 @@ constexpr int kLongestSettleRest = 60;
 constexpr int kProgressLasts = 60;
 constexpr int kStrandedFor = 30;
 
+constexpr int kMostTriesBesideCommits = 3;
+
 // Whether the process was started wrongly, so that it had better exit than wait for an operator.
 bool IsFatalAtOpen(Code code) {
   return code == Code::kLocked || code == Code::kNotFound || code == Code::kNewerFormat ||
@@ -30,6 +32,10 @@ Outcome OutcomeOf(Code failure) {
     return Outcome::kUnreadable;
   }
   return IsFatalAtOpen(failure) ? Outcome::kStartedWrong : Outcome::kFailed;
+}
+
+bool IsInAFileOfTheState(const Damage& damage) {
+  return !damage.file.empty() && (damage.store == "merkle" || damage.store.starts_with("state"));
 }
 
 // Success if there is none.
@@ -237,19 +243,28 @@ void Lifecycle::Watch(Time now) {
   if (committer_.outdated()) Apply(event::BlocksReplaced{});
 }
 
-// Damage that such a try leaves, or that comes back, needs the repair that stops the pipeline.
+// Damage that such a try leaves, or that keeps coming back, needs the repair that stops the
+// pipeline.
 bool Lifecycle::IsRepairedBesideCommits(const Status& damage, Time now) {
-  if (is_repairing_) return true;
-  if (!Is<state::Serving>() || !setbacks_.RepairIsDue(now) ||
-      std::exchange(last_repaired_beside_commits_, damage.message()) == damage.message()) {
-    return false;
-  }
-  is_repairing_ = true;
+  if (beside_commits_.is_under_way) return true;
+  if (!setbacks_.RepairIsDue(now)) return false;
+  if (beside_commits_.damage != damage.message()) beside_commits_ = {.damage = damage.message()};
+  if (beside_commits_.tries++ >= kMostTriesBesideCommits) return false;
+  beside_commits_.is_under_way = true;
   jobs_.Post([this, peers = context_.LikelySources()] {
-    std::ignore = storage_.RepairBesideCommits(peers);
-    context_.loop.Post([this] {
-      is_repairing_ = false;
+    const std::uint64_t repairs = storage_.engine()->statistics().repairs;
+    const Status status = storage_.RepairBesideCommits(peers);
+    const EngineStatistics after = storage_.engine()->statistics();
+    context_.loop.Post([this, status, left = after.damage, has_mended = after.repairs > repairs] {
+      beside_commits_.is_under_way = false;
       inspect_at_ = Time::min();
+      if (has_mended || ErrorOf(left).message() != beside_commits_.damage) return;
+      beside_commits_.tries = kMostTriesBesideCommits;
+      // A pause would bring the state no nearer to the commit or the peers that it waits for.
+      if (status.code() != Code::kUnavailable || !std::ranges::all_of(left, IsInAFileOfTheState))
+        return;
+      beside_commits_ = {};
+      Do(action::PostponeRepair{status});
     });
   });
   return true;

@@ -150,8 +150,11 @@ class Lifecycle {
   CommitPoint stranded_at_;
   Time stranded_until_{};
   Time inspect_at_ = Time::min();
-  bool is_repairing_ = false;  // Beside commits.
-  std::string last_repaired_beside_commits_;
+  struct {
+    std::string damage;  // The newest that was listed at the last try.
+    int tries = 0;
+    bool is_under_way = false;
+  } beside_commits_;
   Time make_room_at_ = Time::min();
   bool has_run_ = false;
   Time settled_at_ = Time::min();

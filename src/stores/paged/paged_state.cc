@@ -20,6 +20,7 @@
 #include "stores/paged/history/shard_history.h"
 #include "stores/paged/history/state_view.h"
 #include "stores/paged/repair/checks.h"
+#include "stores/paged/repair/live_mend.h"
 #include "stores/paged/repair/repair.h"
 #include "stores/paged/shard.h"
 #include "stores/paged/wide_block.h"
@@ -437,6 +438,10 @@ class PagedState final : public State {
     return scrubber_.Step(merkle_.log(), shards_, floor_, budget_bytes);
   }
 
+  Result<ScrubStep> ScrubOldLogs(std::uint64_t budget_bytes) override {
+    return scrubber_.StepThroughOldLogs(shards_, budget_bytes);
+  }
+
   Status CheckCheckpointsBefore(Version version) override {
     for (const auto& shard : shards_) {
       if (shard->checkpoints().durable().version >= version) continue;
@@ -446,6 +451,10 @@ class PagedState final : public State {
   }
 
   void StartScrubAt(double share) override { scrubber_.StartAt(share, shards_); }
+
+  Result<bool> Mend(const Location& damage, const LiveMending& mending) override {
+    return MendLive({merkle_.log(), shards_, *checkpointer_}, damage, mending);
+  }
 
   Result<StateRepaired> Repair(const StateRepair& repair) override {
     return RepairState(options_, repair);

@@ -80,7 +80,7 @@ void Shard::SetBase(std::shared_ptr<const Base> base) {
 
 Result<std::unique_ptr<Shard::Memory>> Shard::Bequeath(Version version) {
   // Rewinding could bring a bad page back, under a cached bucket that has other chains.
-  if (live_mends_ > 0) return Error(Code::kCorrupt, "it has had to mend pages");
+  if (mended_at_ > version) return Error(Code::kCorrupt, "it has had to mend pages");
   tree().SetPageMender(nullptr);
   std::vector<BucketHandle> needed = tree().NeededToRewind(version);
   TF_TRY(LoadBuckets(disk(), needed, {.cache = false}));

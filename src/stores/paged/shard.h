@@ -116,9 +116,11 @@ class Shard final : public LogStore {
   Result<Subtree> Apply(Version version, std::span<const Update> updates, Version committed,
                         OldBuckets old_buckets = OldBuckets::kKept);
 
-  // From now on a bad page is made again by whoever meets it, if sealed files keep the log short.
-  // `on_mended` must see to a checkpoint. In repair/page_repair.cc.
+  // From now on a bad page is made again by whoever meets it. `on_mended` must see to a
+  // checkpoint. In repair/page_repair.cc.
   void MendPagesAsMet(std::function<void()> on_mended);
+  // Then searches a file for bad pages, until `go_on` fails, and mends many at a time.
+  Status MendPagesIn(const std::string& path, const std::function<Status()>& go_on);
 
   // Pruning, in history/pruning.cc, on one thread.
 
@@ -206,6 +208,7 @@ class Shard final : public LogStore {
   mutable std::mutex base_mutex_;
   BlockingMutex mend_mutex_{*options_.runtime};
   std::size_t live_mends_ = 0;  // Guarded by mend_mutex_.
+  CommitPoint mended_at_;       // The same. The tip after the last of them.
   BlockingMutex load_mutex_;
   std::unique_ptr<BaseWriter> loader_;  // Guarded by load_mutex_.
 };

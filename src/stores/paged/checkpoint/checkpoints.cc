@@ -14,6 +14,7 @@ namespace {
 
 // A lap takes at most about this many checkpoints.
 constexpr std::size_t kSlicesPerLap = 128;
+constexpr std::size_t kSlicesPerHastyLap = 32;
 constexpr std::size_t kWholeSliceNodes = 32768;
 constexpr std::size_t kPagesPerRound = 512;
 // Pages are written early once their buckets take this part of the cache, and fill a fair write.
@@ -184,8 +185,11 @@ Status Checkpoints::WriteAllEarly() {
 }
 
 Result<Checkpoints::Draft> Checkpoints::Write(const std::atomic<bool>& stopping) {
+  const std::size_t node_count = tree_.summary().node_count;
   // The first checkpoint has no earlier files to lean on.
-  return WriteSlice(files_.empty() ? tree_.summary().node_count : least_slice_nodes_, stopping);
+  if (files_.empty()) return WriteSlice(node_count, stopping);
+  const std::size_t hasty_nodes = std::max(kWholeSliceNodes, node_count / kSlicesPerHastyLap);
+  return WriteSlice(needs_distrusted_files() ? hasty_nodes : least_slice_nodes_, stopping);
 }
 
 Result<Checkpoints::Draft> Checkpoints::WriteSlice(std::size_t least_nodes,
@@ -244,6 +248,16 @@ Status Checkpoints::WriteWhole() {
     TF_TRY(Publish(draft));
   } while (!IsWholeLap(files_.front().sweep, sweep_));
   return {};
+}
+
+void Checkpoints::Distrust() {
+  const std::lock_guard lock(mutex_);
+  if (!files_.empty()) first_trusted_ = files_.back().number + 1;
+}
+
+bool Checkpoints::needs_distrusted_files() const {
+  const std::lock_guard lock(mutex_);
+  return !files_.empty() && files_.front().number < first_trusted_;
 }
 
 Tip Checkpoints::durable() const {

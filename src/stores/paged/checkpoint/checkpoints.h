@@ -66,6 +66,12 @@ class Checkpoints {
   Status WriteEarly();
   Status WriteAllEarly();
 
+  // Any thread may call this too. The next checkpoints take longer slices, until recovery needs
+  // none of the files that there are now.
+  void Distrust();
+  bool needs_distrusted_files() const;
+  bool Holds(std::string_view path) const { return family_.Holds(path); }
+
   // Where recovery would start to replay.
   Tip durable() const;
   std::uint64_t disk_bytes() const;
@@ -99,7 +105,8 @@ class Checkpoints {
 
   mutable std::mutex mutex_;
   std::deque<Stored> files_;  // Changes under mutex_. Those that recovery needs, oldest first.
-  Tip durable_;               // Guarded by mutex_.
+  std::uint64_t first_trusted_ = 0;  // Guarded by mutex_.
+  Tip durable_;                      // Guarded by mutex_.
 };
 
 // The start of a file of nodes.

@@ -109,7 +109,7 @@ Status FileFamily::WriteWhole(std::uint64_t number, std::string contents) const 
 
 Result<std::string> FileFamily::ReadWhole(std::uint64_t number) const {
   Result<std::string> contents = ReadCheckedFile(*disk_, PathOf(number));
-  TF_TRY(MissingIsCorrupt(contents.status()));
+  TF_TRY(MissingIsCorrupt(contents.status()).At({.file = PathOf(number)}));
   TF_TRY(Unseal(*contents, number, PathOf(number), 0).status());
   contents->resize(contents->size() - kSealBytes);
   return contents;

@@ -21,7 +21,8 @@ LogStore::LogStore(const StateOptions& options, std::string_view name)
             .store = std::string(name),
             .segment_bytes = RoundUp(options.tuning.segment_bytes / kSegmentDivisor, kPageBytes),
             .cache_bytes = options.memory_bytes / kMemoryPerCachedByte,
-            .horizon = options.horizon_of(name)}),
+            .horizon = options.horizon_of(name),
+            .on_rebuilt = options.read_only ? nullptr : options.on_damage}),
       floor_(name == kMerkleStore ? options.floor : std::nullopt) {}
 
 Result<Frame> FrameStream::Next() {

@@ -40,8 +40,10 @@ Result<std::uint64_t> ShardScrubber::Step(std::uint64_t budget_bytes) {
       // Commits may add to the log faster than the scrub reads it.
       log_end_ = std::min(log_end_, shard_->log().flushed_position());
       // The log before the base is about to go, and nothing reads it.
-      if (cursor_ == 0)
+      if (cursor_ == 0) {
+        cursor_ = 1;
         TF_TRY(shard_->Blame(shard_->log().CheckLabels(shard_->base()->log_position())));
+      }
       cursor_ = std::max(cursor_, shard_->base()->log_position());
       if (cursor_ >= log_end_) break;
       checked = ScrubLog(shard_->log(), cursor_, std::min(budget_bytes, log_end_ - cursor_));
@@ -58,11 +60,16 @@ Result<std::uint64_t> ShardScrubber::Step(std::uint64_t budget_bytes) {
     case Part::kDone:
       return checked;
   }
-  TF_TRY(shard_->Blame(checked.status()));
-  if (*checked == 0) {
+  if (checked.status().code() != Code::kCorrupt) TF_TRY(shard_->Blame(checked.status()));
+  // Damage may be there to stay, and whoever mends a file searches the rest of it.
+  const auto segment = shard_->log().SegmentAt(checked.status().location());
+  if (part_ == Part::kLog && segment && segment->second > cursor_) {
+    cursor_ = segment->second;
+  } else if (!checked.ok() || *checked == 0) {
     part_ = static_cast<Part>(static_cast<int>(part_) + 1);
     cursor_ = 0;
   }
+  TF_TRY(shard_->Blame(checked.status()));
   return checked;
 }
 
@@ -93,6 +100,7 @@ Result<std::uint64_t> ShardScrubber::CheckPages(std::uint64_t budget_bytes) {
 void StateScrubber::StartAt(double share, Shards shards) {
   shard_index_ = share * kShardCount;
   shard_.reset();
+  has_ended_in_damage_ = false;
   merkle_position_ = 0;
   log_ends_.clear();
   for (const auto& shard : shards) log_ends_.push_back(shard->log().flushed_position());
@@ -101,7 +109,7 @@ void StateScrubber::StartAt(double share, Shards shards) {
 Result<State::ScrubStep> StateScrubber::Step(const Log& merkle, Shards shards,
                                              const std::atomic<Version>& floor,
                                              std::uint64_t budget_bytes) {
-  State::ScrubStep step{.pass_ended = false};
+  State::ScrubStep step{.pass_ended = std::exchange(has_ended_in_damage_, false)};
   while (step.checked_bytes < budget_bytes && !step.pass_ended) {
     const std::uint64_t left_bytes = budget_bytes - step.checked_bytes;
     const bool in_merkle = shard_index_ == kShardCount;
@@ -112,17 +120,42 @@ Result<State::ScrubStep> StateScrubber::Step(const Log& merkle, Shards shards,
     }
     const Result<std::uint64_t> checked =
         in_merkle ? CheckMerkle(merkle, floor, left_bytes) : shard_->Step(left_bytes);
-    // Damage may be there to stay, so the scrub goes on with the next store.
+    // Damage may be there to stay, so the scrub goes on past it.
     if (checked.status().code() != Code::kCorrupt) TF_TRY(checked.status());
-    if (!checked.ok() || (in_merkle ? *checked == 0 : shard_->done())) {
+    if (in_merkle ? !checked.ok() || *checked == 0 : shard_->done()) {
       shard_.reset();
       merkle_position_ = 0;
       shard_index_ = in_merkle ? 0 : shard_index_ + 1;
       step.pass_ended = in_merkle;
+      has_ended_in_damage_ = in_merkle && !checked.ok();
     }
     TF_TRY(checked.status());
     step.checked_bytes += *checked;
   }
+  return step;
+}
+
+Result<State::ScrubStep> StateScrubber::StepThroughOldLogs(Shards shards,
+                                                           std::uint64_t budget_bytes) {
+  State::ScrubStep step;
+  while (old_log_index_ < kShardCount && step.checked_bytes < budget_bytes) {
+    const Shard& shard = *shards[old_log_index_];
+    const std::uint64_t end = shard.log().opened_position();
+    old_log_position_ =
+        std::max({old_log_position_, shard.log().begin_position(), shard.base()->log_position()});
+    Result<std::uint64_t> checked = std::uint64_t{0};
+    if (old_log_position_ < end) {
+      checked = ScrubLog(shard.log(), old_log_position_,
+                         std::min({kStepBytes, budget_bytes, end - old_log_position_}));
+    }
+    if (!checked.ok() || *checked == 0) {
+      ++old_log_index_;
+      old_log_position_ = 0;
+    }
+    TF_TRY(shard.Blame(checked.status()));
+    step.checked_bytes += *checked;
+  }
+  step.pass_ended = old_log_index_ == kShardCount;
   return step;
 }
 

@@ -44,6 +44,8 @@ class StateScrubber {
   void StartAt(double share, Shards shards);
   Result<State::ScrubStep> Step(const Log& merkle, Shards shards, const std::atomic<Version>& floor,
                                 std::uint64_t budget_bytes);
+  // One pass over the shards' logs alone, up to where their parity starts.
+  Result<State::ScrubStep> StepThroughOldLogs(Shards shards, std::uint64_t budget_bytes);
 
  private:
   Result<std::uint64_t> CheckMerkle(const Log& merkle, Version floor, std::uint64_t budget_bytes);
@@ -51,6 +53,9 @@ class StateScrubber {
   std::size_t shard_index_ = 0;
   std::vector<std::uint64_t> log_ends_;  // By shard, until the pass that StartAt began has ended.
   std::optional<ShardScrubber> shard_;
+  bool has_ended_in_damage_ = false;  // The next step then says that the pass has ended.
+  std::size_t old_log_index_ = 0;
+  std::uint64_t old_log_position_ = 0;
   std::uint64_t merkle_position_ = 0;
   std::uint64_t merkle_end_ = 0;  // As it was when this pass came to it.
 };

@@ -11,17 +11,17 @@
 
 #include "base/check.h"
 #include "stores/paged/cache/page_reader.h"
-#include "stores/paged/checkpoint/replay_batch.h"
+#include "stores/paged/repair/logged_changes.h"
 #include "stores/paged/shard.h"
 
 namespace tallyfold::paged {
 namespace {
 
 constexpr std::size_t kBucketsPerRead = 256;
-// Past any of these, it is quicker to stop and search all the pages at once.
-constexpr std::uint64_t kMostLiveLogBytes = 512 << 20;
-constexpr std::size_t kMostLivePages = 256;
-constexpr std::size_t kMostLiveMends = 64;
+// Each mend reads the log through, so after this many the rest of a file is searched at once.
+constexpr std::size_t kMendsPerSearch = 16;
+constexpr std::size_t kSearchStepBytes = 1 << 20;
+constexpr std::size_t kMostPagesPerMend = 2048;
 
 // Gives the handle's bucket its own part of the batch.
 Status Advance(BucketHandle& handle, const ReplayBatch& batch, std::uint64_t forget_before) {
@@ -81,12 +81,15 @@ Status Shard::RemakeBuckets(std::span<BucketHandle> handles) {
 }
 
 Status Shard::AdvanceBuckets(std::span<BucketHandle> handles, const Tip& from) {
-  const auto advance = [&](std::span<const Frame> frames) -> Status {
-    TF_ASSIGN(const ReplayBatch batch, ReplayBatch::Of(frames));
+  std::vector<Place> places;
+  places.reserve(handles.size());
+  for (const BucketHandle& handle : handles) places.push_back(handle.place);
+  std::ranges::sort(places, {}, &Place::bits);
+  const auto advance = [&](const ReplayBatch& batch) -> Status {
     for (BucketHandle& handle : handles) TF_TRY(Advance(handle, batch, base()->log_position()));
     return {};
   };
-  TF_TRY(ScanFrames(log(), from, handles.front().version, ReplayBatchBytes(), advance));
+  TF_TRY(ScanChangesUnder(options_, log(), places, from, handles.front().version, advance));
   for (const BucketHandle& handle : handles) {
     const BucketBody body{handle.place, handle.bucket->body()};
     TF_ASSIGN(const std::vector<HashedBucket> hashed, MakeBuckets({&body, 1}));
@@ -116,11 +119,40 @@ void Shard::MendPagesAsMet(std::function<void()> on_mended) {
       });
 }
 
+Status Shard::MendPagesIn(const std::string& path, const std::function<Status()>& go_on) {
+  FileSet file;
+  for (std::size_t number = 0; number < file.size(); ++number) {
+    file[number] = page_files().family().PathOf(number) == path;
+  }
+  std::vector<PageHandle> bad;
+  NodeId next = 0;
+  for (bool has_ended = false; !has_ended;) {
+    TF_TRY(go_on());
+    std::vector<PageHandle> pages = tree().PagesIn(file, next, kSearchStepBytes);
+    has_ended = pages.empty();
+    std::ranges::sort(pages, {}, &PageHandle::address);
+    std::vector<Extent> extents;
+    extents.reserve(pages.size());
+    for (const PageHandle& page : pages) extents.push_back(page.extent());
+    const Result<AlignedBuffer> buffer = ReadExtents(disk(), extents, 0);
+    if (buffer.status().code() != Code::kCorrupt) TF_TRY(buffer.status());
+    for (std::size_t i = 0; i < pages.size(); ++i) {
+      if (!buffer.ok() || !page_files().Unseal(pages[i], extents[i].bytes).ok())
+        bad.push_back(pages[i]);
+    }
+    if (!has_ended && bad.size() < kMostPagesPerMend) continue;
+    TF_TRY(tree().MendUnread(std::exchange(bad, {}),
+                             Error(Code::kCorrupt, "the pages of {} cannot be made again", path)));
+  }
+  return {};
+}
+
 Status Shard::MendLivePages(std::span<BucketHandle* const> handles) {
   const std::lock_guard lock(mend_mutex_);
-  if (log().horizon().version <= base()->version() || log().disk_bytes() > kMostLiveLogBytes ||
-      handles.size() > kMostLivePages || ++live_mends_ > kMostLiveMends) {
-    return Error(Code::kOverloaded, "these pages are for a repair to mend");
+  const std::string& path = handles[0]->page.file->path();
+  if (++live_mends_ % kMendsPerSearch == 0) {
+    options_.on_damage(
+        Blame(Error(Code::kCorrupt, "many of its pages are bad").At({.file = path})));
   }
   const Time began = options_.runtime->Now();
   std::vector<BucketHandle> mended;
@@ -132,14 +164,14 @@ Status Shard::MendLivePages(std::span<BucketHandle* const> handles) {
   while (true) {
     const Version reached = mended.front().version;
     mended = tree().ReplacePages(mended);
+    mended_at_ = tree().summary().tip.version;
     if (mended.empty()) break;
     TF_ASSIGN(const FrameInfo frame, log().Find(reached));
     TF_TRY(AdvanceBuckets(mended, {reached, frame.progress.end_position}));
   }
   options_.runtime->Log(
       Severity::kWarning,
-      fmt::format("{} bad pages of {} were made again in {} ms", handles.size(),
-                  handles[0]->page.file->path(),
+      fmt::format("{} bad pages of {} were made again in {} ms", handles.size(), path,
                   (options_.runtime->Now() - began) / std::chrono::milliseconds(1)));
   return {};
 }

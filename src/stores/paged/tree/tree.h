@@ -170,6 +170,8 @@ class Tree {
   using BodyVisitor = std::function<void(const PageHandle&, std::string_view body)>;
   Status UnsealOrMend(std::span<const PageHandle> pages, std::span<const Extent> bytes,
                       const BodyVisitor& visit);
+  // Mends those of these pages that their buckets still have.
+  Status MendUnread(std::vector<PageHandle> sought, const Status& damage);
   // Makes each handle's bucket the dirty one of its node, unless that has another page by now. For
   // those that have only changed, it returns handles of the tip, with the same buckets.
   std::vector<BucketHandle> ReplacePages(std::span<const BucketHandle> handles);

@@ -25,8 +25,11 @@ Status Tree::UnsealOrMend(std::span<const PageHandle> pages, std::span<const Ext
     body.ok() ? visit(pages[i], *body) : sought.push_back(pages[i]);
     if (damage.ok()) damage = body.status();
   }
-  if (damage.ok() || !page_mender_) return damage;
+  return damage.ok() || !page_mender_ ? damage : MendUnread(std::move(sought), damage);
+}
 
+Status Tree::MendUnread(std::vector<PageHandle> sought, const Status& damage) {
+  if (sought.empty()) return {};
   // A node does not know its place, so all the buckets are walked.
   std::ranges::sort(sought, {}, &PageHandle::node);
   std::vector<BucketHandle> handles;
