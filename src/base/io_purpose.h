@@ -14,7 +14,7 @@
 namespace tallyfold {
 
 enum class IoPurpose : std::uint8_t {
-  kOther,  // Such as recovery, and the reads of clients, peers and backups.
+  kOther,  // Such as recovery, and the reads of clients.
   // A commit waits for these.
   kCommitRead,
   kLog,     // The logs of the 22 stores.
@@ -26,13 +26,15 @@ enum class IoPurpose : std::uint8_t {
   kPruning,  // With the deleting of logs that have been sealed.
   kScrub,
   kWarming,
+  kServing,  // Peers and backups.
+  kMoving,   // To the cold volume.
 };
 
 // Indexed by IoPurpose.
 inline constexpr auto kIoPurposeNames = std::to_array<std::string_view>(
     {"other", "commit_reads", "logs", "votes_marker_pin", "checkpoints", "sealing", "merging",
-     "pruning", "scrub", "warming"});
-static_assert(kIoPurposeNames.size() == static_cast<std::size_t>(IoPurpose::kWarming) + 1);
+     "pruning", "scrub", "warming", "serving", "moving"});
+static_assert(kIoPurposeNames.size() == static_cast<std::size_t>(IoPurpose::kMoving) + 1);
 
 constexpr bool IsBackground(IoPurpose purpose) { return purpose >= IoPurpose::kCheckpoint; }
 

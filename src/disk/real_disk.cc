@@ -26,9 +26,11 @@
 
 #include "base/aligned_buffer.h"
 #include "base/check.h"
+#include "base/io_purpose.h"
 #include "disk/batch_reader.h"
 #include "disk/drive.h"
 #include "disk/files.h"
+#include "disk/freeing.h"
 #include "disk/io_counters.h"
 #include "disk/io_scheduler.h"
 #include "disk/mount_id.h"
@@ -38,6 +40,8 @@ namespace tallyfold {
 namespace {
 
 using Access = IoScheduler::Access;
+
+constexpr blkcnt_t kLeastPacedRemovalBytes = 512 << 10;
 
 // It takes the flag for direct I/O, yet caches whatever is less than one of its records.
 constexpr std::int64_t kZfsMagic = 0x2fc12fc1;
@@ -259,8 +263,7 @@ class RealFile final : public File {
   }
 
   Status Punch(std::uint64_t offset, std::uint64_t length) override {
-    const int outcome = fallocate(descriptor(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
-                                  static_cast<off_t>(offset), static_cast<off_t>(length));
+    const int outcome = PunchInSteps(scheduler_, descriptor(), offset, length);
     return outcome == 0 || errno == EOPNOTSUPP ? Status() : SystemError("free part of", path_);
   }
 
@@ -357,8 +360,16 @@ class RealDisk final : public Disk {
     const auto remove = [&](int flags) {
       return unlinkat(place.directory(), place.path.c_str(), flags) == 0;
     };
-    if (remove(0) || (errno == EISDIR && remove(AT_REMOVEDIR))) return {};
-    return SystemError("remove", path);
+    // While the file is open, taking its name frees nothing.
+    IoScheduler* const pacer = PacerOfRemoval(place, path);
+    const Descriptor held(pacer == nullptr ? -1
+                                           : AboveStandardStreams(openat(
+                                                 place.directory(), place.path.c_str(),
+                                                 O_WRONLY | O_CLOEXEC | O_NOFOLLOW | O_NONBLOCK)));
+    if (!remove(0) && !(errno == EISDIR && remove(AT_REMOVEDIR)))
+      return SystemError("remove", path);
+    if (held.number() >= 0) EmptyInSteps(*pacer, held.number());
+    return {};
   }
 
   Status Rename(const std::string& from, const std::string& to) override {
@@ -465,6 +476,18 @@ class RealDisk final : public Disk {
  private:
   static IoScheduler& SchedulerOf(const ReadRequest& request) {
     return static_cast<const RealFile&>(*request.file).scheduler();
+  }
+
+  // Null unless the calling thread's removal of this file must give way to commits.
+  IoScheduler* PacerOfRemoval(const Place& place, const std::string& path) {
+    struct stat facts{};
+    if (!IsBackground(CurrentIoPurpose()) ||
+        fstatat(place.directory(), place.path.c_str(), &facts, AT_SYMLINK_NOFOLLOW) != 0 ||
+        !S_ISREG(facts.st_mode) || facts.st_blocks * S_BLKSIZE < kLeastPacedRemovalBytes) {
+      return nullptr;
+    }
+    IoScheduler& scheduler = DeviceAt(path, facts.st_dev).scheduler;
+    return scheduler.PieceBytes() ? &scheduler : nullptr;
   }
 
   // Paced reads go a few at a time, so they never join the queue of a device's reading thread.

@@ -30,6 +30,7 @@ Throttle::Throttle(Runtime& runtime, ThrottleOptions options)
 Result<std::string> Throttle::Run(const std::function<Result<std::string>()>& read,
                                   std::optional<Time> start_by) {
   TF_TRY(Enter(start_by));
+  const IoPurposeScope purpose(IoPurpose::kServing, &backlog_);
   const Time started = runtime_.Now();
   Result<std::string> reply = read();
   const Duration rest = Charge(reply.ok() ? reply->size() : 0, runtime_.Now() - started);
@@ -58,6 +59,8 @@ Status Throttle::Enter(std::optional<Time> start_by) {
 
 Duration Throttle::Charge(std::size_t bytes, Duration worked) {
   const bool late = options_.commits_are_late && options_.commits_are_late();
+  // Somebody is waiting for each reply, so the disk takes it as halfway behind.
+  backlog_.Set(late ? 0 : 1, 0, 2);
   const std::chrono::duration<double> cost(static_cast<double>(bytes) /
                                            static_cast<double>(options_.bytes_per_second));
   const std::lock_guard lock(mutex_);

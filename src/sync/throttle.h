@@ -7,6 +7,7 @@
 #include <optional>
 #include <string>
 
+#include "base/io_purpose.h"
 #include "sync/server.h"
 
 namespace tallyfold {
@@ -21,7 +22,8 @@ struct WaitingBlock {
 // or in its own stores for far longer than its commits usually take.
 bool IsLate(const WaitingBlock& block, Duration usual, Duration patience);
 
-// Keeps the work done for other nodes from slowing this node's commits. Any thread may call it.
+// Keeps the work done for other nodes from slowing this node's commits. The disk's scheduler
+// paces its I/O, and this bounds its threads and what it sends. Any thread may call it.
 class Throttle {
  public:
   Throttle(Runtime& runtime, ThrottleOptions options);
@@ -39,6 +41,7 @@ class Throttle {
 
   Runtime& runtime_;
   const ThrottleOptions options_;
+  IoBacklog backlog_;
 
   std::mutex mutex_;  // Guards everything below.
   const std::unique_ptr<Condition> turn_freed_;

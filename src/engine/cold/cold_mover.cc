@@ -1,6 +1,7 @@
 #include "engine/cold/cold_mover.h"
 
 #include "base/check.h"
+#include "base/io_purpose.h"
 #include "base/shortage.h"
 #include "disk/files.h"
 #include "engine/sealing/deletion.h"
@@ -64,6 +65,7 @@ Status ColdMover::Step(const sealed::MergeLimits& limits) {
   look_at_ = now + kLookInterval;
   round_ = std::move(round);
   const auto move = [this] {
+    const IoPurposeScope purpose(IoPurpose::kMoving);
     round_.status = Work(round_);
     has_ended_ = true;
   };

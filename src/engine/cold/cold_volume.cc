@@ -7,6 +7,7 @@
 
 #include "base/aligned_buffer.h"
 #include "base/check.h"
+#include "base/io_purpose.h"
 #include "base/shortage.h"
 #include "disk/files.h"
 #include "disk/real_disk.h"
@@ -274,7 +275,12 @@ bool ColdVolume::NoteRound(const Status& outcome) {
 
 bool ColdVolume::Run(std::function<void()> run, const Patience& gives_up) {
   const Time began = runtime_.Now();
-  const auto call = std::make_shared<Call>(Call{std::move(run)});
+  // The call may outlast its caller's backlog, so it takes only the purpose.
+  const auto call =
+      std::make_shared<Call>(Call{[run = std::move(run), purpose = CurrentIoPurpose()] {
+        const IoPurposeScope scope(purpose);
+        run();
+      }});
   std::unique_lock lock(mutex_);
   if (gives_up && (abandoned_calls_ > 0 || gives_up({}))) return false;
   queue_.push_back(call);

@@ -1,6 +1,7 @@
 // The calls of tallyfold/backup.h, for a program that has its own transactions and certificates.
 
 #include "base/check.h"
+#include "base/io_purpose.h"
 #include "base/local_path.h"
 #include "engine/site.h"
 #include "sync/backup/backup.h"
@@ -47,6 +48,7 @@ Result<std::unique_ptr<Pin>> HoldHistory(const Engine& engine, Runtime& runtime)
 
 Result<BackupSummary> CreateBackup(const Backups& backups, const Engine& source,
                                    const CreateOptions& options) {
+  const IoPurposeScope purpose(IoPurpose::kServing);
   TF_ASSIGN(BackupContext context, ContextOf(backups));
   context.succession_to = [&](const Header&) { return Succession{source.founders()}; };
   TF_ASSIGN(const std::unique_ptr<Pin> history, HoldHistory(source, *backups.runtime));
