@@ -123,6 +123,9 @@ class MemberProcess {
     Receiver* receiver = replica_ ? static_cast<Receiver*>(replica_.get()) : orderer_.get();
     ServiceContext context{.replica = replica_.get(),
                            .memory_bytes = setup_.config.memory_bytes,
+                           .hot_versions = setup_.config.cold_path.empty()
+                                               ? std::nullopt
+                                               : std::optional(setup_.config.hot_versions),
                            .block_limit = limit,
                            .headroom = &headroom_,
                            .spill = std::bind_front(SpillInto, setup_.config.data_dir),

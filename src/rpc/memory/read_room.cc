@@ -27,6 +27,8 @@ ReadRoom::ReadRoom(const Options& options, Headroom& headroom)
       pages_({fmt::format("too many {} are waiting for the stores", options.work),
               options.bytes / kBrowsingBytesPerKey, kMostUncountedKeys}),
       looks_({fmt::format("too many {} are waiting for the stores", options.work), options.looks}),
+      cold_looks_({fmt::format("too many {} are waiting for old history", options.work),
+                   std::max<std::uint64_t>(options.looks / 2, 1)}),
       bytes_({fmt::format("the {} of memory for {} is in use", FormatSize(options.bytes),
                           options.work),
               options.bytes, options.exempt_bytes}),
@@ -110,14 +112,14 @@ Status ReadRoom::Claim::Browse(std::size_t keys, const std::function<Status()>& 
 }
 
 Status ReadRoom::Claim::Look(std::size_t count, const std::function<Status()>& read) {
+  Budget::Share cold_looks(room_.cold_looks_);
+  if (may_be_cold_) TF_TRY(Await(cold_looks, count));
   Budget::Share looks(room_.looks_);
   TF_TRY(Await(looks, count));
   return read();
 }
 
-std::size_t ReadRoom::Claim::widest_look() const {
-  return std::max<std::size_t>(room_.looks_.limit() / 2, 1);
-}
+std::size_t ReadRoom::Claim::widest_look() const { return room_.cold_looks_.limit(); }
 
 void ReadRoom::Claim::EvictWhenDue(Budget::Share& share) {
   share.EvictAfter(due_, [this] { call_.TryCancel(); });

@@ -8,6 +8,9 @@
 // keeps the claim until gRPC has sent the reply. If there is no room, it drops what it found, waits
 // for that much, and reads again. Looking never waits for a client or for memory.
 //
+// Calls that may wait for a slow cold volume get only half of the looks, so the rest always have
+// room.
+//
 // A claim that is larger than the whole room runs alone in it, and borrows from the headroom.
 // Memory that is needed only during a build may have a part of its own, which no client can hold.
 //
@@ -63,6 +66,8 @@ class ReadRoom {
     // given.
     void SetPatience(std::optional<Duration> patience) { patience_ = patience; }
 
+    void ExpectColdVolume() { may_be_cold_ = true; }
+
     // Calls `build` until it has had all the memory that it asked for. A call that fails must keep
     // nothing. What earlier builds claimed is given back.
     Status Build(const std::function<Status()>& build);
@@ -77,7 +82,7 @@ class ReadRoom {
     // For `build`: runs `read`, which reads `count` things of unknown size, up to widest_look().
     Status Look(std::size_t count, const std::function<Status()>& read);
     std::size_t widest_look() const;
-    bool OthersWaitToLook() const { return room_.looks_.waiting().has_value(); }
+    bool OthersWaitToLook() const { return room_.looks_.waiting() || room_.cold_looks_.waiting(); }
 
     // Gives back all but `bytes`.
     void Keep(std::size_t bytes);
@@ -115,6 +120,7 @@ class ReadRoom {
     std::optional<Duration> patience_;
     std::size_t wanted_bytes_ = 0;
     Need need_;
+    bool may_be_cold_ = false;
     bool lacking_ = false;  // Whether the build found no room.
     Budget::Clock::time_point built_at_;
     Budget::Clock::time_point due_;
@@ -127,6 +133,7 @@ class ReadRoom {
   Budget calls_;
   Budget pages_;
   Budget looks_;
+  Budget cold_looks_;
   Budget bytes_;
   Budget working_;
 };

@@ -41,6 +41,21 @@ TEST_F(ReadRoomTest, OnePatienceCoversAllOfACallsWaits) {
   EXPECT_LT(runtime_->Now() - start, 2s);
 }
 
+TEST_F(ReadRoomTest, CallsThatMayWaitForTheColdVolumeLeaveHalfOfTheLooks) {
+  ReadRoom room({.work = "reads", .looks = 4, .bytes = 8 * kMiB}, headroom_);
+  ReadRoom::Claim first(room, *call_);
+  ReadRoom::Claim second(room, *call_);
+  ReadRoom::Claim fresh(room, *call_);
+  first.ExpectColdVolume();
+  second.ExpectColdVolume();
+  second.SetPatience(0s);
+  fresh.SetPatience(0s);
+  EXPECT_OK(first.Look(2, [&] {
+    EXPECT_TRUE(HasCode(second.Look(1, [] { return Status(); }), Code::kOverloaded));
+    return fresh.Look(fresh.widest_look(), [] { return Status(); });
+  }));
+}
+
 TEST_F(ReadRoomTest, LargeClaimsOfEveryKindShareTheHeadroom) {
   ReadRoom::Claim read(reads_, *call_);
   ReadRoom::Claim stream(streams_, *call_);

@@ -57,6 +57,15 @@ std::optional<std::uint64_t> AwaitedTime(const v1::GetEntriesRequest& request) {
   return has_ended ? std::optional(request.to_time()) : std::nullopt;
 }
 
+// The oldest version that a request may read, given the one that it is at.
+Version OldestRead(const auto& /*request*/, Version at) { return at; }
+Version OldestRead(const v1::GetStatementRequest& /*request*/, Version /*at*/) {
+  return Version{0};
+}
+Version OldestRead(const v1::GetEntriesRequest& request, Version /*at*/) {
+  return Version{request.since()};
+}
+
 Result<ByteList> CanonicalTransactions(const v1::SubmitRequest& request) {
   ByteList transactions;
   for (const v1::Transaction& message : request.transactions()) {
@@ -150,6 +159,7 @@ class LedgerService final : public StatusService {
   explicit LedgerService(const ServiceContext& context)
       : StatusService(context),
         replica_(*context.replica),
+        hot_versions_(context.hot_versions),
         orphans_(context.orphans),
         most_submitted_items_(context.block_limit.most_keys() + kMaxBlockTransactions),
         parsing_(RoomForParsing(context.memory_bytes), *context.headroom),
@@ -214,6 +224,13 @@ class LedgerService final : public StatusService {
         std::bind_front(&LedgerService::Answer<Request, Reply>, this, answer));
   }
 
+  bool MayBeCold(Version version) const {
+    const std::optional<Committed> newest =
+        hot_versions_ ? replica_.engine()->committed() : std::nullopt;
+    if (!newest || newest->header.version < version) return false;
+    return Number(newest->header.version) - Number(version) >= *hot_versions_;
+  }
+
   // Each read pins one version for the whole of `answer`, and names it in the reply.
   template <typename Request, typename Reply>
   Status Answer(Answerer<Request, Reply> answer, ServerCall& context, const Request& request,
@@ -225,6 +242,7 @@ class LedgerService final : public StatusService {
     if (const auto time = AwaitedTime(request); time && !VersionOf(request)) {
       TF_ASSIGN(snapshot, ReadPast(*time, std::move(snapshot), context, replica_));
     }
+    if (MayBeCold(OldestRead(request, snapshot->header().version))) claim.ExpectColdVolume();
     claim.SetPatience(QueueingTime(context));
     TF_TRY(claim.Build([&]() -> Status {
       Reply reply;
@@ -413,6 +431,7 @@ class LedgerService final : public StatusService {
   }
 
   Replica& replica_;
+  const std::optional<std::uint64_t> hot_versions_;
   const OrphanHolds orphans_;
   Turnstile submissions_{"submissions", 512};
   Turnstile strangers_{"reads of version 0 by strangers", 32};

@@ -20,6 +20,7 @@ namespace tallyfold {
 struct ServiceContext {
   Replica* replica = nullptr;      // Null on an ordering stub, which has no ledger to answer from.
   std::uint64_t memory_bytes = 0;  // The bound on the whole process.
+  std::optional<std::uint64_t> hot_versions;  // Set if older ones may lie on a cold volume.
   BlockLimit block_limit;
   Headroom* headroom = nullptr;
   Spill spill;
