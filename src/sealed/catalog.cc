@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <map>
-#include <set>
 #include <tuple>
 #include <utility>
 
@@ -12,7 +11,9 @@ namespace tallyfold::sealed {
 namespace {
 
 constexpr std::string_view kMagic = "TFCATLOG";
+constexpr std::string_view kTwoHistories = "files of two histories";
 constexpr std::uint32_t kFormat = 1;
+constexpr std::size_t kUsualFileBytes = 220;
 constexpr std::uint64_t kEndOfNotes = 0;
 constexpr std::uint64_t kLogSpanNote = 1;
 constexpr std::uint64_t kColdNote = 2;
@@ -27,30 +28,46 @@ SeriesName SeriesOf(const ListedFile& file) {
 
 auto OrderOf(const ListedFile& file) { return std::pair(SeriesOf(file), file.description.first); }
 
-// Moves the file of that identity out of the list, if it is there.
-std::optional<ListedFile> Take(std::vector<ListedFile>& files, const Identity& identity) {
-  const auto found = std::ranges::find(files, identity, &ListedFile::identity);
-  if (found == files.end()) return std::nullopt;
-  ListedFile file = std::move(*found);
-  files.erase(found);
-  return file;
+// Moves the files of these identities out of the list, in their order. Nothing if one is not there.
+std::optional<std::vector<ListedFile>> Take(std::vector<ListedFile>& files,
+                                            std::span<const Identity> identities) {
+  std::map<Identity, std::size_t> places;
+  for (const Identity& identity : identities) places.emplace(identity, places.size());
+  if (places.size() < identities.size()) return std::nullopt;
+  std::vector<ListedFile> taken(identities.size());
+  if (taken.empty()) return taken;
+  const std::size_t count = std::erase_if(files, [&](const ListedFile& file) {
+    const auto place = places.find(file.identity);
+    if (place != places.end()) taken[place->second] = file;
+    return place != places.end();
+  });
+  return count == taken.size() ? std::optional(std::move(taken)) : std::nullopt;
 }
 
-bool NamesOneHistory(std::span<const ListedFile> some, std::span<const ListedFile> others) {
+// The `known` files agree among themselves.
+bool NamesOneHistory(std::span<const ListedFile> known, std::span<const ListedFile> fresh) {
   std::map<std::pair<std::uint64_t, Version>, Hash> headers;
-  for (const auto files : {some, others}) {
+  const auto agree = [&](std::span<const ListedFile> files, bool are_fresh) {
     for (const ListedFile& file : files) {
       const Description& one = file.description;
-      for (const auto& [version, header] : {std::pair(Previous(one.first), one.parent_header),
-                                            std::pair(one.last, one.last_header)}) {
+      for (const auto& [version, header] : {std::pair(Previous(one.first), &one.parent_header),
+                                            std::pair(one.last, &one.last_header)}) {
         // A file that was lost together with the catalog may have an end that nothing names.
-        if (header == Hash{} && file.file_bytes == 0) continue;
-        if (headers.emplace(std::pair(file.range, version), header).first->second != header)
-          return false;
+        if (file.file_bytes == 0 && *header == Hash{}) continue;
+        const std::pair place(file.range, version);
+        const auto named = are_fresh ? headers.emplace(place, *header).first : headers.find(place);
+        if (named != headers.end() && named->second != *header) return false;
       }
     }
+    return true;
+  };
+  return fresh.empty() || (agree(fresh, true) && agree(known, false));
+}
+
+void SetColdFolder(std::span<ListedFile> files, const std::string& path) {
+  for (ListedFile& file : files) {
+    if (file.is_cold()) file.cold_folder = path;
   }
-  return true;
 }
 
 // The catalog's own notes have no file. Until they are read, `cold` only has to have some path.
@@ -100,9 +117,10 @@ std::string Catalog::Encode() const {
   std::string out(kMagic);
   PutFixed32(out, kFormat);
   PutFixed64(out, sequence_);
-  for (const std::vector<ListedFile>* files : {&listed_, &retired_}) {
-    PutVarint(out, files->size());
-    for (const ListedFile& file : *files) {
+  out.reserve((listed_.size() + retired_.size()) * kUsualFileBytes);
+  for (const std::span<const ListedFile> files : {listed_, retired_}) {
+    PutVarint(out, files.size());
+    for (const ListedFile& file : files) {
       PutIdentity(out, file.identity);
       PutDescription(out, file.description);
       PutVarint(out, file.file_bytes);
@@ -154,7 +172,8 @@ Result<Catalog> Catalog::Decode(std::string_view bytes) {
   Catalog catalog;
   ColdFolder cold{"unknown"};
   catalog.sequence_ = reader.ReadFixed64();
-  for (std::vector<ListedFile>* files : {&catalog.listed_, &catalog.retired_}) {
+  Files all;
+  for (std::vector<ListedFile>* files : {&all.listed, &all.retired}) {
     files->resize(reader.ReadCount(sizeof(Identity) + kDescriptionBytes));
     for (ListedFile& file : *files) {
       file = {ReadIdentity(reader), ReadDescription(reader), reader.ReadVarint()};
@@ -162,29 +181,38 @@ Result<Catalog> Catalog::Decode(std::string_view bytes) {
     }
   }
   TF_TRY(ReadNotes(reader, cold));
-  catalog.SetColdFolder(cold);
   TF_TRY(reader.Finish("the catalog"));
-  if (const auto rule = catalog.BrokenRule()) {
-    return Error(Code::kCorrupt, "the catalog has {}", *rule);
+  if (!cold.path.empty()) {
+    catalog.cold_ = cold;
+    SetColdFolder(all.listed, cold.path);
+    SetColdFolder(all.retired, cold.path);
   }
-  catalog.MakeParts();
+  catalog.SetFiles(std::move(all));
+  auto rule = catalog.BrokenRule(catalog.listed_);
+  if (!rule) rule = catalog.BrokenRule(catalog.retired_);
+  if (!rule && !NamesOneHistory({}, catalog.listed_)) rule = kTwoHistories;
+  if (rule) return Error(Code::kCorrupt, "the catalog has {}", *rule);
   return catalog;
 }
 
 bool Catalog::operator==(const Catalog& other) const {
-  return std::tie(sequence_, cold_, listed_, retired_) ==
-         std::tie(other.sequence_, other.cold_, other.listed_, other.retired_);
+  return sequence_ == other.sequence_ && cold_ == other.cold_ &&
+         std::ranges::equal(listed_, other.listed_) && std::ranges::equal(retired_, other.retired_);
 }
 
-void Catalog::MakeParts() {
-  parts_.clear();
-  std::shared_ptr<Catalog> part;
-  for (const ListedFile& file : listed().subspan(files().size())) {
-    if (part == nullptr || part->range_ != file.range) {
-      parts_[file.range] = part = std::make_shared<Catalog>();
-      part->range_ = file.range;
-    }
-    part->listed_.push_back(file);
+void Catalog::SetFiles(Files files) {
+  files_ = std::make_shared<const Files>(std::move(files));
+  listed_ = files_->listed;
+  retired_ = files_->retired;
+  for (auto begin = listed_.begin(), end = begin; begin != listed_.end(); begin = end) {
+    const std::uint64_t range = begin->range;
+    end = std::find_if(begin, listed_.end(), [&](const auto& file) { return file.range != range; });
+    if (range == range_) continue;
+    const auto part = std::make_shared<Catalog>();
+    part->range_ = range;
+    part->files_ = files_;
+    part->listed_ = {begin, end};
+    parts_[range] = part;
   }
 }
 
@@ -209,32 +237,25 @@ std::span<const ListedFile> Catalog::files() const {
   return std::ranges::equal_range(listed_, range_, {}, &ListedFile::range);
 }
 
-void Catalog::SetColdFolder(const ColdFolder& cold) {
-  if (cold.path.empty()) return;
-  cold_ = cold;
-  for (std::vector<ListedFile>* files : {&listed_, &retired_}) {
-    for (ListedFile& file : *files) {
-      if (file.is_cold()) file.cold_folder = cold.path;
-    }
+std::optional<std::string_view> Catalog::BrokenRule(std::span<const ListedFile> fresh) const {
+  std::map<Identity, bool> is_met;
+  for (const ListedFile& file : fresh) {
+    if (!file.description.IsValid()) return "a file that no writer makes";
+    is_met.emplace(file.identity, false);
   }
-}
-
-std::optional<std::string_view> Catalog::BrokenRule() const {
-  std::set<Identity> identities;
-  for (const std::vector<ListedFile>* files : {&listed_, &retired_}) {
-    for (const ListedFile& file : *files) {
+  for (const std::span<const ListedFile> files : {listed_, retired_}) {
+    for (const ListedFile& file : files) {
       const ListedFile& first = listed_.empty() ? retired_.front() : listed_.front();
-      if (!file.description.IsValid()) return "a file that no writer makes";
       if (file.description.ledger != first.description.ledger) return "files of two ledgers";
       if (file.is_cold() && file.cold_folder != cold_.path) return "a file in an unknown folder";
-      if (!identities.insert(file.identity).second) return "one file twice";
+      const auto met = is_met.find(file.identity);
+      if (met != is_met.end() && std::exchange(met->second, true)) return "one file twice";
     }
   }
   const auto clash = [](const ListedFile& a, const ListedFile& b) {
     return std::pair(SeriesOf(a), a.description.last) >= OrderOf(b);
   };
   if (std::ranges::adjacent_find(listed_, clash) != listed_.end()) return "files that overlap";
-  if (!NamesOneHistory(listed_, {})) return "files of two histories";
   return std::nullopt;
 }
 
@@ -253,22 +274,19 @@ Result<Catalog> Catalog::With(const CatalogChange& change) const {
   const auto refuse = [](std::string_view what) {
     return Error(Code::kInvalid, "the next catalog would have {}", what);
   };
-  Catalog next = *this;
-  ++next.sequence_;
-  for (const Identity& identity : change.deleted) {
-    if (!Take(next.retired_, identity)) return refuse("deleted a file that was not retired");
-  }
+  Files files{.retired = {retired_.begin(), retired_.end()}};
+  files.listed.reserve(listed_.size() + change.added.size());
+  files.listed.assign(listed_.begin(), listed_.end());
+  if (!Take(files.retired, change.deleted)) return refuse("deleted a file that was not retired");
   for (const std::vector<Identity>* identities : {&change.given_up, &change.retired}) {
-    for (const Identity& identity : *identities) {
-      const std::optional<ListedFile> file = Take(next.listed_, identity);
-      if (!file) return refuse("retired a file that was not listed");
-      next.retired_.push_back(*file);
-    }
+    const auto taken = Take(files.listed, *identities);
+    if (!taken) return refuse("retired a file that was not listed");
+    files.retired.insert(files.retired.end(), taken->begin(), taken->end());
   }
   std::map<Identity, const ListedFile*> moved;
   for (const ListedFile& file : change.moved) moved[file.identity] = &file;
   // A retired file may yet have to stand in for its cover, so it stays in the same range.
-  for (ListedFile& file : next.retired_) {
+  for (ListedFile& file : files.retired) {
     const ListedFile* const cover = CoverOf(file);
     const auto place = cover == nullptr ? moved.end() : moved.find(cover->identity);
     if (place == moved.end()) continue;
@@ -277,16 +295,29 @@ Result<Catalog> Catalog::With(const CatalogChange& change) const {
     if (file.range != kLiveRange) file.log_span = {};
   }
   const auto is_moved = [&](const ListedFile& file) { return moved.contains(file.identity); };
-  if (std::erase_if(next.listed_, is_moved) != change.moved.size()) {
+  if (!moved.empty() && std::erase_if(files.listed, is_moved) != change.moved.size()) {
     return refuse("moved a file that was not listed");
   }
-  next.listed_.insert(next.listed_.end(), change.moved.begin(), change.moved.end());
-  next.listed_.insert(next.listed_.end(), change.added.begin(), change.added.end());
-  if (change.cold) next.SetColdFolder(*change.cold);
-  std::ranges::sort(next.listed_, {}, OrderOf);
-  if (const auto rule = next.BrokenRule()) return refuse(*rule);
-  if (!NamesOneHistory(listed_, change.added)) return refuse("files of two histories");
-  next.MakeParts();
+  std::vector<ListedFile> fresh = change.moved;
+  fresh.insert(fresh.end(), change.added.begin(), change.added.end());
+  std::ranges::sort(fresh, {}, OrderOf);
+  const auto middle = files.listed.insert(files.listed.end(), fresh.begin(), fresh.end());
+  std::ranges::inplace_merge(files.listed, middle, {}, OrderOf);
+
+  Catalog next;
+  next.sequence_ = sequence_ + 1;
+  next.cold_ = cold_;
+  next.range_ = range_;
+  if (change.cold && !change.cold->path.empty()) {
+    next.cold_ = *change.cold;
+    SetColdFolder(files.listed, next.cold_.path);
+    SetColdFolder(files.retired, next.cold_.path);
+  }
+  next.SetFiles(std::move(files));
+  if (const auto rule = next.BrokenRule(fresh)) return refuse(*rule);
+  if (!NamesOneHistory(next.listed_, fresh) || !NamesOneHistory(listed_, change.added)) {
+    return refuse(kTwoHistories);
+  }
   for (const ListedFile& file : next.retired().last(change.retired.size())) {
     if (!next.Part(file.range).Covers(file.description, change.expired_through)) {
       return refuse("retired a file that nothing replaces");

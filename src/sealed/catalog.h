@@ -80,7 +80,7 @@ struct CatalogChange {
   std::vector<ListedFile> moved;
 };
 
-// Any thread may call its const methods.
+// Copies share their lists, so they cost nothing. Any thread may call its const methods.
 class Catalog {
  public:
   // kNewerFormat for a later release's, and kCorrupt for bytes that break the format or the rules.
@@ -119,16 +119,21 @@ class Catalog {
   bool operator==(const Catalog& other) const;
 
  private:
-  // The rule that is broken, or nothing.
-  std::optional<std::string_view> BrokenRule() const;
-  void SetColdFolder(const ColdFolder& cold);
-  void MakeParts();
+  struct Files {
+    std::vector<ListedFile> listed;
+    std::vector<ListedFile> retired;
+  };
+
+  // The rule that is broken, or nothing. Only what involves one of the `fresh` files can be.
+  std::optional<std::string_view> BrokenRule(std::span<const ListedFile> fresh) const;
+  void SetFiles(Files files);
   bool Covers(const Description& file, Version expired_through) const;
 
   std::uint64_t sequence_ = 0;
   ColdFolder cold_;
-  std::vector<ListedFile> listed_;
-  std::vector<ListedFile> retired_;
+  std::shared_ptr<const Files> files_;
+  std::span<const ListedFile> listed_;  // These two are in files_.
+  std::span<const ListedFile> retired_;
   std::uint64_t range_ = kLiveRange;
   std::map<std::uint64_t, std::shared_ptr<const Catalog>> parts_;
 };
