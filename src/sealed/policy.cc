@@ -12,6 +12,10 @@ using Files = std::span<const ListedFile>;
 constexpr std::size_t kMostInputs = 16;
 constexpr std::uint64_t kAbsorbedRatio = 3;
 constexpr std::uint64_t kLargestRecordsBytes = std::uint64_t{1} << 30;
+// For a merge that could never take in another file, and so has nothing to wait for.
+constexpr std::uint64_t kLastMergeGrowth = 2;
+// A window of fewer files than this is dropped too soon to be worth copying.
+constexpr std::uint64_t kFewFilesPerWindow = 8 * kMostInputs;
 constexpr std::uint64_t kCursorBytes = 512 << 10;
 // What is read is held as it was stored, as columns, and decoded.
 constexpr std::uint64_t kCopies = 3;
@@ -72,6 +76,13 @@ Files LastRecords(Files files, const MergeLimits& limits) {
     if (kCopies * file.description.largest_version_bytes > limits.memory_bytes) return {};
     total_bytes += file.file_bytes;
     largest_bytes = std::max(largest_bytes, file.file_bytes);
+  }
+  const std::uint64_t versions_each =
+      (Number(files.back().description.last) - Number(files.front().description.first) + 1) /
+      kMostInputs;
+  if (limits.least_growth > 1 && limits.retained_versions &&
+      *limits.retained_versions / kFewFilesPerWindow < versions_each) {
+    return {};
   }
   // A byte is written again only if its file grows fourfold.
   const bool pays = total_bytes < kLargestRecordsBytes && 4 * largest_bytes <= total_bytes;
@@ -227,13 +238,19 @@ std::uint64_t MergingBytes(Files files) {
   return bytes;
 }
 
-Files NextMerge(Files series, const MergeLimits& limits) {
-  for (; !series.empty(); series = series.first(series.size() - 1)) {
+Files NextMerge(const Files all, const MergeLimits& limits) {
+  for (Files series = all; !series.empty(); series = series.first(series.size() - 1)) {
     const bool are_tables = series.front().description.kind == Kind::kTable;
     Files inputs = are_tables ? LastTables(series, limits) : LastRecords(series, limits);
     for (; inputs.size() >= 2; inputs = inputs.subspan(1)) {
-      const auto largest = std::ranges::max_element(inputs, {}, &ListedFile::file_bytes);
-      if (BytesOf(inputs) >= limits.least_growth * largest->file_bytes) return inputs;
+      const std::uint64_t largest_bytes =
+          std::ranges::max_element(inputs, {}, &ListedFile::file_bytes)->file_bytes;
+      const std::uint64_t growth = BytesOf(inputs) / std::max<std::uint64_t>(largest_bytes, 1);
+      if (growth >= limits.least_growth || largest_bytes == 0) return inputs;
+      if (growth >= kLastMergeGrowth && series.size() < all.size() &&
+          !MayJoin({inputs.data(), inputs.size() + 1}, limits)) {
+        return inputs;
+      }
     }
   }
   return {};

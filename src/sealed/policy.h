@@ -102,6 +102,7 @@ struct MergeLimits {
   std::optional<std::uint64_t> retained_bytes;
   std::span<const ListedFile> records;  // For marks, which are proved by them.
   // The result must be this many times its largest input, so that few bytes are written again.
+  // Twice will do if it could not grow. Above one, a window of few records or marks is left alone.
   std::uint64_t least_growth = 1;
 };
 // About the most memory that merging these files takes.

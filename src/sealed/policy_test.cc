@@ -57,6 +57,22 @@ TEST(PolicyTest, ALeastGrowthSparesWritesAndStillBoundsAStack) {
   EXPECT_EQ(tables.writes_per_byte, 3);
 }
 
+TEST(PolicyTest, TablesThatTheWindowKeepsFromThatGrowthStillMergeOnce) {
+  const Growth tables = Grow(Kind::kTable, 70, 28, 10);
+  EXPECT_EQ(tables.longest_span, 7);
+  EXPECT_LE(tables.most_files, 9 + 7);
+  EXPECT_EQ(tables.writes_per_byte, 1);  // Rounded down: the last seven wait.
+}
+
+TEST(PolicyTest, ALeastGrowthLeavesAloneAWindowOfFewRecords) {
+  const auto merges = [](std::uint64_t retained, std::uint64_t least_growth) {
+    return Grow(Kind::kRecords, 16, retained, least_growth).longest_span > 0;
+  };
+  EXPECT_FALSE(merges(100, 10));
+  EXPECT_TRUE(merges(100, 1));
+  EXPECT_TRUE(merges(128, 10));
+}
+
 TEST(PolicyTest, EveryMergeFitsTheMemory) {
   std::array series{FileOf(Kind::kTable, 1, 1, 4 << 20), FileOf(Kind::kTable, 2, 2, 4 << 20)};
   for (ListedFile& file : series) file.description.largest_transaction_bytes = 4 << 20;

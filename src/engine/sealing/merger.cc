@@ -40,8 +40,14 @@ bool Merger::AreListed(std::span<const ListedFile> files) const {
   return std::ranges::all_of(files, [&](const ListedFile& file) { return catalog->Lists(file); });
 }
 
-std::uint64_t Merger::LeastGrowth(std::span<const ListedFile> series) const {
+std::uint64_t Merger::LeastGrowth(std::span<const ListedFile> series,
+                                  std::span<const ListedFile> snapshots) const {
   const bool is_stack = series.front().description.kind == Kind::kTable;
+  // The tables before a snapshot are no part of the stack after it.
+  if (is_stack && !snapshots.empty()) {
+    series =
+        series.subspan(sealed::Expired(series, Next(snapshots.back().description.last), {}).size());
+  }
   const bool is_long = series.size() >= (is_stack ? kLongStackTables : kLongSeriesFiles);
   // A snapshot, a proof or a chunk reads all of a stack's tables at once.
   const bool fits =
@@ -70,7 +76,7 @@ Status Merger::MergeIn(const Part& part) {
        AllSeries(catalog, {Kind::kRecords, Kind::kTable})) {
     const sealed::Description& first = series.front().description;
     if (first.kind == Kind::kTable) limits.snapshots = catalog.Series(Kind::kSnapshot, first.shard);
-    limits.least_growth = LeastGrowth(series);
+    limits.least_growth = LeastGrowth(series, limits.snapshots);
     // A merge would give its digest to a table that nothing vouches for.
     const auto unproved =
         std::ranges::find_if(series.rbegin(), series.rend(),
@@ -135,7 +141,7 @@ Status Merger::MergeMarksIn(const Part& part) {
   std::vector<std::span<const ListedFile>> groups;
   std::vector<ListedFile> inputs;
   for (const std::span<const ListedFile> series : AllSeries(catalog, {Kind::kMarks})) {
-    limits.least_growth = LeastGrowth(series);
+    limits.least_growth = LeastGrowth(series, limits.snapshots);
     const std::span<const ListedFile> group = sealed::NextMerge(series, limits);
     if (group.empty()) continue;
     TF_ASSIGN(const bool has_room, room_.Has(sealed::BytesOf(inputs) + sealed::BytesOf(group)));

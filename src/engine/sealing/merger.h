@@ -34,7 +34,8 @@ class Merger {
     return stores_.sealed().catalog().Pin()->Part(range);
   }
   bool AreListed(std::span<const sealed::ListedFile> files) const;
-  std::uint64_t LeastGrowth(std::span<const sealed::ListedFile> series) const;
+  std::uint64_t LeastGrowth(std::span<const sealed::ListedFile> series,
+                            std::span<const sealed::ListedFile> snapshots) const;
   Status MergeIn(const Part& part);
   Status MergeMarksIn(const Part& part);
   Status TakeSnapshotIn(const Part& part);
