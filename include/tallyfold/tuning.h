@@ -22,6 +22,9 @@ struct Tuning {
   std::uint64_t logged_versions = 64;
   // The least size of a shard's sealed writes between two sealed copies of all its keys.
   std::uint64_t stack_bytes = std::uint64_t{1} << 30;
+  // If set, even a few versions are sealed by the pipeline that heavy load gets, in this much
+  // memory. It gains nothing, and is for small tests: see journal/decisions/sealing-pipeline.md.
+  std::uint64_t pipeline_bytes = 0;
 
   // So small that a few dozen keys and versions roll segments, split buckets and take checkpoints.
   static constexpr Tuning Tiny() {

@@ -156,10 +156,11 @@ class LocalEngine final : public Engine {
   }
   using Engine::Discard;
   Status Discard(Keeping keeping) override { return lifecycle_.Discard(keeping); }
-  Status JoinSetAside() override { return lifecycle_.WithSealer(&Sealer::Join); }
+  Status JoinSetAside() override { return lifecycle_.WithKeeper(&HistoryKeeper::Join); }
   Status BridgeSetAside(const Header& last, const Header& anchor,
                         std::span<const Hash> path) override {
-    return lifecycle_.WithSealer([&](Sealer& sealer) { return sealer.Bridge(last, anchor, path); });
+    return lifecycle_.WithKeeper(
+        [&](HistoryKeeper& keeper) { return keeper.Bridge(last, anchor, path); });
   }
   Status BridgeSetAside(const Landmarks& landmarks) override {
     TF_ASSIGN(const Header anchor, HeaderAt(landmarks.anchor.version));
@@ -206,7 +207,8 @@ class LocalEngine final : public Engine {
     // After a restore, the sealer may not have read the catalog yet.
     if (!gate().marker()->set_aside.empty()) std::ignore = JoinSetAside();
     const auto publish = [this](const sealed::ListedFile& snapshot) {
-      return lifecycle_.WithSealer([&](Sealer& sealer) { return sealer.AddStart(snapshot); });
+      return lifecycle_.WithKeeper(
+          [&](HistoryKeeper& keeper) { return keeper.AddStart(snapshot); });
     };
     const Status started = FetchStarts(lifecycle_.site(), gate(), margin_bytes, peers, publish);
     return mended.ok() ? started : mended;

@@ -144,7 +144,7 @@ Status Lifecycle::DiscardUnopened(Keeping keeping) {
 Status Lifecycle::SealToKeep(Keeping keeping) {
   if (keeping == Keeping::kOlderHistory || gate_->marker()->commit_point() <= Version{0}) return {};
   if (keeping == Keeping::kEveryVersion) {
-    return WithSealer(&Sealer::SealToStandAlone).During("setting history aside");
+    return WithKeeper(&HistoryKeeper::SealToStandAlone).During("setting history aside");
   }
   constexpr int kTries = 3;
   Status sealed;
@@ -153,7 +153,7 @@ Status Lifecycle::SealToKeep(Keeping keeping) {
     if (sealed.ok() || sealed.code() == Code::kCancelled) return sealed;
   }
   if (IsOldDamage(sealed) && session_ != nullptr) {
-    if (Status rest = WithSealer(&Sealer::SetAsideBeyondDamage); !rest.ok())
+    if (Status rest = WithKeeper(&HistoryKeeper::SetAsideBeyondDamage); !rest.ok())
       sealed = std::move(rest);
   }
   return JudgeUnsealed(keeping, sealed);
@@ -165,15 +165,15 @@ Status Lifecycle::SealAfresh(const Status& last_try) {
       !last_try.ok() && !site_->damage.known().empty() && Restart({.repair = true}).ok();
   if (!is_repaired && (!is_sound || !last_try.ok())) TF_TRY(Restart({}));
   // Its marker has gone with all its data, or its state is of a kind that is never sealed.
-  if (session_->sealer == nullptr) return {};
+  if (session_->keeper == nullptr) return {};
   if (last_try.code() == Code::kDiskFull) {
     TF_TRY(reserve_.Release());
     for (bool got_further = true; got_further;) {
-      TF_ASSIGN(got_further, session_->sealer->SealForRoom());
+      TF_ASSIGN(got_further, session_->keeper->SealForRoom());
       TF_TRY(session_->upkeep->AwaitHorizons());
     }
   }
-  TF_TRY(WithSealer(&Sealer::SealToStandAlone));
+  TF_TRY(WithKeeper(&HistoryKeeper::SealToStandAlone));
   const std::shared_ptr<const OverallMarker> marker = gate_->marker();
   const Version first = FirstAtRisk(*marker, *session_->stores->sealed().catalog().Pin());
   return first > marker->version() ? Status() : Error(Code::kNotReady, "sealing was interrupted");
@@ -204,29 +204,29 @@ Status Lifecycle::JudgeUnsealed(Keeping keeping, const Status& obstacle) {
 Status Lifecycle::Compact() {
   const std::lock_guard restart_lock(restart_mutex_);
   TF_ASSIGN(Session* const session, Writable(Phase::kLive));
-  if (session->sealer == nullptr) return {};
-  Status sealed = session->sealer->SealAll();
+  if (session->keeper == nullptr) return {};
+  Status sealed = session->keeper->SealAll();
   // The floor may have passed the bases before any version was sealed.
   if (sealed.code() == Code::kNotReady && gate_->marker()->floor > Version{0}) {
     TF_TRY(session->upkeep->AwaitBases());
-    sealed = session->sealer->SealAll();
+    sealed = session->keeper->SealAll();
   }
   TF_TRY(sealed);
   return session->upkeep->AwaitHorizons();
 }
 
 Status Lifecycle::AddOlder(OlderBatch batch) {
-  return WithSealer([&](Sealer& sealer) { return sealer.AddOlder(std::move(batch)); });
+  return WithKeeper([&](HistoryKeeper& keeper) { return keeper.AddOlder(std::move(batch)); });
 }
 
-Status Lifecycle::WithSealer(const std::function<Status(Sealer&)>& call) {
+Status Lifecycle::WithKeeper(const std::function<Status(HistoryKeeper&)>& call) {
   TF_TRY(CheckWritable());
   const std::lock_guard adding_lock(adding_mutex_);
   std::unique_lock lock(mutex_);
-  Sealer* const sealer = session_ == nullptr ? nullptr : session_->sealer.get();
+  HistoryKeeper* const keeper = session_ == nullptr ? nullptr : session_->keeper.get();
   lock.unlock();
-  if (sealer == nullptr) return Error(Code::kNotReady, "the engine is not sealing");
-  return call(*sealer);
+  if (keeper == nullptr) return Error(Code::kNotReady, "the engine is not sealing");
+  return call(*keeper);
 }
 
 Status Lifecycle::DropOlder(Version below) {
@@ -291,9 +291,9 @@ std::unique_ptr<State::Memory> Lifecycle::EndSession(bool keeps_cache) {
     session.swap(session_);
   }
   if (session != nullptr) {
-    if (session->sealer != nullptr) session->sealer->Stop();
+    if (session->keeper != nullptr) session->keeper->Stop();
     const std::lock_guard adding_lock(adding_mutex_);
-    session->sealer.reset();
+    session->keeper.reset();
     session->upkeep.reset();
     session->loader.reset();
     keeps_cache = keeps_cache && session->committer->Stop().ok();
@@ -376,7 +376,7 @@ Status Lifecycle::KeepReserves(StoreSet& stores, bool is_pruning) {
 }
 
 Status Lifecycle::AdmitBlock() {
-  if (session_->sealer != nullptr) session_->sealer->PaceCommits();
+  if (session_->keeper != nullptr) session_->keeper->PaceCommits();
   if (HoldsReserves()) return {};
   TF_TRY(session_->committer->Latch(TakeReserve()));
   const std::lock_guard lock(mutex_);
@@ -385,8 +385,8 @@ Status Lifecycle::AdmitBlock() {
 
 // A size prunes logs only if sealing cannot shrink them.
 Room Lifecycle::SealForRoom() {
-  if (!site_->options.retained_bytes || session_->sealer == nullptr) return Room::kFull;
-  const Result<bool> got_further = session_->sealer->SealForRoom();
+  if (!site_->options.retained_bytes || session_->keeper == nullptr) return Room::kFull;
+  const Result<bool> got_further = session_->keeper->SealForRoom();
   return got_further.ok() && !*got_further ? Room::kFullBeyondSealing : Room::kFull;
 }
 
@@ -409,10 +409,11 @@ void Lifecycle::StartUpkeep() {
 }
 
 void Lifecycle::SpawnUpkeep() {
-  std::unique_ptr<Sealer> sealer = Sealer::Start(*session_->stores, *gate_, *session_->committer);
+  std::unique_ptr<HistoryKeeper> keeper =
+      HistoryKeeper::Start(*session_->stores, *gate_, *session_->committer);
   {
     const std::lock_guard lock(mutex_);
-    session_->sealer.swap(sealer);
+    session_->keeper.swap(keeper);
   }
   const Room room = was_full_ || !HoldsReserves() ? SealForRoom() : Room::kEnough;
   auto upkeep = std::make_unique<Upkeep>(

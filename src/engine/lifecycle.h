@@ -11,7 +11,7 @@
 #include "engine/directory/visit.h"
 #include "engine/loader.h"
 #include "engine/recovery.h"
-#include "engine/sealing/sealer.h"
+#include "engine/sealing/history_keeper.h"
 #include "engine/upkeep.h"
 
 namespace tallyfold {
@@ -23,7 +23,7 @@ struct Session {
   std::unique_ptr<Committer> committer;
   std::unique_ptr<Loader> loader;
   std::unique_ptr<Upkeep> upkeep;
-  std::unique_ptr<Sealer> sealer;
+  std::unique_ptr<HistoryKeeper> keeper;
 };
 
 // Takes an engine from one session to the next. There is no other rollback than this: drain the
@@ -49,7 +49,7 @@ class Lifecycle {
   // and may have to wait for a long merge. A rollback ends that wait.
   Status AddOlder(OlderBatch batch);
   // The same for any other call to the sealer.
-  Status WithSealer(const std::function<Status(Sealer&)>& call);
+  Status WithKeeper(const std::function<Status(HistoryKeeper&)>& call);
   Status DropOlder(Version below);
   Status MarkArchive(ArchiveState from, ArchiveState to);
 
@@ -105,7 +105,7 @@ class Lifecycle {
   ScrubCounters scrub_counters_;
   ReadBacks read_backs_{site_->runtime};
 
-  BlockingMutex adding_mutex_{site_->runtime};  // Keeps the sealer for WithSealer.
+  BlockingMutex adding_mutex_{site_->runtime};  // Keeps the keeper for WithKeeper.
   BlockingMutex restart_mutex_;
   bool was_full_ = false;  // The latest restart followed a full disk.
 

@@ -176,9 +176,18 @@ class ShardHistory {
   using ChangeVisitor = std::function<void(Version, const Write&)>;
   virtual Result<std::vector<Subtree>> ReadChanges(Version first, std::size_t count,
                                                    const ChangeVisitor& visit) const = 0;
+  struct ReplacedNode {
+    std::uint16_t slot = 0;
+    Subtree before;
+  };
+  // The nodes that one version replaced at a depth, in order of slot. See LogsLevel.
+  struct Replaced {
+    std::size_t depth = 0;
+    std::vector<ReplacedNode> nodes;
+  };
   // The same for one more version at each call of the result. That holds `read_bytes` of the log,
-  // may outlive this object, and is of no use after an error.
-  using ChangeReader = std::function<Result<Subtree>(const ChangeVisitor&)>;
+  // may outlive this object, and is of no use after an error. It also sets the nodes of a Replaced.
+  using ChangeReader = std::function<Result<Subtree>(const ChangeVisitor&, Replaced* or_null)>;
   virtual ChangeReader FollowChanges(Version first, std::size_t read_bytes) const = 0;
 
   using BaseScan = tallyfold::BaseScan;
@@ -197,10 +206,6 @@ class ShardHistory {
   virtual Result<bool> LogsLevel(std::optional<Version> version, std::size_t depth) const = 0;
   // These two need that to hold.
   virtual Result<std::vector<Subtree>> ReadLevel(Version version, std::size_t depth) const = 0;
-  struct ReplacedNode {
-    std::uint16_t slot = 0;
-    Subtree before;
-  };
   // Visits what each version from `first` on replaced, in order of slot. It reads a few megabytes
   // at most, and returns whether the visitor still wants more.
   using ReplacedVisitor = std::function<bool(std::span<const ReplacedNode>)>;

@@ -18,6 +18,7 @@ using Paths = std::vector<std::string>;
 
 constexpr std::uint32_t kSoon = 5'000;
 constexpr std::uint32_t kNever = UINT32_MAX;
+constexpr std::uint64_t kPipelineBytes = 256 << 10;
 
 SealedStatistics SealedOf(CrashRig& rig) { return rig.engine().statistics().sealed; }
 
@@ -465,12 +466,14 @@ TEST(Sealing, FreesAFullDiskFromWithinTheReserve) {
 
 struct SealingSweep : SweepTest {
   // It seals a range and merges its tables, or under retention drops what has expired.
-  static void Run(Fault fault, std::optional<std::uint64_t> retained = std::nullopt) {
+  static void Run(Fault fault, std::optional<std::uint64_t> retained = std::nullopt,
+                  std::uint64_t pipeline_bytes = 0) {
     const HistoryOptions history{
         .key_count = 12, .genesis_keys = 6, .max_transactions = 4, .large_value_bytes = 600};
     RunSweep({.rig = {.history = history, .retained_versions = retained},
               .fault = std::move(fault),
-              .before = [](CrashRig& rig) -> Status {
+              .before = [=](CrashRig& rig) -> Status {
+                rig.engine_options().tuning.pipeline_bytes = pipeline_bytes;
                 TF_TRY(SealedAfter(1)(rig));
                 return rig.CommitBlocks(3);
               },
@@ -493,6 +496,8 @@ TEST_P(SealingSweep, ReadError) {
 TEST_P(SealingSweep, FlippedBit) {
   Run({.kind = Kind::kFlipBit, .operations = Operations::kWrite, .path = ".sealed"});
 }
+TEST_P(SealingSweep, PowerCutInThePipeline) { Run({.kind = Kind::kPowerCut}, {}, kPipelineBytes); }
+TEST_P(SealingSweep, FailureInThePipeline) { Run({.kind = Kind::kFail}, {}, kPipelineBytes); }
 
 }  // namespace
 }  // namespace tallyfold

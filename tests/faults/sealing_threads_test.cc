@@ -51,6 +51,7 @@ TEST_P(SealingOnThreads, ReadsRaceMergesDeletionsAndRollbacks) {
   options.tuning.seal_interval_ms = 2;
   const auto [prunes, has_cold] = GetParam();
   if (prunes) options.retained_versions = 90;
+  if (prunes == has_cold) options.tuning.pipeline_bytes = 64 << 10;
   const auto runtime = NewRealRuntime();
   const auto disk = NewMemoryDisk();
   if (has_cold) {

@@ -532,6 +532,7 @@ ReplicaOptions Cluster::OptionsOf(NodeId id) const {
   options.engine.tuning.seal_interval_ms = 3000;
   options.engine.tuning.logged_versions = 4;
   options.engine.tuning.stack_bytes = 16 << 10;
+  if (Number(id) % 3 == 1) options.engine.tuning.pipeline_bytes = 128 << 10;
   options.engine.open_state = WrongState({}, members_.at(Number(id)).wrong);
   options.vote_log_bytes = 16 << 10;
   if (options_.adjust_replica) options_.adjust_replica(options);

@@ -92,16 +92,6 @@ Result<OlderChange> PlanBatch(const View& view, OlderBatch batch) {
 }
 
 Drafts::Drafts(const Site& site, std::function<bool()> should_stop)
-    : ForwardingDisk(site.disk), site_(site), disk_(*this, std::move(should_stop)) {}
-
-Drafts::~Drafts() { site_.lost_files.EndDrafts(this); }
-
-Result<std::unique_ptr<File>> Drafts::Open(const std::string& path, OpenMode mode) {
-  if (const auto identity = sealed::IdentityOf(path.substr(path.rfind('/') + 1));
-      identity && mode == OpenMode::kCreate) {
-    site_.lost_files.AddDraft(this, *identity);
-  }
-  return ForwardingDisk::Open(path, mode);
-}
+    : spared_(site.disk, site.lost_files), disk_(spared_, std::move(should_stop)), files_(site) {}
 
 }  // namespace tallyfold

@@ -10,6 +10,7 @@
 
 #include "disk/stoppable_disk.h"
 #include "engine/gate.h"
+#include "engine/sealing/draft_disk.h"
 
 namespace tallyfold {
 
@@ -40,23 +41,18 @@ struct OlderChange {
 // kInvalid if the batch breaks the rules above, and kMismatch if it is no ancestor of the view.
 Result<OlderChange> PlanBatch(const View& view, OlderBatch batch);
 
-// The sealer deletes the ".new" files that no catalog lists, but spares those that were written
-// through this for as long as it lasts. It uses no store, so it may outlast a rollback. Any thread
-// may use it.
-class Drafts final : private ForwardingDisk {
+// A workshop on a DraftDisk. It uses no store, so it may outlast a rollback. Any thread may use it.
+class Drafts {
  public:
   // Once `should_stop` is true, the workshop's reads fail with kCancelled.
   Drafts(const Site& site, std::function<bool()> should_stop);
-  ~Drafts() override;
 
   sealed::Workshop& workshop() { return workshop_; }
 
  private:
-  Result<std::unique_ptr<File>> Open(const std::string& path, OpenMode mode) override;
-
-  const Site& site_;
+  DraftDisk spared_;
   StoppableDisk disk_;
-  SealedFiles files_{site_};
+  SealedFiles files_;
   sealed::Workshop workshop_ = files_.WorkshopOn(disk_);
 };
 

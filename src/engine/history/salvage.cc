@@ -217,7 +217,7 @@ class Salvage {
   }
 
   // Each call is for the version after the last one's, unless the shards' readers were cleared. If
-  // all their logs are whole, any write sets must agree with them, as in seal_range.h.
+  // all their logs are whole, any write sets must agree with them, as in range_draft.h.
   Result<sealed::ShardRoots> RootsOf(const Header& header, const ByteList* write_sets) {
     constexpr std::size_t kReadBytes = 32 << 10;
     WriteCheck check;
@@ -228,7 +228,7 @@ class Salvage {
       ShardHistory::ChangeReader& read = shards_[shard];
       if (!read) read = stores_.state().HistoryOf(shard)->FollowChanges(header.version, kReadBytes);
       const Result<Subtree> root =
-          read([&](Version, const Write& change) { check.AddLogged(shard, change); });
+          read([&](Version, const Write& change) { check.AddLogged(shard, change); }, nullptr);
       if (!IsLostForGood(root.status())) {
         TF_ASSIGN(roots[shard], root);
         continue;

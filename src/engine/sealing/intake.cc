@@ -42,7 +42,8 @@ Result<sealed::Catalog> Intake::FilesOf(std::uint64_t range) const {
 }
 
 Status Intake::PublishMarks(const sealed::ListedFile& file) {
-  return lifecycle_.WithSealer([&](Sealer& sealer) { return sealer.AddMarks(file, stopped_); });
+  return lifecycle_.WithKeeper(
+      [&](HistoryKeeper& keeper) { return keeper.AddMarks(file, stopped_); });
 }
 
 Result<std::shared_ptr<void>> Intake::Borrow(std::uint64_t bytes) {

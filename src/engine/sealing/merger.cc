@@ -89,7 +89,7 @@ Status Merger::MergeIn(const Part& part) {
     if (!has_room) continue;
     merges.push_back(inputs);
     threads =
-        std::clamp<std::uint64_t>(memory_bytes_ / 2 / sealed::MergingBytes(inputs), 1, threads);
+        std::clamp<std::uint64_t>(host_.memory_bytes() / sealed::MergingBytes(inputs), 1, threads);
     // Small merges share a write of the marker. Large ones free their inputs before the next.
     merged_bytes += bytes;
     if (merged_bytes > 4 * memory_bytes_ && merges.size() % threads == 0) break;
@@ -151,10 +151,10 @@ Status Merger::MergeMarksIn(const Part& part) {
   }
   if (groups.empty()) return {};
   sealed::CatalogChange change;
+  const std::uint64_t memory_bytes = host_.memory_bytes();
   const Status merged = host_.run([&]() -> Status {
-    TF_ASSIGN(change.added,
-              sealed::MergeMarks(workshop_, groups, limits.floor,
-                                 sealed::RootsIn(workshop_, catalog), memory_bytes_ / 2));
+    TF_ASSIGN(change.added, sealed::MergeMarks(workshop_, groups, limits.floor,
+                                               sealed::RootsIn(workshop_, catalog), memory_bytes));
     return {};
   });
   if (!AreListed(inputs) || (!merged.ok() && !AreListed(limits.records))) return {};

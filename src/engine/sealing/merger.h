@@ -16,6 +16,7 @@ class Merger {
     // Runs long work that writes drafts. Meanwhile files are sealed, mended and dropped, so its
     // inputs may be retired before it ends.
     std::function<Status(const std::function<Status()>&)> run;
+    std::function<std::uint64_t()> memory_bytes;  // For that work.
     std::function<bool()> is_pressed;  // Ranges fill up several times in an interval of sealing.
     std::function<bool()> is_behind;   // Another range is about to be sealed.
     std::function<void()> on_work;     // A step has done some, and may have more.

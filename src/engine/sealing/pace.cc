@@ -13,7 +13,6 @@ constexpr Duration kLongestRest = std::chrono::seconds(2);
 constexpr Duration kWatch = std::chrono::milliseconds(500);
 constexpr std::int64_t kShare = 16;
 constexpr std::int64_t kBusyPercent = 50;
-constexpr std::int64_t kPressedBusyPercent = 85;
 
 }  // namespace
 
@@ -28,9 +27,10 @@ BackgroundPace::BackgroundPace(const Site& site, const Gate& gate,
 
 WorkerPool* BackgroundPace::Hurry(std::size_t wanted_threads) {
   std::unique_lock lock(mutex_);
-  WatchCommits(site_.runtime.Now());
+  const Time now = site_.runtime.Now();
+  WatchCommits(now);
   const std::size_t width =
-      commits_are_busy_ ? 1 : std::min<std::size_t>(wanted_threads, site_.options.threads / 2);
+      GivesWay(now) ? 1 : std::min<std::size_t>(wanted_threads, site_.options.threads / 2);
   width_ = std::max<std::int64_t>(width, 1);
   lock.unlock();
   if (width <= 1) {
@@ -43,7 +43,7 @@ WorkerPool* BackgroundPace::Hurry(std::size_t wanted_threads) {
 
 void BackgroundPace::PressUntil(Time time) {
   const std::lock_guard lock(mutex_);
-  pressed_until_ = time;
+  pressed_until_ = std::max(pressed_until_, time);
 }
 
 bool BackgroundPace::IsPressed() {
@@ -51,18 +51,15 @@ bool BackgroundPace::IsPressed() {
   return site_.runtime.Now() < pressed_until_;
 }
 
-void BackgroundPace::SetLosingGround(bool is_losing) {
-  const std::lock_guard lock(mutex_);
-  is_losing_ground_ = is_losing;
+bool BackgroundPace::GivesWay(Time now) const {
+  return commits_are_urgent_ || (commits_are_busy_ && now >= pressed_until_);
 }
 
 void BackgroundPace::WatchCommits(Time now) {
   if (now - watched_at_ < kWatch) return;
   const Duration busy = busy_time_();
-  const std::int64_t most_percent = now < pressed_until_ ? kPressedBusyPercent : kBusyPercent;
   commits_are_urgent_ = site_.options.commits_are_urgent && site_.options.commits_are_urgent();
-  commits_are_busy_ =
-      100 * (busy - busy_when_watched_) > most_percent * (now - watched_at_) || commits_are_urgent_;
+  commits_are_busy_ = 100 * (busy - busy_when_watched_) > kBusyPercent * (now - watched_at_);
   busy_when_watched_ = busy;
   watched_at_ = now;
 }
@@ -75,8 +72,7 @@ Status BackgroundPace::Yield() {
     turn_at_ = now;
     WatchCommits(now);
     const Version committed = gate_.marker()->version();
-    const bool gives_way =
-        is_losing_ground_ ? commits_are_urgent_ : commits_are_busy_ || width_ == 1;
+    const bool gives_way = GivesWay(now) || (width_ == 1 && now >= pressed_until_);
     if (std::exchange(seen_, committed) != committed && gives_way) {
       const auto threads = std::min<std::int64_t>(site_.options.threads, kShare / 4 * 3);
       turn_at_ += std::min(worked * (width_ * kShare - threads) / threads, kLongestRest);

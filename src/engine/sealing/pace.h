@@ -6,8 +6,17 @@
 #include <mutex>
 
 #include "engine/gate.h"
+#include "engine/sealing/sealed_files.h"
 
 namespace tallyfold {
+
+inline Duration SealingInterval(const EngineOptions& options) {
+  return std::chrono::milliseconds(std::max(options.tuning.seal_interval_ms, 1U));
+}
+// Each takes about a MiB, from the quarter of the sealer's memory that a range leaves.
+inline std::size_t SealerThreads(const EngineOptions& options) {
+  return std::min<std::size_t>(8, SealerBytes(options) / (4 << 20));
+}
 
 // Makes background work yield to commits (H4), and stops it. While versions are being committed,
 // the work gets a sixteenth of the time of the engine's threads, up to three quarters of one's.
@@ -17,11 +26,10 @@ namespace tallyfold {
 // rests, for as long as commits are busy less than half of the time. Whatever it takes from them
 // makes them busier, and so ends that. So does the host, while commits are urgent.
 //
-// Work that is pressed would fall behind for good. It hurries until commits are busy nearly all the
-// time, since only then do they wait for the processor rather than the disk. If it loses ground
-// all the same, it rests only while commits are urgent, however few threads it has.
+// Work that is pressed would fall behind for good, so a rest would only put it off. It takes none
+// unless commits are urgent, and only the disk's scheduler holds it back (disk/io_policy.h).
 //
-// Any thread may call Yield, Stop and stopping. One at a time may call the rest.
+// One thread at a time may hurry, rest or borrow. Any may call the rest.
 class BackgroundPace {
  public:
   // `busy_time` is as Committer::busy_time.
@@ -32,7 +40,6 @@ class BackgroundPace {
   WorkerPool* workers() const { return workers_.get(); }
   void PressUntil(Time time);
   bool IsPressed();
-  void SetLosingGround(bool is_losing);
   // Comes between short pieces of work, and may rest. kCancelled once it has been stopped.
   Status Yield();
   // Returns false once it has been stopped.
@@ -55,6 +62,7 @@ class BackgroundPace {
   bool HasAged(Version version);
   // These need mutex_.
   void WatchCommits(Time now);
+  bool GivesWay(Time now) const;
   void AwaitTurn(std::unique_lock<std::mutex>& lock);
 
   const Site& site_;
@@ -75,7 +83,6 @@ class BackgroundPace {
   Duration busy_when_watched_{};
   bool commits_are_busy_ = false;
   bool commits_are_urgent_ = false;
-  bool is_losing_ground_ = false;
   std::int64_t width_ = 1;
 
   // These change only while no other thread uses them.

@@ -64,9 +64,9 @@ TEST(BackgroundPace, ASmallNodeGetsNoWorkersAndRestsOnlyBesideCommits) {
   });
 }
 
-TEST(BackgroundPace, WorkThatLosesGroundRestsOnlyForUrgentCommits) {
+TEST(BackgroundPace, PressedWorkRestsOnlyForUrgentCommits) {
   Simulate(2, [](Paced& paced) {
-    paced.pace.SetLosingGround(true);
+    paced.pace.PressUntil(Time::max());
     paced.Pass(1s, 100);
     EXPECT_EQ(paced.RestedMs(), 0);
     paced.site.options.commits_are_urgent = [] { return true; };
@@ -95,14 +95,15 @@ TEST(BackgroundPace, HurriesOnHalfTheThreadsUnlessCommitsAreBusy) {
   });
 }
 
-TEST(BackgroundPace, PressedWorkHurriesUntilCommitsHaveNoTimeToSpare) {
+TEST(BackgroundPace, PressedWorkKeepsItsWorkersHoweverBusyCommitsAre) {
   Simulate(16, [](Paced& paced) {
     paced.pace.PressUntil(paced.runtime.Now() + 10s);
     paced.Pass(1s, 80);
     EXPECT_EQ(paced.Hurry(8), 8);
     EXPECT_EQ(paced.RestedMs(), 0);
-    paced.Pass(1s, 90);
-    EXPECT_EQ(paced.Hurry(8), 1);
+    paced.Pass(1s, 100);
+    EXPECT_EQ(paced.Hurry(8), 8);
+    EXPECT_EQ(paced.RestedMs(), 0);
     paced.Pass(9s, 80);
     EXPECT_EQ(paced.Hurry(8), 1);
   });

@@ -14,7 +14,7 @@
 #include "engine/history/space_margin.h"
 #include "engine/repair/remake.h"
 #include "engine/repair/sealed_scrub.h"
-#include "engine/sealing/seal_range.h"
+#include "engine/sealing/range_draft.h"
 #include "engine/sealing/sealed_ledger.h"
 #include "engine/sealing/sealed_state.h"
 #include "stores/paged/repair/refetch.h"
@@ -258,8 +258,10 @@ Result<Version> RangeKeeper::SetAsideFrom(Version first) {
   sealed::CatalogChange change;
   OlderRange range{UnusedRange(Current(), *marker), Previous(first), Previous(first)};
   for (Status obstacle; obstacle.ok() && range.last < marker->version();) {
-    TF_ASSIGN(SealedRange more, SealRange(gate_, workshop_, pace_, Next(range.last),
-                                          marker->version(), SealerBytes(site_.options)));
+    const RangeDraft::Plan plan{.first = Next(range.last),
+                                .memory_bytes = SealerBytes(site_.options),
+                                .notes_log_spans = false};
+    TF_ASSIGN(SealedRange more, SealRange(gate_, workshop_, pace_, plan, marker->version()));
     obstacle = more.obstacle;
     if (!IsSealedDamage(obstacle)) TF_TRY(obstacle);
     if (more.files.empty()) break;

@@ -32,6 +32,16 @@ Version EndOfRun(const sealed::Catalog& catalog, const sealed::ListedFile& first
 
 }  // namespace
 
+Hash OpenPiece::MarkOf(const Subtree& node) {
+  are_inner = are_inner && node.shape == Subtree::Shape::kInner;
+  return node.hash;
+}
+
+void OpenPiece::Add(std::span<const ShardHistory::ReplacedNode> nodes) {
+  for (const auto& [slot, before] : nodes) piece.replaced.push_back({slot, MarkOf(before)});
+  piece.ends.push_back(piece.replaced.size());
+}
+
 // Pruning waits for a pass, so each lasts for one short read.
 template <typename Query>
 std::invoke_result_t<Query, const ShardHistory&> MarksSealer::Ask(std::size_t shard, Version oldest,
@@ -98,15 +108,10 @@ Result<std::vector<sealed::Description>> MarksSealer::Wanted(const sealed::Catal
 
 Result<MarksPiece> MarksSealer::Read(std::size_t shard, Version first, Version last,
                                      MarksDepth depth) {
-  MarksPiece piece{.depth = depth, .first = first};
-  bool are_inner = true;
-  const auto mark_of = [&](const Subtree& node) {
-    are_inner = are_inner && node.shape == Subtree::Shape::kInner;
-    return node.hash;
-  };
+  OpenPiece open(depth, first);
+  const MarksPiece& piece = open.piece;
   const auto add_version = [&](std::span<const ShardHistory::ReplacedNode> nodes) {
-    for (const auto& [slot, before] : nodes) piece.replaced.push_back({slot, mark_of(before)});
-    piece.ends.push_back(piece.replaced.size());
+    open.Add(nodes);
     return piece.plain_bytes() < workshop_.marks_piece_bytes && piece.last() < last;
   };
   bool wants_more = true;
@@ -116,21 +121,38 @@ Result<MarksPiece> MarksSealer::Read(std::size_t shard, Version first, Version l
     };
     TF_ASSIGN(wants_more, Ask(shard, piece.last(), read));
   }
+  return Close(shard, std::move(open));
+}
+
+Result<MarksPiece> MarksSealer::Close(std::size_t shard, OpenPiece open) {
+  MarksPiece& piece = open.piece;
   const auto read_level = [&](const ShardHistory& history) {
-    return history.ReadLevel(piece.last(), Levels(depth));
+    return history.ReadLevel(piece.last(), Levels(piece.depth));
   };
   TF_ASSIGN(const std::vector<Subtree> level, Ask(shard, piece.last(), read_level));
-  std::ranges::transform(level, std::back_inserter(piece.marks), mark_of);
-  if (are_inner) return piece;
-  return MarksPiece{.first = first, .ends = std::vector<std::uint32_t>(piece.ends.size())};
+  for (const Subtree& node : level) piece.marks.push_back(open.MarkOf(node));
+  if (open.are_inner) return std::move(piece);
+  return MarksPiece{.first = piece.first, .ends = std::vector<std::uint32_t>(piece.ends.size())};
+}
+
+Result<bool> MarksSealer::HasDeep(std::size_t shard, Version version) {
+  return Ask(shard, version, [&](const ShardHistory& history) -> Result<bool> {
+    return history.is_large() ? history.LogsLevel(version, Levels(MarksDepth::kDeep)) : false;
+  });
+}
+
+Result<MarksDepth> MarksSealer::DeepestAfter(std::size_t shard, Version version) {
+  TF_ASSIGN(const bool is_deep, HasDeep(shard, version));
+  if (is_deep) return MarksDepth::kDeep;
+  const auto has_shallow = [&](const ShardHistory& history) {
+    return history.LogsLevel(version, Levels(MarksDepth::kShallow));
+  };
+  TF_ASSIGN(const bool is_shallow, Ask(shard, version, has_shallow));
+  return is_shallow ? MarksDepth::kShallow : MarksDepth::kNone;
 }
 
 Result<MarksPiece> MarksSealer::PieceAt(std::size_t shard, Version first, Version last) {
-  const auto has_deep = [&](const ShardHistory& history) -> Result<bool> {
-    return history.is_large() ? history.LogsLevel(Previous(first), Levels(MarksDepth::kDeep))
-                              : false;
-  };
-  TF_ASSIGN(const bool is_deep, Ask(shard, Previous(first), has_deep));
+  TF_ASSIGN(const bool is_deep, HasDeep(shard, Previous(first)));
   if (is_deep) {
     TF_ASSIGN(MarksPiece piece, Read(shard, first, last, MarksDepth::kDeep));
     if (!piece.marks.empty()) return piece;

@@ -1,171 +1,107 @@
 #pragma once
 
-// The thread that keeps a live engine's sealed files: it seals new versions and old logs, oldest
-// first, merges files, scrubs them, and drops those that retention has passed. A commit waits for
-// it only behind its one write of the overall marker for each change (publisher.h).
+// The steps that turn logs into sealed files: it seals new versions and old logs, oldest first, and
+// then raises the horizons, below which the files replace the logs (horizons.h).
 //
-// It then raises the horizons, below which the files replace the logs (horizons.h).
+// A little is sealed on the caller's thread, once an interval. Much goes to a pipeline
+// (range_pipeline.h), and the caller only publishes what that has finished.
 
+#include <functional>
 #include <memory>
 #include <optional>
 
-#include "base/io_purpose.h"
-#include "disk/stoppable_disk.h"
-#include "engine/cold/cold_mover.h"
-#include "engine/sealing/backlog.h"
-#include "engine/sealing/digest_adder.h"
+#include "engine/sealing/commit_brake.h"
 #include "engine/sealing/horizons.h"
-#include "engine/sealing/mender.h"
-#include "engine/sealing/merger.h"
-#include "engine/sealing/range_keeper.h"
-#include "engine/sealing/seams.h"
+#include "engine/sealing/range_pipeline.h"
 
 namespace tallyfold {
 
+// For the keeper's thread, or one that has its turn. Any thread may call PaceCommits.
 class Sealer {
  public:
-  // Null if the state's layout cannot be sealed.
-  static std::unique_ptr<Sealer> Start(StoreSet& stores, Gate& gate, Committer& committer);
-  // Cuts short the step that is under way, and waits for it.
-  ~Sealer();
+  struct Host {
+    // What the work beside sealing leaves of the memory. Any thread may call it.
+    std::function<std::uint64_t()> memory_bytes;
+    // Gives the pace that many workers, or fewer.
+    std::function<void(std::size_t threads)> choose_workers;
+    std::function<void()> on_work;   // A step has done some, and may have more.
+    std::function<bool()> given_up;  // Ends a wait for the pipeline.
+  };
+  Sealer(StoreSet& stores, Gate& gate, Committer& committer, const sealed::Workshop& workshop,
+         BackgroundPace& pace, Publisher& publisher, const SealingRoom& room, IoBacklog& io_backlog,
+         Host host);
 
-  // Seals what is committed and raises the horizons, on the caller's thread.
-  Status SealAll();
-  // These run on the caller's thread too. The first leaves files that give every version of
-  // the live range, and need no store, and then stops the sealer so that they stay so.
-  Status SealToStandAlone();
-  Status SetAsideBeyondDamage();
-  Status AddOlder(OlderBatch batch);
-  Status AddStart(const sealed::ListedFile& snapshot);
-  Status AddMarks(const sealed::ListedFile& file, const std::function<bool()>& given_up);
-  Status Join();
-  Status Bridge(const Header& last, const Header& anchor, std::span<const Hash> path);
-  // Makes them end soon.
-  void Stop() { pace_.Stop(); }
-  // The same for one range, after which its own thread goes on. Says whether that got any further.
-  Result<bool> SealForRoom();
-  // Comes before each run of blocks, and waits if they have long outrun the sealer.
-  void PaceCommits();
-
- private:
-  Sealer(StoreSet& stores, Gate& gate, Committer& committer);
-
-  void Run();
-  Status Mend();
-  Status MendForATurn();
-  // As BesideSealing, and none of these files is dropped meanwhile, or none at all.
-  Status RunSparing(std::span<const sealed::ListedFile> files, const std::function<Status()>& work);
-  Status RunBesideSealing(const std::function<Status()>& work);
-  Status Drop();
-  Status JoinRanges() { return ranges_.Join(); }
-  Status DropRanges() { return ranges_.Drop(); }
   Status Seal();
   Status SealMarks();
-  Status KeepSeams();
   Status RaiseHorizons();
-  Status AddDigests();
-  Status Merge() { return merger_.Merge(); }
-  Status MergeMarks() { return merger_.MergeMarks(); }
-  Status TakeSnapshot() { return merger_.TakeSnapshot(); }
-  Status MoveCold() { return cold_.Step(merger_.Limits(Version{0})); }
-  Status ScrubCatalog();
+  HorizonRaiser& horizons() { return horizons_; }
 
-  // Runs work that writes drafts and may take long on a thread of its own, and keeps the logs short
-  // meanwhile. It also mends and drops files, so the work's inputs may be retired before it ends.
-  Status BesideSealing(const std::function<Status()>& work);
-  Status ShortenLogs();
-  bool MendAndDrop();
-  // For another thread's call.
-  Status InTurn(const std::function<Status()>& step, const std::function<bool()>& given_up = {});
-  // For a step that commits wait for, so that no version up to `last` is put off for their sake.
-  Status BorrowingThrough(Version last, const std::function<Status()>& step);
-  Status ForDiscard(const std::function<Status()>& step);
-  // Takes each step until it has no more to do.
-  Status Exhaust(std::initializer_list<Status (Sealer::*)()> steps);
+  // Until the result is destroyed, Seal works on the caller's thread, through at least `goal`.
+  class Demand {
+   public:
+    Demand(Sealer& sealer, Version goal);
+    Demand(const Demand&) = delete;
+    Demand& operator=(const Demand&) = delete;
+    ~Demand() { sealer_.is_demanded_ = false; }
 
+   private:
+    Sealer& sealer_;
+  };
+  void TakeWorkersAtOnce() { alone_until_ = {}; }
+
+  // Comes before each run of blocks, and waits if they have far outrun the sealer.
+  void PaceCommits() { brake_.Apply(); }
+
+  bool is_pipelined() const { return pipeline_ != nullptr; }
+  // Whether another range is about to be sealed.
+  bool is_behind() const { return goal_ || (is_pipelined() && pace_.IsPressed()); }
+  // Whether its steps should not wait for long work to end.
+  bool HasMuchToSeal() const { return is_pipelined() || HasLongLogs() || pace_.IsPressed(); }
+  // A version whose write sets are not what the state logged. Sealing waits for the floor to pass.
+  std::optional<Version> unsealable() const { return unsealable_; }
+
+ private:
   // A copy, since a pin would keep the files that a step retires from being deleted.
-  sealed::Catalog Current(std::uint64_t range = sealed::kLiveRange) const {
-    return stores_.sealed().catalog().Pin()->Part(range);
+  sealed::Catalog Current() const {
+    return stores_.sealed().catalog().Pin()->Part(sealed::kLiveRange);
   }
   std::uint64_t LoggedBytes() const;
-  bool HasMuchToSeal() const;
-  Backlog::Sample SampleLogs() const;
-  // Tells the disk how much of the logs has yet to be sealed.
-  void ReportBacklog();
+  bool HasLongLogs() const;
+  // Starts the next interval. The sealer is pressed if there was much, and the last was short.
+  void NoteSealing(bool was_much);
+  // Sets the goal, if sealing is due. Says whether there is so much that it should not work alone.
+  bool SetGoal(const OverallMarker& marker);
   // The last version of a range that leaves room for its marks, and for the checkpoints after it.
   Version LastThatFits(Version first, Version last, std::uint64_t room_bytes) const;
-  Result<sealed::LogSpan> LogSpanOf(const sealed::Description& table);
-  void ChooseWorkers();
-  // For sealing, which may have been given workers since the work beside it began.
+  // The pace may have been given workers since the work beside sealing began.
   sealed::Workshop OwnWorkshop() const;
-  // Sealing and the work beside it have half of the memory each.
-  std::uint64_t BytesToSeal() const { return memory_bytes_ >> long_works_; }
+  bool StartPipeline(const sealed::Catalog& catalog, Version first, std::uint64_t room_bytes);
+  Status TakeFromPipeline();
 
   const Site& site_;
   StoreSet& stores_;
   Gate& gate_;
-  Committer& committer_;
-  const std::uint64_t memory_bytes_;
+  const sealed::Workshop& workshop_;
+  BackgroundPace& pace_;
+  Publisher& publisher_;
+  const SealingRoom& room_;
+  IoBacklog& io_backlog_;
+  const Host host_;
   const Duration interval_;
-  BackgroundPace pace_;
-  Backlog backlog_{interval_, std::max(kLongLogsBytes, 4 * site_.options.tuning.segment_bytes)};
-  IoBacklog io_backlog_;
-  std::atomic<Version> first_unsealed_{};  // As of the last range that was begun or ended.
-  std::atomic<Time> watch_backlog_at_{};
-  std::atomic<bool> has_caught_up_ = true;  // Since the backlog was last watched.
-  std::atomic<bool> is_awaited_ =
-      false;  // By a discard, which must not keep its host from stopping.
-  StoppableDisk paced_disk_;
-  StoppableDisk cold_disk_{site_.cold->disk(), [this] { return pace_.stopping(); }};
-
-  BlockingMutex step_mutex_{site_.runtime};  // Guards the rest, but for the thread.
-  sealed::Workshop workshop_;
-  Publisher publisher_;
-  const SealingRoom room_{stores_, workshop_};
-  Merger merger_{stores_,
-                 gate_,
-                 workshop_,
-                 publisher_,
-                 room_,
-                 {.run = std::bind_front(&Sealer::BesideSealing, this),
-                  .is_pressed = [this] { return pace_.IsPressed(); },
-                  .is_behind = [this] { return goal_.has_value(); },
-                  .on_work = [this] { has_more_ = true; }}};
-  ColdMover cold_{stores_, gate_, publisher_};
-  Mender mender_{stores_,
-                 gate_,
-                 workshop_,
-                 publisher_,
-                 pace_,
-                 [this](std::uint64_t bytes) { return room_.Has(bytes); },
-                 std::bind_front(&Sealer::RunSparing, this)};
-  DigestAdder digests_{stores_, workshop_, publisher_,
-                       [this](std::uint64_t bytes) { return room_.Has(bytes); },
-                       std::bind_front(&Sealer::RunSparing, this)};
-  RangeKeeper ranges_{stores_,
-                      gate_,
-                      committer_,
-                      workshop_,
-                      publisher_,
-                      pace_,
-                      std::bind_front(&Sealer::RunBesideSealing, this)};
-  SeamKeeper seams_{site_, workshop_, std::bind_front(&Sealer::RunBesideSealing, this)};
+  CommitBrake brake_{stores_, gate_, pace_, io_backlog_};
   MarksSealer marks_{gate_, workshop_, pace_};
-  HorizonRaiser horizons_{stores_, gate_, committer_, workshop_, pace_, publisher_, marks_};
+  HorizonRaiser horizons_;
+
   Time seal_at_;
   Time alone_until_{};  // Unless it is pressed, it takes no workers before then.
-  std::uint64_t logged_when_sealed_;
-  std::uint64_t written_when_sealed_ = stores_.MeasureLogs().written_bytes;
-  std::optional<Version> goal_;         // Set while it works through what was committed by then.
-  std::optional<Version> unsealable_;   // Sealing waits for the floor to pass it.
-  std::atomic<bool> has_more_ = false;  // The next round need not wait.
+  std::uint64_t logged_when_sealed_ = LoggedBytes();
+  std::uint64_t written_when_sealed_ = 0;
+  std::optional<Version> goal_;  // Set while it works through what was committed by then.
+  std::optional<Version> unsealable_;
   Version hurried_through_ = stores_.opened_at().log_floor();
-  Time scrub_at_;
-  unsigned long_works_ = 0;        // Under way. They may be using the workers.
-  unsigned turns_of_mending_ = 0;  // Under way, each beside the long work of the last.
-  std::vector<std::span<const sealed::ListedFile>> spared_;
-
-  std::unique_ptr<Thread> thread_;
+  Version unpiped_through_{};  // Something up to here has stopped the pipeline.
+  bool is_demanded_ = false;
+  std::unique_ptr<RangePipeline> pipeline_;
 };
 
 }  // namespace tallyfold

@@ -239,7 +239,9 @@ Result<std::vector<VersionRecords>> Ledger::RecordsOfRun(Version first, Version 
                         std::uint64_t room_bytes) -> Result<std::optional<VersionRecords>> {
     const std::shared_ptr<const LedgerVersion> recent = Recent(version);
     if (recent != nullptr && RecordsBytes(recent->records) > room_bytes) return std::nullopt;
-    if (!scanner && recent == nullptr) {
+    if (recent != nullptr) {
+      scanner.reset();
+    } else if (!scanner) {
       scanner = std::make_shared<LedgerScanner>(*this, version, bookmark->read_bytes);
     }
     if (scanner) {

@@ -78,6 +78,23 @@ std::optional<ShardHistory::ReplacedNode> ReplacedAt(std::size_t depth, const Re
   return {{static_cast<std::uint16_t>(slot), record.before}};
 }
 
+Result<Subtree> ReadFrame(const Shard& shard, const Result<Frame>& frame,
+                          const ShardHistory::ChangeVisitor& visit,
+                          ShardHistory::Replaced* replaced) {
+  if (replaced != nullptr) replaced->nodes.clear();
+  const auto take = [&](const Record& record) {
+    if (record.kind == Record::Kind::kPut) visit(record.version, {record.key, record.value});
+    if (record.kind == Record::Kind::kDelete) visit(record.version, {record.key, std::nullopt});
+    if (replaced == nullptr) return;
+    if (const auto node = ReplacedAt(replaced->depth, record)) replaced->nodes.push_back(*node);
+  };
+  const Result<Subtree> root = frame.ok() ? DecodeFrame(*frame, take) : frame.status();
+  TF_TRY(shard.Blame(root.status()));
+  if (replaced != nullptr)
+    std::ranges::sort(replaced->nodes, {}, &ShardHistory::ReplacedNode::slot);
+  return *root;
+}
+
 // Takes each node from its first record after `bound`, for as long as reading on is cheaper than
 // following their chains. Those that it settles are left with no chain.
 Status SettleByReadingOn(const Log& log, std::uint64_t bound, std::span<OldPiece> level) {
@@ -123,22 +140,15 @@ class PagedHistory final : public ShardHistory {
     const ChangeReader read = FollowChanges(first, FrameStream::kReadBytes);
     std::vector<Subtree> roots(count);
     for (Subtree& root : roots) {
-      TF_ASSIGN(root, read(visit));
+      TF_ASSIGN(root, read(visit, nullptr));
     }
     return roots;
   }
 
   ChangeReader FollowChanges(Version first, std::size_t read_bytes) const override {
     const auto frames = std::make_shared<FrameStream>(shard_.log(), first, read_bytes);
-    return [&shard = shard_, frames](const ChangeVisitor& visit) -> Result<Subtree> {
-      const auto take = [&](const Record& record) {
-        if (record.kind == Record::Kind::kPut) visit(record.version, {record.key, record.value});
-        if (record.kind == Record::Kind::kDelete) visit(record.version, {record.key, std::nullopt});
-      };
-      const Result<Frame> frame = frames->Next();
-      const Result<Subtree> root = frame.ok() ? DecodeFrame(*frame, take) : frame.status();
-      TF_TRY(shard.Blame(root.status()));
-      return *root;
+    return [&shard = shard_, frames](const ChangeVisitor& visit, Replaced* replaced) {
+      return ReadFrame(shard, frames->Next(), visit, replaced);
     };
   }
 
@@ -185,17 +195,14 @@ class PagedHistory final : public ShardHistory {
 
   Result<bool> ReadReplaced(Version first, std::size_t depth,
                             const ReplacedVisitor& visit) const override {
-    std::vector<ReplacedNode> nodes;
-    const auto take = [&](const Record& record) {
-      if (const auto node = ReplacedAt(depth, record)) nodes.push_back(*node);
-    };
+    Replaced replaced{depth};
+    const ChangeVisitor ignore = [](Version, const Write&) {};
     // The last frame runs over the limit, which should not cost one more read.
     FrameStream frames(shard_.log(), first, kMostLogBytes / 4 + kMostLogBytes / 128);
-    for (std::uint64_t bytes = 0; bytes < kMostLogBytes; nodes.clear()) {
+    for (std::uint64_t bytes = 0; bytes < kMostLogBytes;) {
       const Result<Frame> frame = frames.Next();
-      TF_TRY(shard_.Blame(frame.ok() ? DecodeFrame(*frame, take).status() : frame.status()));
-      std::ranges::sort(nodes, {}, &ReplacedNode::slot);
-      if (!visit(nodes)) return false;
+      TF_TRY(ReadFrame(shard_, frame, ignore, &replaced).status());
+      if (!visit(replaced.nodes)) return false;
       bytes += frame->info.progress.end_position - frame->info.position;
     }
     return true;
