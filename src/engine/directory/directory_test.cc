@@ -78,7 +78,8 @@ TEST_F(Directory, InspectsANodeThatIsCommitting) {
 
 TEST_F(Directory, VerifyReadsALongHistoryInBatches) {
   constexpr std::size_t kVersions = 1200;
-  ledger.options.tuning = {};
+  ledger.options.tuning = {.seal_interval_ms = UINT32_MAX};
+  ledger.options.memory_bytes = 1 << 30;  // So that no sealing races the close.
   ledger.Start();
   ledger.CommitBlocks(kVersions);
   ledger.Close();
