@@ -13,6 +13,7 @@ each design decision, with the options that lost and their figures. Both record 
 - [Packing pages, in memory and on disk](decisions/packed-pages.md)
 - [Deltas and hot keys](decisions/deltas-and-hot-keys.md)
 - [Room for hot keys](decisions/room-for-hot-keys.md)
+- [Saving the hot keys](decisions/saving-hot-keys.md)
 - [One state layout, taken up in place](decisions/one-state-layout.md)
 - [Small changes to the large case, each by itself](decisions/small-speed-changes.md)
 - [Rebuilding the tree and the cache](decisions/rebuilt-tree.md)

@@ -64,7 +64,7 @@ Status Shard::Cut(const std::optional<Progress>& keep) {
 std::uint64_t Shard::disk_bytes() const {
   const std::shared_ptr<const Base> current = base();
   return LogStore::disk_bytes() + page_files().total_bytes() + checkpoints().disk_bytes() +
-         (current == nullptr ? 0 : current->data_bytes());
+         checkpoints().hot_files().disk_bytes() + (current == nullptr ? 0 : current->data_bytes());
 }
 
 std::shared_ptr<const Base> Shard::base() const {

@@ -32,6 +32,7 @@ void BucketCache::Put(NodeId id, const Bucket& bucket) {
   const SlotStore::Link link = slots_.Add(id, sizeof(Standing) + bucket.size_bytes());
   std::memcpy(&BucketAt(link), &bucket, bucket.size_bytes());
   Install(id, link);
+  StandingOf(nodes_[id]).saved = Standing::Saved::kNo;
 }
 
 void BucketCache::PutBare(NodeId id, std::string_view delta) {
@@ -47,6 +48,9 @@ void BucketCache::PutBare(NodeId id, std::string_view delta) {
 
 void BucketCache::Patch(NodeId id, const BucketPatch& patch) {
   Bucket& old = BucketAt(nodes_[id].link);
+  if (patch.entry_count != old.entry_count && old.whole == 0) {
+    StandingOf(nodes_[id]).saved = Standing::Saved::kNo;
+  }
   const std::size_t size_bytes = sizeof(Standing) + patch.HeaderAfter(old).size_bytes();
   if (SlotStore::Suits(nodes_[id].link, size_bytes)) return patch.Apply(old, old);
   const SlotStore::Link link = slots_.Add(id, size_bytes);

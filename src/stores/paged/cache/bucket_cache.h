@@ -24,10 +24,14 @@ using Ticket = std::uint16_t;
 struct Standing {
   // How far a dirty bucket is on its way to a page. Any change takes it back to the start.
   enum class Writing : std::uint8_t { kNo, kCaptured, kCopied };
+  // Whether the files of hot keys have a good record of it, and whether a slice has passed it
+  // since.
+  enum class Saved : std::uint8_t { kNo, kLately, kLongAgo };
 
   Ticket ticket = 0;       // Of the newest pin that has wanted it.
   std::uint8_t reads = 0;  // By clients, lately.
   Writing writing : 2 = Writing::kNo;
+  Saved saved : 2 = Saved::kNo;
   bool visiting : 1 = false;  // It waits to be judged.
 };
 static_assert(sizeof(Standing) == alignof(Bucket));

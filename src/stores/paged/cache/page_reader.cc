@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "stores/paged/format/packing.h"
+#include "stores/paged/tree/bucket_builder.h"
 
 namespace tallyfold::paged {
 namespace {
@@ -29,6 +30,85 @@ Status BadPage(const PageHandle& page, std::string_view fault) {
       .At({.file = page.file->path(),
            .offset = page.address.offset(),
            .length = page.address.length()});
+}
+
+Result<AlignedBuffer> ReadPages(Disk& disk, std::span<BucketHandle* const> handles,
+                                std::size_t gap_bytes, std::vector<std::string_view>& pages) {
+  std::vector<Extent> extents;
+  extents.reserve(handles.size());
+  for (const BucketHandle* handle : handles) extents.push_back(handle->page.extent());
+  TF_ASSIGN(AlignedBuffer buffer, ReadExtents(disk, extents, gap_bytes));
+  pages.reserve(extents.size());
+  for (const Extent& extent : extents) pages.push_back(extent.bytes);
+  return buffer;
+}
+
+// It keeps its memory from one group of pages to the next. For one thread.
+class PageDecoder {
+ public:
+  // Gives each handle its bucket.
+  Status Load(std::span<BucketHandle* const> handles, std::span<const std::string_view> pages) {
+    TF_TRY(Decode(handles, pages));
+    return Adopt(handles);
+  }
+
+ private:
+  Status Decode(std::span<BucketHandle* const> handles, std::span<const std::string_view> pages);
+  Status Adopt(std::span<BucketHandle* const> handles);
+
+  Unpacker unpacker_;
+  std::vector<std::string> bodies_;
+  PageEntries entries_;
+  BucketBuilder builder_{BucketBuilder::Roots::kWanted};
+  std::vector<HashedBucket> built_;
+};
+
+Status PageDecoder::Decode(std::span<BucketHandle* const> handles,
+                           std::span<const std::string_view> pages) {
+  if (bodies_.size() < handles.size()) bodies_.resize(handles.size());
+  entries_.Clear();
+  for (const BucketHandle* handle : handles) PrefetchMemory(handle, sizeof(BucketHandle));
+  for (std::size_t i = 0; i < handles.size(); ++i) {
+    const BucketHandle& handle = *handles[i];
+    PrefetchMemory(handle.delta.data(), handle.delta.size());
+    if (handle.known != nullptr) PrefetchCells(handle.known.get());
+    if (i + 1 < pages.size()) PrefetchMemory(pages[i + 1].data(), pages[i + 1].size());
+    TF_ASSIGN(std::string_view body, handle.tree->pages().Unseal(handle.page, pages[i]));
+    if (handle.page.address.packed()) {
+      if (!unpacker_.Unpack(body, kLargestBodyBytes, bodies_[i])) {
+        return BadPage(handle.page, "does not unpack");
+      }
+      body = bodies_[i];
+    }
+    entries_.Add({handle.place, body, handle.delta});
+  }
+  const std::optional<std::size_t> bad = entries_.Decode();
+  return bad ? BadPage(handles[*bad]->page, "does not fit its place or its delta") : Status();
+}
+
+Status PageDecoder::Adopt(std::span<BucketHandle* const> handles) {
+  builder_.ReserveEntries(entries_.entry_count());
+  for (std::size_t i = 0; i < handles.size(); ++i) {
+    const BucketHandle& handle = *handles[i];
+    if (entries_.of(i).size() >= handle.whole_from_entries) {
+      builder_.AddWhole(handle.place.depth, entries_.of(i), handle.delta);
+    } else if (handle.known != nullptr) {
+      builder_.AddRecut(*handle.known, entries_.of(i), handle.delta, handle.wanted);
+    } else {
+      builder_.AddThin(handle.place.depth, entries_.of(i), handle.delta, handle.wanted);
+    }
+  }
+  built_.clear();
+  builder_.Finish(built_);
+  for (std::size_t i = 0; i < built_.size(); ++i) {
+    BucketHandle& handle = *handles[i];
+    if (built_[i].root != handle.root) {
+      return BadPage(handle.page, "does not match the Merkle tree");
+    }
+    handle.bucket = std::move(built_[i].bucket);
+    handle.known = nullptr;
+  }
+  return {};
 }
 
 // Returns those that must be decoded again.
@@ -58,8 +138,7 @@ Status LoadFromPages(std::span<BucketHandle* const> handles,
                      std::span<const std::string_view> pages, bool cache) {
   PageDecoder decoder;
   const auto load = [&](std::size_t begin, std::size_t count) {
-    TF_TRY(decoder.Decode(handles.subspan(begin, count), pages.subspan(begin, count)));
-    return decoder.Adopt(handles.subspan(begin, count));
+    return decoder.Load(handles.subspan(begin, count), pages.subspan(begin, count));
   };
   std::vector<BucketHandle*> bad;
   Status damage;
@@ -117,72 +196,6 @@ std::string_view EntriesAt(const KeySources& found, std::size_t index, const Has
 }
 
 }  // namespace
-
-Result<AlignedBuffer> ReadPages(Disk& disk, std::span<BucketHandle* const> handles,
-                                std::size_t gap_bytes, std::vector<std::string_view>& pages) {
-  std::vector<Extent> extents;
-  extents.reserve(handles.size());
-  for (const BucketHandle* handle : handles) extents.push_back(handle->page.extent());
-  TF_ASSIGN(AlignedBuffer buffer, ReadExtents(disk, extents, gap_bytes));
-  pages.reserve(extents.size());
-  for (const Extent& extent : extents) pages.push_back(extent.bytes);
-  return buffer;
-}
-
-Status PageDecoder::Decode(std::span<BucketHandle* const> handles,
-                           std::span<const std::string_view> pages) {
-  if (bodies_.size() < handles.size()) bodies_.resize(handles.size());
-  entries_.Clear();
-  for (const BucketHandle* handle : handles) PrefetchMemory(handle, sizeof(BucketHandle));
-  for (std::size_t i = 0; i < handles.size(); ++i) {
-    const BucketHandle& handle = *handles[i];
-    PrefetchMemory(handle.delta.data(), handle.delta.size());
-    if (handle.known != nullptr) PrefetchCells(handle.known.get());
-    if (i + 1 < pages.size()) PrefetchMemory(pages[i + 1].data(), pages[i + 1].size());
-    TF_ASSIGN(std::string_view body, handle.tree->pages().Unseal(handle.page, pages[i]));
-    if (handle.page.address.packed()) {
-      if (!unpacker_.Unpack(body, kLargestBodyBytes, bodies_[i])) {
-        return BadPage(handle.page, "does not unpack");
-      }
-      body = bodies_[i];
-    }
-    entries_.Add({handle.place, body, handle.delta});
-  }
-  const std::optional<std::size_t> bad = entries_.Decode();
-  return bad ? BadPage(handles[*bad]->page, "does not fit its place or its delta") : Status();
-}
-
-Status PageDecoder::Adopt(std::span<BucketHandle* const> handles) {
-  const auto is_whole = [&](std::size_t index) {
-    return EntriesOf(index).size() >= handles[index]->whole_from_entries;
-  };
-  adopting_.clear();
-  for (std::size_t i = 0; i < handles.size(); ++i) {
-    if (is_whole(i) || handles[i]->wanted.any()) adopting_.push_back(i);
-  }
-  builder_.ReserveEntries(entries_.entry_count());
-  for (const std::size_t i : adopting_) {
-    const BucketHandle& handle = *handles[i];
-    if (is_whole(i)) {
-      builder_.AddWhole(handle.place.depth, EntriesOf(i), handle.delta);
-    } else if (handle.known != nullptr) {
-      builder_.AddRecut(*handle.known, EntriesOf(i), handle.delta, handle.wanted);
-    } else {
-      builder_.AddThin(handle.place.depth, EntriesOf(i), handle.delta, handle.wanted);
-    }
-  }
-  built_.clear();
-  builder_.Finish(built_);
-  for (std::size_t i = 0; i < built_.size(); ++i) {
-    BucketHandle& handle = *handles[adopting_[i]];
-    if (built_[i].root != handle.root) {
-      return BadPage(handle.page, "does not match the Merkle tree");
-    }
-    handle.bucket = std::move(built_[i].bucket);
-    handle.known = nullptr;
-  }
-  return {};
-}
 
 Status LoadBuckets(Disk& disk, std::span<BucketHandle* const> handles, const LoadOptions& options) {
   std::vector<BucketHandle*> missing;

@@ -6,8 +6,6 @@
 
 #include "base/worker_pool.h"
 #include "stores/paged/format/entry.h"
-#include "stores/paged/format/packing.h"
-#include "stores/paged/tree/bucket_builder.h"
 #include "stores/paged/tree/tree.h"
 
 namespace tallyfold::paged {
@@ -40,28 +38,5 @@ Result<Located> LoadAndLocate(Disk& disk, Tree& tree, std::span<const Update> up
 // The entry for each hash, from sources whose handles are loaded. A key that has none gets a
 // deleted entry with no history. Inline values are not hashed.
 std::vector<Entry> FindEntries(std::span<const Hash> key_hashes, const KeySources& found);
-
-// The steps of loading, for a scan that wants only some of the buckets. The pages point into the
-// buffer.
-Result<AlignedBuffer> ReadPages(Disk& disk, std::span<BucketHandle* const> handles,
-                                std::size_t gap_bytes, std::vector<std::string_view>& pages);
-
-// It keeps its memory from one group of pages to the next. For one thread.
-class PageDecoder {
- public:
-  Status Decode(std::span<BucketHandle* const> handles, std::span<const std::string_view> pages);
-  // Of the handle with this index. Nothing in them can be trusted until they are adopted.
-  std::span<const EntryView> EntriesOf(std::size_t index) { return entries_.of(index); }
-  // Gives each of the same handles its bucket, unless it wants nothing of it.
-  Status Adopt(std::span<BucketHandle* const> handles);
-
- private:
-  Unpacker unpacker_;
-  std::vector<std::string> bodies_;
-  PageEntries entries_;
-  BucketBuilder builder_{BucketBuilder::Roots::kWanted};
-  std::vector<std::size_t> adopting_;
-  std::vector<HashedBucket> built_;
-};
 
 }  // namespace tallyfold::paged

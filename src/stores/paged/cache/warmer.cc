@@ -1,9 +1,6 @@
 #include "stores/paged/cache/warmer.h"
 
 #include <algorithm>
-#include <cmath>
-#include <functional>
-#include <string>
 #include <utility>
 #include <vector>
 
@@ -11,94 +8,62 @@
 #include "base/io_purpose.h"
 #include "base/shortage.h"
 #include "stores/paged/cache/page_reader.h"
+#include "stores/paged/cache/saved_bucket.h"
 
 namespace tallyfold::paged {
 namespace {
 
-// The traffic itself warms a smaller shard within a moment.
-constexpr std::uint64_t kLeastShardKeys = 10'000;
+using Warming = Checkpoints::Warming;
+
 constexpr std::size_t kBucketsPerRun = 256;
-// Decoded, more of them would not stay in the processor's cache.
-constexpr std::size_t kBucketsPerChoice = 64;
+// Enough to fill the lanes, and few enough not to keep the tree's locks for long.
+constexpr std::size_t kSavedPerGroup = 128;
 constexpr std::size_t kGapBytes = 8 << 10;
-constexpr std::size_t kWorkersPerThread = 5;
-constexpr std::uint64_t kPageBytesPerLogByte = 256;
-// A scan that has met this much heat gives up if its keys would save less than this part of the
-// reads. It would only take the disk from commits, as it does when the traffic has no hot keys.
-constexpr double kTellingHeat = 4000;
-constexpr double kLeastYield = 1.0 / 8;
+constexpr std::size_t kWorkersPerThread = 3;
+// Files that hold more than this many full caches were written with more memory.
+constexpr std::size_t kMostCachesRevived = 2;
 
-// The rest is left for the state to grow in.
-std::size_t RoomIn(const Tree::Summary& tree) { return tree.cache_limit_bytes / 4 * 3; }
+// Puts saved buckets back into one tree's cache, a group at a time.
+class Refiller {
+ public:
+  explicit Refiller(Tree& tree) : tree_(tree) {}
 
-bool MayFitWhole(Shard& shard) {
-  const Tree::Summary summary = shard.tree().summary();
-  return summary.key_count >= kLeastShardKeys &&
-         shard.tree().pages().live_bytes() < RoomIn(summary);
-}
+  void Add(const SavedBucket& saved) {
+    saved_.push_back(saved);
+    key_hashes_.push_back(saved.place.ToPrefix().bits);
+    if (saved_.size() == kSavedPerGroup) Flush();
+  }
 
-// A scan pays only if it finds more keys to keep than it takes reads.
-bool MayHaveHotKeys(Shard& shard) {
-  const Tree::Summary summary = shard.tree().summary();
-  return summary.key_count >= kLeastShardKeys &&
-         summary.tip.log_position > shard.tree().pages().live_bytes() / kPageBytesPerLogByte;
-}
+  void Flush() {
+    std::vector<BucketHandle> handles = tree_.HandlesOf(key_hashes_);
+    std::vector<BucketHandle*> revived = reviver_.Revive(saved_, handles);
+    std::erase_if(revived, [&](const BucketHandle* handle) {
+      return tree_.pages().IsInNewFile(handle->page.address);
+    });
+    for (const BucketHandle* handle : revived) revived_bytes_ += handle->bucket->size_bytes();
+    tree_.Admit(revived, Tree::Admission::kHot);
+    saved_.clear();
+    key_hashes_.clear();
+  }
 
-// The heat that a scan has met, and the part of it that says that the chosen keys will change
-// again.
-struct Yield {
-  double heat = 0;
-  double repeated_heat = 0;
+  std::size_t revived_bytes() const { return revived_bytes_; }
+
+ private:
+  Tree& tree_;
+  BucketReviver reviver_;
+  std::vector<SavedBucket> saved_;
+  std::vector<Hash> key_hashes_;
+  std::size_t revived_bytes_ = 0;
 };
-
-// Caches up to this many keys of these buckets. Hashing is most of the cost, so the buckets that
-// have none of those keys are spared it.
-Status AdmitWarmest(Shard& shard, std::span<BucketHandle* const> handles,
-                    std::span<const std::string_view> pages, std::size_t key_count,
-                    PageDecoder& decoder, Yield& yield) {
-  const HeatScale& scale = shard.tree().heat_scale();
-  TF_TRY(decoder.Decode(handles, pages));
-
-  struct Candidate {
-    Warmth warmth;
-    std::uint16_t handle;
-    std::uint8_t spot;
-  };
-  std::vector<Candidate> candidates;
-  for (std::size_t i = 0; i < handles.size(); ++i) {
-    for (const EntryView& entry : decoder.EntriesOf(i)) {
-      if (entry.chain.empty()) continue;
-      candidates.emplace_back(scale.Of(entry.chain), i,
-                              SpotOf(entry.key_hash->top(), handles[i]->place.depth));
-    }
-  }
-  key_count = std::min(key_count, candidates.size());
-  std::ranges::nth_element(candidates, candidates.begin() + key_count, std::greater(),
-                           &Candidate::warmth);
-  const Warmth now = scale.At(shard.tree().summary().tip.log_position);
-  for (std::size_t i = 0; i < candidates.size(); ++i) {
-    const float heat = std::exp2(candidates[i].warmth - now);
-    yield.heat += heat;
-    if (i >= key_count) continue;
-    yield.repeated_heat += std::max(heat - 1, 0.0F);
-    handles[candidates[i].handle]->wanted.set(candidates[i].spot);
-  }
-
-  TF_TRY(decoder.Adopt(handles));
-  std::vector<BucketHandle*> loaded;
-  std::ranges::copy_if(handles, std::back_inserter(loaded),
-                       [](const BucketHandle* handle) { return handle->bucket != nullptr; });
-  shard.tree().Admit(loaded, Tree::Admission::kHot);
-  return {};
-}
 
 }  // namespace
 
 Warmer::Warmer(const StateOptions& options, Shards shards) {
-  const auto is_worth_it = [](const auto& one) {
-    return !one->warmed() && (MayFitWhole(*one) || MayHaveHotKeys(*one));
-  };
-  for (const auto& shard : shards) shard->warmed() = !is_worth_it(shard);
+  for (const auto& shard : shards) {
+    const Warming warming = shard->checkpoints().warming();
+    const bool has_hot_files = shard->checkpoints().hot_files().disk_bytes() > 0;
+    shard->warmed() |= warming != Warming::kFromAllPages && !has_hot_files;
+  }
   if (std::ranges::all_of(shards, &Shard::warmed)) return;
   const std::size_t count = 1 + options.workers->width() / kWorkersPerThread;
   std::ignore = SpawnUpTo(*options.runtime, "warm", count, threads_, [this, shards] {
@@ -109,49 +74,48 @@ Warmer::Warmer(const StateOptions& options, Shards shards) {
     for (std::size_t index; (index = next_shard_++) < shards.size() && !stopping_;) {
       Shard& shard = *shards[index];
       if (shard.warmed()) continue;
-      const bool is_whole = MayFitWhole(shard) && ReadWhole(shard);
-      if (!is_whole && MayHaveHotKeys(shard)) ReadHotKeys(shard);
+      const bool may_fit = shard.checkpoints().warming() == Warming::kFromAllPages;
+      if (!may_fit || !ReadWhole(shard)) ReadHotFiles(shard);
       shard.warmed() = !stopping_;
     }
   });
 }
 
-// Pages are read in the order that they lie on the disk, which soon has little to do with hashes.
-void Warmer::ReadHotKeys(Shard& shard) {
-  Tree& tree = shard.tree();
-  std::vector<std::pair<PageAddress, std::uint64_t>> order;
-  order.reserve(tree.summary().node_count / 2 + 1);
-  for (std::uint64_t next = shard.place().bits; !stopping_;) {
-    const std::vector<OldPiece> run =
-        tree.OldBuckets(UINT64_MAX, next, shard.place().last(), kBucketsPerRun);
-    for (const OldPiece& piece : run)
-      order.emplace_back(piece.bucket->page.address, piece.place.bits);
-    if (run.back().place.last() == shard.place().last()) break;
-    next = run.back().place.last() + 1;
-  }
-  std::ranges::sort(order);
+void Warmer::ReadHotFiles(Shard& shard) {
+  const Tree::Summary summary = shard.tree().summary();
+  std::vector<bool> seen(summary.node_count);
+  std::vector<Hash> whole;
+  Refiller refiller(shard.tree());
+  shard.checkpoints().hot_files().Scan([&](std::string_view buckets, const FileSet& renewed) {
+    for (Reader reader(buckets); !reader.done() && !stopping_;) {
+      const SavedBucket saved = ReadSavedBucket(reader);
+      if (!reader.ok() || saved.node >= seen.size() || seen[saved.node]) continue;
+      if (!shard.place().Contains(saved.place.bits)) continue;
+      seen[saved.node] = true;
+      if (saved.was_whole()) {
+        whole.push_back(saved.place.ToPrefix().bits);
+      } else if (!renewed[saved.page.file()]) {
+        refiller.Add(saved);
+      }
+    }
+    refiller.Flush();
+    return !stopping_ && refiller.revived_bytes() < kMostCachesRevived * summary.cache_limit_bytes;
+  });
+  std::ranges::sort(whole);
+  ReadPagesOf(shard, whole);
+}
 
-  const double keys_per_bucket = static_cast<double>(tree.summary().hot_key_room) / order.size();
-  PageDecoder decoder;
-  Yield yield;
-  for (std::size_t next = 0; next < order.size() && !stopping_;) {
-    std::vector<std::uint64_t> tops;
-    while (next < order.size() && tops.size() < kBucketsPerRun) {
-      tops.push_back(order[next++].second);
-    }
-    std::vector<BucketHandle> thin = tree.ThinHandlesOf(tops);
-    const std::vector<BucketHandle*> handles = PointersTo(std::span(thin));
-    std::vector<std::string_view> pages;
-    const Result<AlignedBuffer> buffer = ReadPages(shard.disk(), handles, kScanGapBytes, pages);
-    if (!buffer.ok()) return;
-    for (std::size_t begin = 0; begin < handles.size(); begin += kBucketsPerChoice) {
-      const std::size_t count = std::min(kBucketsPerChoice, handles.size() - begin);
-      const Status admitted = AdmitWarmest(shard, std::span(handles).subspan(begin, count),
-                                           std::span(pages).subspan(begin, count),
-                                           std::ceil(keys_per_bucket * count), decoder, yield);
-      if (!admitted.ok()) return;
-    }
-    if (yield.heat > kTellingHeat && yield.repeated_heat < yield.heat * kLeastYield) return;
+void Warmer::ReadPagesOf(Shard& shard, std::span<const Hash> key_hashes) {
+  Tree& tree = shard.tree();
+  while (!key_hashes.empty() && !stopping_) {
+    const Tree::Summary summary = tree.summary();
+    if (summary.cached_bytes > summary.room_to_warm_bytes()) return;
+    const auto run = key_hashes.first(std::min(key_hashes.size(), kBucketsPerRun));
+    key_hashes = key_hashes.subspan(run.size());
+    std::vector<BucketHandle> handles = tree.HandlesOf(run);
+    std::erase_if(handles, [](const BucketHandle& handle) { return handle.bucket != nullptr; });
+    if (!LoadBuckets(shard.disk(), handles, {.cache = false, .gap_bytes = kGapBytes}).ok()) return;
+    tree.Admit(PointersTo(std::span(handles)), Tree::Admission::kHot);
   }
 }
 
@@ -174,7 +138,8 @@ bool Warmer::ReadWhole(Shard& shard) {
     for (const OldPiece& piece : run) seen_bytes += piece.bucket->bucket->size_bytes();
     seen_buckets += run.size();
     const Tree::Summary summary = tree.summary();
-    if (seen_bytes / seen_buckets * (summary.node_count / 2) > RoomIn(summary)) return false;
+    if (seen_bytes / seen_buckets * (summary.node_count / 2) > summary.room_to_warm_bytes())
+      return false;
     tree.Admit(missing, Tree::Admission::kHot);
 
     if (run.back().place.last() == last) return true;

@@ -1,12 +1,13 @@
 #pragma once
 
 // Fills the cache after a start. Left to the traffic, each bucket would be a read of its own on the
-// path of a commit. Here they are read in runs, beside the commits: all of them if they fit whole,
-// and otherwise for the sake of their hot keys.
+// path of a commit. Here they come beside the commits: from all the pages, in runs, if they fit
+// whole, and otherwise from the files of hot keys.
 
 #include <atomic>
 #include <cstddef>
 #include <memory>
+#include <span>
 #include <vector>
 
 #include "stores/paged/shard.h"
@@ -24,7 +25,9 @@ class Warmer {
  private:
   // Returns false if they turn out not to fit.
   bool ReadWhole(Shard& shard);
-  void ReadHotKeys(Shard& shard);
+  void ReadHotFiles(Shard& shard);
+  // Those that were saved whole, for as long as the cache has room.
+  void ReadPagesOf(Shard& shard, std::span<const Hash> key_hashes);
 
   std::atomic<bool> stopping_ = false;
   std::atomic<std::size_t> next_shard_ = 0;

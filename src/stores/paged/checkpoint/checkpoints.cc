@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "base/coding.h"
+#include "disk/files.h"
 #include "stores/paged/format/packing.h"
 
 namespace tallyfold::paged {
@@ -24,6 +25,8 @@ constexpr std::size_t kCleanRoundBytes = 2 << 20;
 // Cleaning must outpace the pages that die, however few a checkpoint writes.
 constexpr std::uint64_t kCleanedPerChangedByte = 2;
 constexpr std::uint64_t kLeastCleanBytes = 1 << 20;
+// The traffic itself warms a shard with fewer keys than this many full buckets within a moment.
+constexpr std::size_t kLeastWarmedBuckets = 156;
 
 void PutHeader(std::string& out, const CheckpointHeader& header) {
   for (const std::uint64_t field :
@@ -59,6 +62,7 @@ Checkpoints::Checkpoints(FileFamily family, Tree& tree, const Tuning& tuning)
     : family_(std::move(family)),
       tree_(tree),
       pages_(tree.pages()),
+      least_warmed_keys_(kLeastWarmedBuckets * tuning.bucket_keys),
       least_slice_nodes_(tuning.bucket_keys),
       least_early_bytes_(std::min(kLeastEarlyBytes, tuning.segment_bytes / kShardCount)) {}
 
@@ -91,6 +95,7 @@ Result<bool> Checkpoints::Restore() {
   TF_TRY(tree_.Seal(last.tip, last.key_count).During(family_.PathOf(newest)));
   TF_TRY(tree_.CountPages());
   sweep_ = last.next_sweep;
+  hot_files_.Restored({newest, Checksum(newest_bytes)});
   const std::lock_guard lock(mutex_);
   files_ = std::move(files);
   durable_ = last.tip;
@@ -103,6 +108,7 @@ Status Checkpoints::RemoveLeftovers() {
   if (!files_.empty() && (numbers.size() > files_.size() || !pages_.Unused().empty())) {
     TF_TRY(family_.SyncNames());
   }
+  TF_TRY(hot_files_.RemoveLeftovers());
   return RemoveUnneeded();
 }
 
@@ -120,6 +126,14 @@ void Checkpoints::StartAt(const Tip& tip) {
 
 void Checkpoints::Succeed(const Checkpoints& other) {
   if (!other.files_.empty()) first_number_ = other.files_.back().number + 1;
+  hot_files_.Succeed(other.hot_files_);
+}
+
+Checkpoints::Warming Checkpoints::warming() const {
+  const Tree::Summary tree = tree_.summary();
+  if (tree.key_count < least_warmed_keys_) return Warming::kByTraffic;
+  const bool may_fit = pages_.live_bytes() < tree.room_to_warm_bytes();
+  return may_fit ? Warming::kFromAllPages : Warming::kFromHotFiles;
 }
 
 Status Checkpoints::Clean(std::uint64_t budget_bytes, const std::atomic<bool>& stopping) {
@@ -202,7 +216,11 @@ Result<Checkpoints::Draft> Checkpoints::WriteSlice(std::size_t least_nodes,
   const std::size_t end =
       std::min(before.node_count, sweep_.node + std::max({least_nodes, before.changed_nodes,
                                                           before.node_count / kSlicesPerLap}));
-  Draft draft{.capture = tree_.CaptureCheckpoint(sweep_.node, end),
+  const bool saves = warming() == Warming::kFromHotFiles
+                         ? before.cached_bytes > 0
+                         : warming() == Warming::kFromAllPages && before.cache_outgrown;
+  const auto hot_keys = saves ? Tree::HotKeys::kSaved : Tree::HotKeys::kLeftOut;
+  Draft draft{.capture = tree_.CaptureCheckpoint(sweep_.node, end, hot_keys),
               .next_sweep = end == before.node_count ? Sweep{sweep_.lap + 1, 0}
                                                      : Sweep{sweep_.lap, static_cast<NodeId>(end)}};
   while (true) {
@@ -229,7 +247,11 @@ Status Checkpoints::Publish(const Draft& draft) {
   std::string contents;
   PutHeader(contents, {capture.tip, capture.key_count, capture.node_count, sweep_, draft.next_sweep,
                        number - oldest});
+  contents.reserve(contents.size() + capture.nodes.size() + FileFamily::kSealBytes);
   contents.append(capture.nodes);
+  const FileSet started = pages_.TakeStarted();
+  TF_TRY(capture.hot ? hot_files_.Write({number, Checksum(contents)}, started, *capture.hot)
+                     : hot_files_.GiveUp());
   TF_TRY(family_.WriteWhole(number, std::move(contents)));
   sweep_ = draft.next_sweep;
   {
@@ -239,6 +261,7 @@ Status Checkpoints::Publish(const Draft& draft) {
   }
 
   for (const PageAddress address : capture.freed) pages_.Free(address);
+  TF_TRY(hot_files_.RemoveBefore(oldest - std::min(oldest, number - oldest + 1)));
   return RemoveUnneeded();
 }
 

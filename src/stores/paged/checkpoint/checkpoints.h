@@ -9,6 +9,7 @@
 //
 //   crash during         recovery
 //   pages, or the wait   takes the checkpoint before, whose pages are all still there
+//   the file of hot keys takes the checkpoint before too, and removes that file
 //   the file of nodes    takes either, since the file is named only once it is whole
 //   removing old files   takes this one, and removes what is left
 
@@ -20,6 +21,7 @@
 #include <span>
 #include <string>
 
+#include "stores/paged/checkpoint/hot_files.h"
 #include "stores/paged/checkpoint/page_files.h"
 #include "stores/paged/format/files.h"
 #include "stores/paged/tree/tree.h"
@@ -74,7 +76,11 @@ class Checkpoints {
 
   // Where recovery would start to replay.
   Tip durable() const;
-  std::uint64_t disk_bytes() const;
+  std::uint64_t disk_bytes() const;  // Without the files of hot keys.
+  const HotFiles& hot_files() const { return hot_files_; }
+  // How the cache is best filled after a start.
+  enum class Warming : std::uint8_t { kByTraffic, kFromAllPages, kFromHotFiles };
+  Warming warming() const;
   // Reads back the first needed file at or after `next`, and advances that. Returns its size, or
   // zero when there are no more.
   Result<std::size_t> Check(std::uint64_t& next) const;
@@ -98,6 +104,8 @@ class Checkpoints {
   const FileFamily family_;
   Tree& tree_;
   PageFiles& pages_;
+  HotFiles hot_files_{family_};
+  const std::size_t least_warmed_keys_;
   const std::size_t least_slice_nodes_;
   const std::size_t least_early_bytes_;
   Sweep sweep_;

@@ -101,6 +101,11 @@ bool PageFiles::Has(const PageHandle& page) const {
   return page.address.file() < table_.size() && table_[page.address.file()] == page.file;
 }
 
+bool PageFiles::IsInNewFile(PageAddress address) const {
+  const std::lock_guard lock(mutex_);
+  return started_[address.file()];
+}
+
 void PageFiles::PublishTable() {
   // The old one may close a file, so it goes after the lock is released.
   std::vector<std::shared_ptr<File>> table(files_.empty() ? 0 : files_.rbegin()->first + 1);
@@ -168,6 +173,9 @@ Status PageFiles::StartFile() {
   current_number_ = number;
   current_ = &(files_[number] = {std::move(file)});
   PublishTable();
+  lately_started_.set(number);
+  const std::lock_guard lock(mutex_);
+  started_.set(number);
   return {};
 }
 

@@ -13,6 +13,7 @@
 #include <mutex>
 #include <span>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "stores/paged/format/files.h"
@@ -75,6 +76,8 @@ class PageFiles {
   PageHandle Hold(NodeId node, PageAddress address) const;
   // Whether the page's file still has its number.
   bool Has(const PageHandle& page) const;
+  // Whether a file with the number of this page's has been started since Open.
+  bool IsInNewFile(PageAddress address) const;
   // What the page holds, if its checksum is right.
   Result<std::string_view> Unseal(const PageHandle& page, std::string_view bytes) const;
   // Opens the pages' files by name, since they need not be live, and checks their checksums.
@@ -94,6 +97,8 @@ class PageFiles {
   // The pages can be read on return, and are durable after Sync.
   Result<std::vector<PageAddress>> Write(std::span<const Page> pages);
   Status Sync();
+  // The files that have been started since the last call.
+  FileSet TakeStarted() { return std::exchange(lately_started_, {}); }
 
   // The emptiest files, whose pages should be written again so that their space comes back. Stops
   // once they hold `budget_bytes` of live pages.
@@ -119,6 +124,8 @@ class PageFiles {
   const std::uint64_t least_file_bytes_;
   mutable std::mutex mutex_;
   std::vector<std::shared_ptr<File>> table_;  // Guarded by mutex_. The files by number.
+  FileSet started_;                           // Guarded by mutex_.
+  FileSet lately_started_;
   std::map<std::size_t, Held> files_;
   std::atomic<std::uint64_t> total_bytes_ = 0;
   std::atomic<std::uint64_t> live_bytes_ = 0;

@@ -32,6 +32,7 @@ constexpr std::size_t kLargestReplayBatchBytes = 8 << 20;
 }  // namespace
 
 Status Shard::DiscardCheckpoint() {
+  TF_TRY(HotFamilyOf(checkpoint_files_).RemoveAll());
   TF_TRY(checkpoint_files_.RemoveAll());
   return page_files().RemoveAll();
 }

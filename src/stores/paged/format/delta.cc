@@ -62,6 +62,21 @@ void AmendDelta(std::string& delta, const DeltaChange& change) {
   }
 }
 
+std::size_t CountKeyedRecords(std::string_view delta) {
+  std::size_t count = 0;
+  for (Reader reader(delta); !reader.done();) count += ReadRecord(reader).has_key ? 1 : 0;
+  return count;
+}
+
+void AppendRecordsIf(std::string_view delta, const std::function<bool(std::uint16_t)>& is_wanted,
+                     std::string& out) {
+  for (Reader reader(delta); !reader.done();) {
+    const std::string_view bytes = reader.rest();
+    if (is_wanted(ReadRecord(reader).mark))
+      out.append(bytes, 0, bytes.size() - reader.rest().size());
+  }
+}
+
 bool ExpandDelta(std::string_view delta, std::span<const EntryView> paged, std::size_t bucket_depth,
                  std::string& out) {
   auto next = paged.begin();

@@ -10,6 +10,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -32,6 +33,11 @@ struct DeltaChange {
   std::string_view after;
 };
 void AmendDelta(std::string& delta, const DeltaChange& change);
+
+std::size_t CountKeyedRecords(std::string_view delta);
+// Appends the records that have these marks, which make a delta too.
+void AppendRecordsIf(std::string_view delta, const std::function<bool(std::uint16_t)>& is_wanted,
+                     std::string& out);
 
 // Appends the delta's records to `out` as whole entries, in the order of their marks. `paged` is
 // the page's entries, with their keys hashed. Returns false if the two do not fit together.

@@ -15,6 +15,7 @@ namespace tallyfold::paged {
 namespace {
 
 constexpr std::string_view kTreeWord = "tree";
+constexpr std::string_view kHotWord = "hot";
 
 constexpr std::size_t kLargestReadBytes = 256 << 10;
 
@@ -31,7 +32,15 @@ std::optional<std::uint64_t> NumberIn(std::string_view name, std::string_view st
   return name == NameOf(stem, number) ? std::optional(number) : std::nullopt;
 }
 
+std::string HotStemOf(std::string_view checkpoint_stem) {
+  return std::string(kHotWord).append(checkpoint_stem.substr(kTreeWord.size()));
+}
+
 }  // namespace
+
+FileFamily HotFamilyOf(const FileFamily& checkpoints) {
+  return checkpoints.WithStem(HotStemOf(checkpoints.stem()));
+}
 
 std::string CheckpointStem(std::size_t shard) { return fmt::format("{}_{:02}_", kTreeWord, shard); }
 
@@ -39,6 +48,7 @@ FileFamily::FileFamily(Disk& disk, std::string directory, std::string stem, std:
     : disk_(&disk),
       directory_(std::move(directory)),
       stem_(std::move(stem)),
+      owner_(owner),
       seed_(Checksum(stem_, Checksum(owner))) {}
 
 std::string FileFamily::PathOf(std::uint64_t number) const {
@@ -107,6 +117,17 @@ Status FileFamily::WriteWhole(std::uint64_t number, std::string contents) const 
   return WriteCheckedFile(*disk_, PathOf(number), contents);
 }
 
+Status FileFamily::Overwrite(std::uint64_t number, std::string contents) const {
+  Seal(contents, 0, number);
+  TF_ASSIGN(const auto file, disk_->Open(PathOf(number), OpenMode::kCreate));
+  return OverwriteCheckedFile(*file, contents);
+}
+
+Result<std::uint64_t> FileFamily::SizeOf(std::uint64_t number) const {
+  TF_ASSIGN(const auto file, disk_->Open(PathOf(number), OpenMode::kRead));
+  return file->Size();
+}
+
 Result<std::string> FileFamily::ReadWhole(std::uint64_t number) const {
   Result<std::string> contents = ReadCheckedFile(*disk_, PathOf(number));
   TF_TRY(MissingIsCorrupt(contents.status()).At({.file = PathOf(number)}));
@@ -172,8 +193,11 @@ Status MissingIsCorrupt(const Status& status) {
 namespace tallyfold {
 
 bool IsPagedStateFileName(std::string_view name) {
-  for (std::size_t shard = 0; shard < kShardCount && name.starts_with(paged::kTreeWord); ++shard) {
-    if (paged::NumberIn(name, paged::CheckpointStem(shard))) return true;
+  const bool may_be_a_shards =
+      name.starts_with(paged::kTreeWord) || name.starts_with(paged::kHotWord);
+  for (std::size_t shard = 0; shard < kShardCount && may_be_a_shards; ++shard) {
+    const std::string stem = paged::CheckpointStem(shard);
+    if (paged::NumberIn(name, stem) || paged::NumberIn(name, paged::HotStemOf(stem))) return true;
   }
   return paged::NumberIn(name, paged::kBaseStem) || paged::NumberIn(name, paged::kBaseIndexStem) ||
          paged::NumberIn(name, paged::kPagesStem);

@@ -9,6 +9,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "base/aligned_buffer.h"
@@ -28,7 +29,13 @@ class FileFamily {
   // `owner` names the ledger and the shard. Every checksum is bound to it and to the stem.
   FileFamily(Disk& disk, std::string directory, std::string stem, std::string_view owner);
 
+  // The same owner's files of another stem, in the same directory.
+  FileFamily WithStem(std::string stem) const {
+    return {*disk_, directory_, std::move(stem), owner_};
+  }
+
   Disk& disk() const { return *disk_; }
+  const std::string& stem() const { return stem_; }
   std::string PathOf(std::uint64_t number) const;
   // Whether it is the path of one of these files.
   bool Holds(std::string_view path) const;
@@ -49,7 +56,10 @@ class FileFamily {
 
   // A file that is written whole, atomically and durably, and read whole.
   Status WriteWhole(std::uint64_t number, std::string contents) const;
+  // The same bytes, synced, but not atomically and without a durable name.
+  Status Overwrite(std::uint64_t number, std::string contents) const;
   Result<std::string> ReadWhole(std::uint64_t number) const;
+  Result<std::uint64_t> SizeOf(std::uint64_t number) const;
 
  private:
   struct Name {
@@ -61,8 +71,12 @@ class FileFamily {
   Disk* disk_;
   std::string directory_;
   std::string stem_;
+  std::string owner_;
   std::uint64_t seed_;
 };
+
+// The files of hot keys that go with a shard's checkpoints.
+FileFamily HotFamilyOf(const FileFamily& checkpoints);
 
 // Writes bytes of any length at an aligned offset, and pads them with zeros to a whole page.
 Status WritePadded(File& file, std::uint64_t offset, std::string_view bytes);

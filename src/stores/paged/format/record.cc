@@ -11,6 +11,18 @@ namespace {
 constexpr std::uint8_t kReplacesFlag = 1 << 2;
 constexpr int kLinkCountShift = 3;
 
+void ReadLinks(Reader& reader, std::size_t count, std::uint64_t position, Links& links) {
+  if (count > kChainLevels) return reader.Fail();
+  while (links.size < count) {
+    const std::uint64_t distance = reader.ReadVarint();
+    if (distance == 0 || distance >= position) return reader.Fail();
+    position -= distance;
+    links.Add(position);
+  }
+}
+
+}  // namespace
+
 void PutPlace(std::string& out, const Place& place) {
   PutByte(out, place.depth);
   PutVarint(out, place.bits >> (64 - place.depth));
@@ -25,18 +37,6 @@ Place ReadPlace(Reader& reader) {
   reader.Fail();
   return {};
 }
-
-void ReadLinks(Reader& reader, std::size_t count, std::uint64_t position, Links& links) {
-  if (count > kChainLevels) return reader.Fail();
-  while (links.size < count) {
-    const std::uint64_t distance = reader.ReadVarint();
-    if (distance == 0 || distance >= position) return reader.Fail();
-    position -= distance;
-    links.Add(position);
-  }
-}
-
-}  // namespace
 
 void PutSubtree(std::string& out, const Subtree& subtree) {
   PutByte(out, static_cast<std::uint8_t>(subtree.shape));

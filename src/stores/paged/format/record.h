@@ -18,6 +18,8 @@
 namespace tallyfold::paged {
 
 inline constexpr std::size_t kSubtreeBytes = 1 + sizeof(Hash);
+void PutPlace(std::string& out, const Place& place);
+Place ReadPlace(Reader& reader);
 void PutSubtree(std::string& out, const Subtree& subtree);
 Subtree ReadSubtree(Reader& reader);
 

@@ -106,6 +106,37 @@ BucketRef CopyBucket(const Bucket& bucket) {
   return copy;
 }
 
+BucketRef ThinBucketOf(std::size_t depth, std::uint64_t entry_count, std::string_view cells,
+                       std::string_view body) {
+  Reader list(cells);
+  std::size_t held_bytes = 0;
+  for (std::size_t spot = 0; spot < kSpotCount;) {
+    const std::uint8_t tag = list.ReadByte();
+    const std::size_t width = kSpotCount >> Cell::DepthOf(tag);
+    if (width == 0 || spot % width != 0 || Cell::ShapeOf(tag) > Subtree::Shape::kInner ||
+        Cell::HoldingOf(tag) > Cell::Holding::kLone) {
+      return nullptr;
+    }
+    spot += width;
+    if (Cell::HasHash(tag)) list.ReadHash();
+    if (Cell::HasLength(tag)) held_bytes += __builtin_bswap32(list.ReadFixed32());
+    if (Cell::HoldingOf(tag) == Cell::Holding::kLone) held_bytes += body.size();
+  }
+  Bucket header;
+  header.entry_count = entry_count;
+  header.depth = depth;
+  header.body_bytes = body.size();
+  header.cells_bytes = cells.size();
+  if (!list.ok() || !list.done() || held_bytes != body.size() ||
+      header.entry_count != entry_count) {
+    return nullptr;
+  }
+  const std::shared_ptr<Bucket> bucket = NewBucket(header);
+  char* const out = const_cast<char*>(bucket->cells().data());
+  body.copy(out + cells.copy(out, cells.size()), body.size());
+  return bucket;
+}
+
 Cell EnterCell(const Bucket& bucket, std::uint64_t top, std::vector<Subtree>& siblings) {
   const Cell entered = Cell::Of(bucket, top);
   TF_CHECK(entered.held());

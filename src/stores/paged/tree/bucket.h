@@ -93,6 +93,9 @@ using BucketRef = std::shared_ptr<const Bucket>;
 // Leaves all but the header to be filled in.
 std::shared_ptr<Bucket> NewBucket(const Bucket& header);
 BucketRef CopyBucket(const Bucket& bucket);
+// With no delta. It is null unless the list covers a bucket, and its lengths the body.
+BucketRef ThinBucketOf(std::size_t depth, std::uint64_t entry_count, std::string_view cells,
+                       std::string_view body);
 
 // A bucket does not keep its root, since the tree does.
 struct HashedBucket {
@@ -115,6 +118,10 @@ class Cell {
   static std::uint8_t TagOf(std::size_t depth, Subtree::Shape shape, Holding holding) {
     return depth | static_cast<int>(shape) << kShapeShift |
            static_cast<int>(holding) << kHoldingShift;
+  }
+  static std::size_t DepthOf(std::uint8_t tag) { return tag % (1 << kShapeShift); }
+  static Subtree::Shape ShapeOf(std::uint8_t tag) {
+    return static_cast<Subtree::Shape>((tag >> kShapeShift) % 4);
   }
   static Holding HoldingOf(std::uint8_t tag) { return static_cast<Holding>(tag >> kHoldingShift); }
   static bool HasHash(std::uint8_t tag) {
@@ -146,13 +153,13 @@ class Cell {
     return *this;
   }
 
-  std::size_t depth() const { return tag_ % (1 << kShapeShift); }  // Below the bucket's place.
+  std::size_t depth() const { return DepthOf(tag_); }  // Below the bucket's place.
   std::size_t first() const { return first_; }
   std::size_t end() const { return first_ + (kSpotCount >> depth()); }
   bool held() const { return HoldingOf(tag_) != Holding::kNone; }
   bool lone() const { return HoldingOf(tag_) == Holding::kLone; }
   const char* place_in_list() const { return start_; }
-  Subtree::Shape shape() const { return static_cast<Subtree::Shape>((tag_ >> kShapeShift) % 4); }
+  Subtree::Shape shape() const { return ShapeOf(tag_); }
   const Hash& hash() const { return *hash_; }  // It means nothing if the cell is lone.
   std::string_view entries() const { return entries_; }
 

@@ -70,8 +70,7 @@ Tree::Summary Tree::summary() const {
           .cache_limit_bytes = CacheShare(),
           .loan_bytes = loan_bytes_,
           .unfilled_bytes = CacheLimit() - std::min(CacheLimit(), cache_.memory_bytes()),
-          .cache_outgrown = evictor_.has_thinned() || thin_bytes > 0,
-          .hot_key_room = (CacheLimit() - std::min(CacheLimit(), thin_bytes)) / kThinKeyBytes};
+          .cache_outgrown = evictor_.has_thinned() || thin_bytes > 0};
 }
 
 BucketHandle Tree::UnloadedHandle(NodeId id, const Place& place) {
@@ -113,16 +112,14 @@ BucketHandle Tree::WholeBucketOf(std::uint64_t top) {
   return WholeHandle(found.id, found.place());
 }
 
-std::vector<BucketHandle> Tree::ThinHandlesOf(std::span<const std::uint64_t> tops) {
+std::vector<BucketHandle> Tree::HandlesOf(std::span<const Hash> key_hashes) {
   std::vector<BucketHandle> handles;
-  handles.reserve(tops.size());
-  std::size_t no_room = 0;
+  handles.reserve(key_hashes.size());
   const std::lock_guard lock(mutex_);
-  for (const std::uint64_t top : tops) {
-    const Reached found = nodes_.FindBucket(top);
+  for (const Reached& found : FindBuckets(key_hashes)) {
     const Bucket* const cached = cache_.Find(nodes_[found.id]);
-    if (cached != nullptr && cached->whole != 0) continue;
-    handles.push_back(ThinHandle(found.id, found.place(), no_room));
+    handles.push_back(cached != nullptr ? BucketHandle{this, found.place(), CopyBucket(*cached)}
+                                        : UnloadedHandle(found.id, found.place()));
   }
   return handles;
 }

@@ -55,6 +55,7 @@ struct Capture {
   std::uint64_t key_count = 0;
   std::size_t node_count = 0;
   std::string nodes;               // The records of all but the dirty buckets.
+  std::optional<std::string> hot;  // The cached buckets that it saves, if it saves any.
   std::vector<PageAddress> freed;  // Pages that this checkpoint no longer names.
   // What the tree takes back if the checkpoint is abandoned.
   std::vector<NodeId> changed;
@@ -93,7 +94,9 @@ class Tree {
     std::size_t loan_bytes = 0;
     std::size_t unfilled_bytes = 0;  // Of those two together.
     bool cache_outgrown = false;
-    std::size_t hot_key_room = 0;  // About how many more keys thin buckets could hold.
+
+    // The rest is left for the state to grow in.
+    std::size_t room_to_warm_bytes() const { return cache_limit_bytes / 4 * 3; }
   };
   Summary summary() const;
   std::uint64_t key_count() const { return key_count_; }
@@ -122,8 +125,8 @@ class Tree {
 
   // At the tip.
   BucketHandle WholeBucketOf(std::uint64_t top);
-  // Passes over buckets that are whole in the cache. The others want only what the cache holds.
-  std::vector<BucketHandle> ThinHandlesOf(std::span<const std::uint64_t> tops);
+  // One for each, which wants nothing. Those of buckets that have cells in the cache hold a copy.
+  std::vector<BucketHandle> HandlesOf(std::span<const Hash> key_hashes);
   Place PlaceOf(std::uint64_t top) const;
   std::size_t CountBuckets(std::span<const std::uint64_t> ascending_tops) const;
 
@@ -228,7 +231,8 @@ class Tree {
   // For the checkpointer, which reports each bucket that it takes as written before it takes more.
 
   // Includes the nodes from `begin` to `end` even if they have not changed.
-  Capture CaptureCheckpoint(NodeId begin, NodeId end);
+  enum class HotKeys : std::uint8_t { kLeftOut, kSaved };
+  Capture CaptureCheckpoint(NodeId begin, NodeId end, HotKeys hot_keys = HotKeys::kLeftOut);
   // The next capture will hold all that this one did.
   void Abandon(const Capture& capture);
   // The next of the buckets that were dirty at the capture, as they were then.
@@ -303,8 +307,11 @@ class Tree {
   void CoverOld(NodeId id, const Place& place, std::uint64_t bound, std::vector<OldPiece>& pieces);
   bool IsRecent(Version version) const;
   NodeId NodeAt(const Place& place) const;
-  // Appends the records of those that are not dirty.
-  void EncodeNodes(std::span<const NodeId> ids, std::string& out) const;
+  // Visits these in turn, with all that their records need on its way to the processor's cache.
+  template <typename Visit>
+  void ForEachFetched(std::span<const NodeId> ids, const Visit& visit) const;
+  // Appends its record, unless it is dirty.
+  void EncodeNode(NodeId id, std::string& out) const;
   DirtyBucket CopyDirty(NodeId id) const;
   // What is left beside the nodes and this much more.
   std::size_t MemoryBeside(std::size_t bytes) const;
@@ -320,8 +327,11 @@ class Tree {
   // What later versions did to the buckets of this one, by node id and then oldest first.
   std::vector<Touch> TouchesAfter(Version version) const;
 
-  // This needs the readers' lock, which alone guards the cache's pins and counts of reads.
+  // These need the readers' lock, which alone guards what the cache notes of pins, reads and
+  // saving.
   void CountRead(const Node& node);
+  // Passes over a node that has no cells, or has been saved and not outdated.
+  void Save(NodeId id, std::string& out);
 
   // These need both.
   NodeId Reach(const Place& place, std::uint64_t split_position);
@@ -369,6 +379,8 @@ class Tree {
   std::size_t changed_buckets_ = 0;
   std::size_t changed_bytes_ = 0;
   std::vector<PageAddress> freed_;
+  // The last capture did not save these, since they had yet to be thinned.
+  std::vector<NodeId> unsaved_;
 
   // Each dirty bucket is in one of these two lists, or is being written. They may name others too.
   std::deque<NodeId> dirty_;

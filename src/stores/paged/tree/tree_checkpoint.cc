@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "stores/paged/cache/saved_bucket.h"
 #include "stores/paged/tree/tree.h"
 
 namespace tallyfold::paged {
@@ -12,11 +13,15 @@ namespace {
 constexpr std::size_t kNodesPerScan = 16384;
 constexpr std::size_t kNodesPerSliceStep = 512;
 constexpr std::size_t kNodesPerFetch = 32;
+// A slice saves cached buckets again until they take as much as its nodes, and this much more.
+constexpr std::size_t kLeastResavedBytes = 256 << 10;
+constexpr std::size_t kUsualNodeBytes = 96;
 
 }  // namespace
 
 // The nodes, their details and their deltas are each fetched side by side.
-void Tree::EncodeNodes(std::span<const NodeId> ids, std::string& out) const {
+template <typename Visit>
+void Tree::ForEachFetched(std::span<const NodeId> ids, const Visit& visit) const {
   while (!ids.empty()) {
     const auto group = ids.first(std::min(ids.size(), kNodesPerFetch));
     ids = ids.subspan(group.size());
@@ -28,30 +33,64 @@ void Tree::EncodeNodes(std::span<const NodeId> ids, std::string& out) const {
     for (const NodeId id : group) {
       if (nodes_[id].inner) PrefetchLine(&nodes_.ChainOf(nodes_[id]));
     }
-    for (const NodeId id : group) {
-      const Node& node = nodes_[id];
-      if (!nodes_.IsDirty(node)) nodes_.Encode(id, node.inner ? "" : cache_.DeltaOf(node), out);
-    }
+    for (const NodeId id : group) visit(id);
   }
 }
 
-Capture Tree::CaptureCheckpoint(NodeId begin, NodeId end) {
-  // The slice need not be taken in one step. A node that changes meanwhile is taken again below.
+void Tree::EncodeNode(NodeId id, std::string& out) const {
+  const Node& node = nodes_[id];
+  if (!nodes_.IsDirty(node)) nodes_.Encode(id, node.inner ? "" : cache_.DeltaOf(node), out);
+}
+
+void Tree::Save(NodeId id, std::string& out) {
+  const Node& node = nodes_[id];
+  if (!node.has_cells || cache_.StandingOf(node).saved != Standing::Saved::kNo) return;
+  cache_.StandingOf(node).saved = Standing::Saved::kLately;
+  PutSavedBucket(out, id, nodes_.PageOf(node), *cache_.Find(node));
+}
+
+// The files of hot keys go back two laps, so every second slice that passes a bucket saves it
+// again.
+Capture Tree::CaptureCheckpoint(NodeId begin, NodeId end, HotKeys hot_keys) {
   std::string nodes;
+  nodes.reserve((end - begin + summary().changed_nodes) * kUsualNodeBytes);
+  std::string hot;
+  const bool saves = hot_keys == HotKeys::kSaved;
+  const auto take_unchanged = [&](NodeId id) {
+    EncodeNode(id, nodes);
+    if (!saves || !nodes_[id].has_cells) return;
+    Standing& standing = cache_.StandingOf(nodes_[id]);
+    using enum Standing::Saved;
+    standing.saved = standing.saved == kLately ? kLongAgo : kNo;
+    if (hot.size() < nodes.size() + kLeastResavedBytes) Save(id, hot);
+  };
+  // The slice need not be taken in one step. A node that changes meanwhile is taken again below.
   for (std::vector<NodeId> unchanged; begin < end; unchanged.clear()) {
     const std::lock_guard lock(mutex_);
     for (; begin < end && unchanged.size() < kNodesPerSliceStep; ++begin) {
-      if (!nodes_[begin].changed) unchanged.push_back(begin);
+      const Node& node = nodes_[begin];
+      if (!node.changed) {
+        unchanged.push_back(begin);
+      } else if (saves && node.has_cells) {
+        cache_.StandingOf(node).saved = Standing::Saved::kNo;
+      }
     }
-    EncodeNodes(unchanged, nodes);
+    ForEachFetched(unchanged, take_unchanged);
   }
-  nodes.reserve(nodes.size() * 5 / 2);
 
   const BothLocks locks(*this);
+  ForEachFetched(std::exchange(unsaved_, {}), [&](NodeId id) { Save(id, hot); });
+  ForEachFetched(changed_, [&](NodeId id) {
+    EncodeNode(id, nodes);
+    const Node& node = nodes_[id];
+    if (!saves || !node.has_cells) return;
+    cache_.StandingOf(node).visiting || nodes_.IsDirty(node) ? unsaved_.push_back(id)
+                                                             : Save(id, hot);
+  });
   Capture capture{
       .tip = tip_, .key_count = key_count_, .node_count = nodes_.size(), .nodes = std::move(nodes)};
+  if (saves) capture.hot = std::move(hot);
   capture.freed.swap(freed_);
-  EncodeNodes(changed_, capture.nodes);
   for (const NodeId id : changed_) {
     Node& node = nodes_[id];
     node.changed = false;
@@ -163,6 +202,7 @@ void Tree::Moved(std::span<const PageHandle> from, std::span<const PageAddress> 
     }
     freed_.push_back(from[i].address);
     nodes_.SetPage(node, to[i]);
+    if (node.has_cells) cache_.StandingOf(node).saved = Standing::Saved::kNo;
     MarkChanged(from[i].node);
   }
 }

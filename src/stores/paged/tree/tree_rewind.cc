@@ -115,6 +115,7 @@ void Tree::Rewind(Version version, std::span<const BucketHandle> loaded) {
   const auto is_gone = [&](NodeId id) { return id >= nodes_.size(); };
   std::erase_if(changed_, is_gone);
   std::erase_if(dirty_, is_gone);
+  std::erase_if(unsaved_, is_gone);
   evictor_.ForgetDroppedNodes();
   for (; !recent_.empty() && recent_.back().version > version; recent_.pop_back()) {
     recent_bytes_ -= recent_.back().memory_bytes;
