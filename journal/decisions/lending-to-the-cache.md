@@ -55,5 +55,19 @@ until the cache has borrowed, and then gives it one kind of work beside 4,000 tr
 
 - For work that does not announce itself, the bound now holds by reaction. Such work has an eighth of the memory at once, and the
   rest as fast as the cache is thinned, where it had about a quarter at once.
-- One large request costs the loan for a minute or two, and waits for the recall. That wait was not timed, and should be about half a second.
+- One large request costs the loan for a minute or two, and waits for the recall. That wait was guessed at half a second, and is longer (see below).
 - A loan stays with the trees during a rollback, and can be recalled only once that has ended.
+
+## Taking it back stalled commits
+
+In long runs the worst blocks spent 130 to 216 ms reading and 47 to 135 ms executing, once pruning had begun. Both stages need a tree's layout lock. Pruning raises the
+process's peak, the loan shrinks, and each tree then kept that lock while it thinned its whole part, and purged every arena of the allocator besides.
+
+A throwaway switch took back 64 of 128 MiB beside transfers flat out, with 25 million accounts on a busy machine. Times are the thread's own, from one run each.
+
+| | Longest hold of a tree's lock, ms | All 16 trees, ms |
+|---|---|---|
+| Each tree's part at once | 258, and then the purge, which took 33 | 2,880 |
+| **64 KiB at a time, shard after shard, and one purge with no lock** | 8 | 1,880 |
+
+That cache was young, and mostly whole buckets, which are the dearest to weigh. That this was the cause of those blocks fits their shape, but was not shown on them.

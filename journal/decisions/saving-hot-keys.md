@@ -47,4 +47,4 @@ It fails if the page's address or the root goes unchecked. It did not notice the
 
 - Checkpoints wrote 437 and 458 bytes a transfer, against 348, and sync one more file each.
 - The first start after an upgrade, a restore or a lost checkpoint has no such files, and is left to the traffic. The scan is gone.
-- A start has no [loan](lending-to-the-cache.md) yet, so it keeps only the keys that fit its own share.
+- The cache's [loan](lending-to-the-cache.md) comes back only as the cache fills, so a start may thin some of the keys that it has just read.

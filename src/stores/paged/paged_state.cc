@@ -12,6 +12,7 @@
 #include "base/check.h"
 #include "base/turns.h"
 #include "stores/cache_lender.h"
+#include "stores/paged/cache/loans.h"
 #include "stores/paged/cache/page_reader.h"
 #include "stores/paged/cache/warmer.h"
 #include "stores/paged/checkpoint/checkpointer.h"
@@ -613,9 +614,7 @@ class PagedState final : public State {
     };
     return {.loan_bytes = total(&Tree::Summary::loan_bytes),
             .room_bytes = std::bind_front(total, &Tree::Summary::unfilled_bytes),
-            .set_loan = [this](std::uint64_t bytes) {
-              for (const auto& shard : shards_) shard->tree().SetLoan(bytes / kShardCount);
-            }};
+            .set_loan = [this](std::uint64_t bytes) { SetLoans(shards_, bytes); }};
   }
 
   Status CheckReadable(Version version) const {

@@ -116,7 +116,6 @@ void ChunkPool::ReleaseFree() {
     const std::uint64_t end = RoundDown(address + run_bytes, page_bytes_);
     if (first < end) madvise(run + (first - address), end - first, MADV_DONTNEED);
   }
-  PurgeFreedPages();
 }
 
 }  // namespace tallyfold::paged

@@ -11,6 +11,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/allocator.h"
 #include "base/check.h"
 #include "stores/paged/cache/page_reader.h"
 #include "stores/paged/shard.h"
@@ -135,6 +136,7 @@ Status Shard::ForgetDeletedKeys(const std::function<Result<bool>()>& checkpoint,
     if (!goes_on || std::exchange(before, page_bytes()) > page_bytes()) continue;
     next.reset();
     tree().ReleaseFreeMemory();
+    PurgeFreedPages();
     break;
   }
   return {};

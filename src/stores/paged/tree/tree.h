@@ -103,7 +103,7 @@ class Tree {
 
   // Takes memory that the shard holds elsewhere out of the cache's share.
   void SetAside(std::size_t bytes);
-  // Lets the cache pass its share by this much. What a smaller loan frees goes back to the kernel.
+  // Lets the cache pass its share by this much.
   void SetLoan(std::size_t bytes);
 
   // Drops the recent versions and all but the delta of every bucket that has a page, pinned or not,
@@ -184,7 +184,7 @@ class Tree {
   // Makes each of these whole buckets dirty without the keys that were deleted before this
   // position. It passes over those that have none, and those that the handle no longer shows.
   void Forget(std::span<const BucketHandle> handles, std::uint64_t forget_before);
-  // Gives the memory that the cache no longer uses back to the kernel.
+  // Gives the chunks that the cache no longer uses back to the kernel.
   void ReleaseFreeMemory();
   // Whether the log from this position on splits this inner node, or has a tier record of it.
   bool IsLoggedFrom(const Place& place, std::uint64_t position) const;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/allocator.h"
 #include "stores/paged/tree/tree.h"
 
 namespace tallyfold::paged {
@@ -45,9 +46,6 @@ void Tree::SetLoan(std::size_t bytes) {
   if (std::exchange(loan_bytes_, bytes) <= bytes) return;
   lock.unlock();
   Trim();
-  lock.lock();
-  cache_.Gather();
-  pool_.ReleaseFree();
 }
 
 bool Tree::WhollyCached() const {
@@ -123,6 +121,7 @@ void Tree::EmptyCache() {
     if (nodes_[id].has_cells && !nodes_.IsDirty(nodes_[id])) cache_.Strip(id);
   }
   pool_.ReleaseFree();
+  PurgeFreedPages();
 }
 
 }  // namespace tallyfold::paged

@@ -24,6 +24,7 @@ void Tree::Forget(std::span<const BucketHandle> handles, std::uint64_t forget_be
 
 void Tree::ReleaseFreeMemory() {
   const BothLocks locks(*this);
+  cache_.Gather();
   pool_.ReleaseFree();
 }
 
