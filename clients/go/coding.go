@@ -78,7 +78,8 @@ const numberedBit = 0x80
 
 var (
 	kinds = map[protoreflect.Name]byte{"open": 1, "transfer": 2, "write": 3, "change": 4, "tick": 5,
-		"cover": 6, "group": 7, "open_asset": 8, "hold": 9, "post": 10, "void": 11, "owner": 12}
+		"cover": 6, "group": 7, "open_asset": 8, "hold": 9, "post": 10, "void": 11, "owner": 12,
+		"payment": 13, "forget": 14, "terms": 15, "close": 16, "declare": 17, "mint": 18, "burn": 19}
 	rawSizes = map[protoreflect.Name]int{"keys": 32, "signatures": 64,
 		"validators": 32, "registrar_keys": 32, "previous": 32, "consents": 96}
 )
@@ -128,6 +129,10 @@ func (e *encoder) value(field protoreflect.FieldDescriptor, value protoreflect.V
 		} else if e.add(value.Bytes()); len(value.Bytes()) != size {
 			e.err = fail(ErrInvalid, "%s are %d bytes each", field.Name(), size)
 		}
+	case protoreflect.EnumKind:
+		if e.add(varint(uint64(value.Enum()))); field.Enum().Values().ByNumber(value.Enum()) == nil {
+			e.err = fail(ErrInvalid, "%d is no %s", value.Enum(), field.Name())
+		}
 	default:
 		e.add(varint(value.Uint()))
 	}
@@ -142,7 +147,12 @@ func encodeTransaction(t *api.Transaction) ([]byte, error) {
 	if e.message(t.ProtoReflect()); e.err != nil || (t.Client == nil && t.Sequence == nil) {
 		return e.data, e.err
 	}
-	return join([]byte{e.data[0] | numberedBit}, encodeNumber(t), e.data[1:]), nil
+	return withNumber(t, e.data), nil
+}
+
+// withNumber takes the bytes of the transaction's operation alone.
+func withNumber(t *api.Transaction, operation []byte) []byte {
+	return join([]byte{operation[0] | numberedBit}, encodeNumber(t), operation[1:])
 }
 
 // outcomeOf reads the byte that the ledger stores. No byte stands for a conflict.
@@ -154,15 +164,35 @@ func outcomeOf(stored byte) api.Outcome {
 }
 
 // encodeOutcome gives nothing for an outcome that no leaf can hold.
-func encodeOutcome(outcome api.Outcome, step *uint32) (data []byte) {
-	for _, stored := range []byte{byte(outcome - 1), byte(outcome - 2)} {
-		if outcomeOf(stored) == outcome {
-			if data = []byte{stored}; step != nil {
-				data = append(data, varint(uint64(*step))...)
-			}
+func encodeOutcome(outcome, first api.Outcome, step *uint32) (data []byte) {
+	outcomes := []api.Outcome{outcome}
+	if outcome == api.Outcome_OUTCOME_REPEATED {
+		outcomes = append(outcomes, first)
+	} else if first != api.Outcome_OUTCOME_UNSPECIFIED {
+		return nil
+	}
+	for _, each := range outcomes {
+		stored := byte(each - 1)
+		if each > api.Outcome_OUTCOME_CONFLICT {
+			stored--
+		}
+		if data = append(data, stored); outcomeOf(stored) != each {
+			return nil
 		}
 	}
+	if step != nil {
+		data = append(data, varint(uint64(*step))...)
+	}
 	return data
+}
+
+func hasAmount(kind api.Event_Kind) bool {
+	switch kind {
+	case api.Event_KIND_OPENED, api.Event_KIND_DEBITED, api.Event_KIND_CREDITED, api.Event_KIND_HELD,
+		api.Event_KIND_RELEASED, api.Event_KIND_CHANGED, api.Event_KIND_MINTED, api.Event_KIND_BURNED:
+		return true
+	}
+	return false
 }
 
 func transactionLeaf(executed *api.ExecutedTransaction) ([]byte, error) {
@@ -173,14 +203,10 @@ func transactionLeaf(executed *api.ExecutedTransaction) ([]byte, error) {
 	var events, writes []byte
 	for _, event := range executed.Events {
 		events = append(append(events, byte(event.Kind)), counted(event.Name)...)
-		switch event.Kind {
-		case api.Event_KIND_OPENED, api.Event_KIND_DEBITED, api.Event_KIND_CREDITED,
-			api.Event_KIND_HELD, api.Event_KIND_RELEASED, api.Event_KIND_CHANGED:
+		if hasAmount(event.Kind) {
 			events = append(events, varint(event.Amount)...)
-		default:
-			if event.Amount != 0 || api.Event_Kind_name[int32(event.Kind)] == "" {
-				return nil, fail(ErrVerification, "an event is malformed")
-			}
+		} else if event.Amount != 0 || api.Event_Kind_name[int32(event.Kind)] == "" {
+			return nil, fail(ErrVerification, "an event is malformed")
 		}
 	}
 	for _, write := range executed.WriteSet {
@@ -190,7 +216,7 @@ func transactionLeaf(executed *api.ExecutedTransaction) ([]byte, error) {
 		}
 		writes = append(writes, join(counted(write.Key), varint(size), write.Value)...)
 	}
-	outcome := encodeOutcome(executed.Outcome, executed.Step)
+	outcome := encodeOutcome(executed.Outcome, executed.First, executed.Step)
 	return join([]byte{1}, counted(transaction), counted(outcome), counted(events), counted(writes)), nil
 }
 

@@ -79,32 +79,6 @@ func (e *epoch) handOver(handover []byte) *epoch {
 	return next
 }
 
-// A reader gives zeros for what is missing, and notes that.
-type reader struct {
-	rest   []byte
-	failed bool
-}
-
-func (r *reader) raw(size int) (data []byte) {
-	if size > len(r.rest) {
-		r.failed = true
-		return make([]byte, size)
-	}
-	data, r.rest = r.rest[:size:size], r.rest[size:]
-	return data
-}
-
-func (r *reader) varint() uint64 {
-	value, size := binary.Uvarint(r.rest)
-	r.rest, r.failed = r.rest[max(size, 0):], r.failed || size <= 0
-	return value
-}
-
-func (r *reader) counted() (data []byte) {
-	data, r.rest = cutString(r.rest)
-	return data
-}
-
 func (r *reader) keys() (keys [][]byte) {
 	for count := r.varint(); count > 0 && !r.failed; count-- {
 		keys = append(keys, r.raw(ed25519.PublicKeySize))

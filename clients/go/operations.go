@@ -65,8 +65,52 @@ func SetOwner(prefix string, threshold uint64, keys ...ed25519.PublicKey) Operat
 
 // Group makes all of its steps take effect, or none. Submit refuses one that holds another group.
 func Group(reference string, steps ...Operation) Operation {
-	group := &api.Group{Reference: reference}
-	for _, operation := range steps {
+	return &api.Transaction{Operation: &api.Transaction_Group{
+		Group: &api.Group{Reference: reference, Steps: asSteps(steps)}}}
+}
+
+// Payment is a group that runs once for its id, even if a step fails. A Payer makes these.
+func Payment(id string, keepUntil time.Time, steps ...Operation) Operation {
+	return &api.Transaction{Operation: &api.Transaction_Payment{
+		Payment: &api.Payment{Id: id, KeepUntil: ledgerTime(keepUntil), Steps: asSteps(steps)}}}
+}
+
+// Forget frees a payment's id, once the time to keep it has passed.
+func Forget(id string) Operation {
+	return &api.Transaction{Operation: &api.Transaction_Forget{Forget: &api.Forget{Id: id}}}
+}
+
+// Terms replaces an account's credit limit and block. The asset may be empty if its issuer sends this.
+func Terms(account, asset string, credit uint64, block api.Block) Operation {
+	return &api.Transaction{Operation: &api.Transaction_Terms{
+		Terms: &api.Terms{Account: account, Credit: credit, Block: block, Asset: asset}}}
+}
+
+// Close closes an account that has no balance, debt or hold, for good.
+func Close(account string) Operation {
+	return &api.Transaction{Operation: &api.Transaction_Close{Close: &api.Close{Account: account}}}
+}
+
+// Declare gives an asset a supply. The scale is how many digits follow its decimal point.
+func Declare(asset string, scale uint64) Operation {
+	return &api.Transaction{Operation: &api.Transaction_Declare{
+		Declare: &api.Declare{Asset: asset, Scale: scale}}}
+}
+
+// Mint issues more of a declared asset.
+func Mint(asset, to string, amount uint64) Operation {
+	return &api.Transaction{Operation: &api.Transaction_Mint{
+		Mint: &api.Mint{Asset: asset, To: to, Amount: amount}}}
+}
+
+// Burn takes some of a declared asset back.
+func Burn(asset, from string, amount uint64) Operation {
+	return &api.Transaction{Operation: &api.Transaction_Burn{
+		Burn: &api.Burn{Asset: asset, From: from, Amount: amount}}}
+}
+
+func asSteps(operations []Operation) (steps []*api.Group_Step) {
+	for _, operation := range operations {
 		step := new(api.Group_Step)
 		fields := step.ProtoReflect().Descriptor().Fields()
 		operation.ProtoReflect().Range(func(f protoreflect.FieldDescriptor, v protoreflect.Value) bool {
@@ -75,9 +119,9 @@ func Group(reference string, steps ...Operation) Operation {
 			}
 			return true
 		})
-		group.Steps = append(group.Steps, step)
+		steps = append(steps, step)
 	}
-	return &api.Transaction{Operation: &api.Transaction_Group{Group: group}}
+	return steps
 }
 
 func ledgerTime(t time.Time) uint64 { return uint64(max(t.UnixMilli(), 0)) }

@@ -21,21 +21,63 @@ type Key struct {
 // A Value is what a key held. Only the fields of its kind are set.
 type Value struct {
 	Found     bool
-	Amount    uint64   // An account's balance, or what a hold holds.
+	Amount    uint64   // An account's balance, what a hold holds, or a supply.
 	Asset     string   // An account's.
 	Bytes     []byte   // A record's.
 	Sequence  uint64   // A sender's last.
-	Time      uint64   // Ledger time or a hold's expiry, in milliseconds since 1970.
+	Time      uint64   // Ledger time, a hold's expiry or when a payment ran, in milliseconds since 1970.
 	Threshold uint64   // An owner's.
 	Keys      [][]byte // An owner's.
+	Standing           // An account's.
+	Scale     uint64   // A supply's.
+	Receipt   *Receipt // A payment's, of its one run.
+	KeepUntil uint64   // A payment's.
+}
+
+// A Standing is what rules 2 add to an account.
+type Standing struct {
+	Credit   uint64
+	Drawn    uint64 // The balance is zero unless this is.
+	Held     uint64 // By the holds from it that were placed under rules 2.
+	Holds    uint64 // How many such holds are from it or to it.
+	Block    api.Block
+	Declared bool // It counts towards its asset's supply.
+	Closed   bool
 }
 
 var number = binary.BigEndian.Uint64
 
 // AccountKey names an account.
 func AccountKey(name string) Key {
-	return Key{&api.Key{Name: &api.Key_Account{Account: name}}, "a/" + name,
-		func(data []byte) Value { return Value{Amount: number(data), Asset: string(data[8:])} }}
+	return Key{&api.Key{Name: &api.Key_Account{Account: name}}, "a/" + name, decodeAccount}
+}
+
+func decodeAccount(data []byte) Value {
+	const standingTag, blockFlags, declaredFlag, closedFlag = 0xff, 3, 4, 8
+	account, rest := Value{Found: true, Amount: number(data)}, reader{rest: data[8:]}
+	if rest.more() && rest.rest[0] == standingTag {
+		flags := rest.raw(2)[1]
+		account.Standing = Standing{rest.varint(), rest.varint(), rest.varint(), rest.varint(),
+			api.Block(flags & blockFlags), flags&declaredFlag != 0, flags&closedFlag != 0}
+	}
+	account.Asset = string(rest.rest)
+	return account
+}
+
+// PaymentKey names what is kept of a payment that has run.
+func PaymentKey(id string) Key {
+	return Key{&api.Key{Name: &api.Key_Payment{Payment: id}}, "p/" + id, func(data []byte) Value {
+		rest := reader{rest: data[8+len(Hash{}):]}
+		version, index, ranAt := rest.varint(), rest.varint(), rest.varint()
+		receipt := rest.receipt(version, uint32(index))
+		return Value{Time: ranAt, Receipt: &receipt, KeepUntil: number(data)}
+	}}
+}
+
+// SupplyKey names the supply of a declared asset.
+func SupplyKey(asset string) Key {
+	return Key{&api.Key{Name: &api.Key_Supply{Supply: asset}}, "s/" + asset,
+		func(data []byte) Value { return Value{Amount: number(data), Scale: uint64(data[8])} }}
 }
 
 // RecordKey names a record.

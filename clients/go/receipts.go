@@ -5,11 +5,9 @@ package tallyfold
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
 	"slices"
 
 	"github.com/transparency-dev/merkle/proof"
-	"google.golang.org/protobuf/proto"
 
 	"tallyfold.example/clients/go/api"
 )
@@ -22,6 +20,8 @@ type Receipt struct {
 	Step    *uint32 // The step that made a group fail, from 0.
 	// Replayed means that its number ran with this content, but perhaps not by this submission.
 	Replayed bool
+	// First is how a payment ended when it ran, at Step, if the Outcome is that it is repeated.
+	First api.Outcome
 }
 
 // OK says whether the transaction ran and succeeded.
@@ -64,13 +64,9 @@ func (c *Client) records(ctx context.Context, n *node, first *api.Receipt, count
 	}
 	records := make([]record, len(reply.Leaves))
 	for i, leaf := range reply.Leaves {
-		transaction, rest := cutString(leaf[1:])
-		outcome, _ := cutString(rest)
-		receipt := Receipt{Version: first.Version, Index: first.Index + uint32(i), Outcome: outcomeOf(outcome[0])}
-		if step, size := binary.Uvarint(outcome[1:]); size > 0 {
-			receipt.Step = proto.Uint32(uint32(step))
-		}
-		records[i] = record{receipt, transaction}
+		parts := reader{rest: leaf[1:]}
+		transaction, outcome := parts.counted(), parts.part()
+		records[i] = record{outcome.receipt(first.Version, first.Index+uint32(i)), transaction}
 	}
 	return records, nil
 }
@@ -147,10 +143,10 @@ func (c *Client) checkReply(ctx context.Context, n *node, sent []encoded, claims
 			v.gap = v.gap || claim.Outcome == api.Outcome_OUTCOME_OUT_OF_ORDER
 		case claim.Origin == api.Receipt_ORIGIN_OTHER_REQUEST:
 			// Whose request it was is only the node's word, so the proved receipt is given too.
-			receipt, v.conflict = &Receipt{claim.Version, claim.Index, claim.Outcome, claim.Step, true}, true
+			receipt, v.conflict = &Receipt{claim.Version, claim.Index, claim.Outcome, claim.Step, true, claim.First}, true
 		default:
 			receipt = &Receipt{claim.Version, claim.Index, claim.Outcome, claim.Step,
-				claim.Replayed && claim.Origin != api.Receipt_ORIGIN_THIS_REQUEST}
+				claim.Replayed && claim.Origin != api.Receipt_ORIGIN_THIS_REQUEST, claim.First}
 		}
 		v.receipts = append(v.receipts, receipt)
 	}
@@ -195,7 +191,7 @@ func (c *Client) checkRecords(ctx context.Context, n *node, sent []encoded, clai
 				outcome = api.Outcome_OUTCOME_DUPLICATE
 			}
 			if !bytes.Equal(found.transaction, sent[i].bytes) ||
-				!bytes.Equal(encodeOutcome(found.Outcome, found.Step), encodeOutcome(outcome, claims[i].Step)) {
+				!bytes.Equal(encodeOutcome(found.Outcome, found.First, found.Step), encodeOutcome(outcome, claims[i].First, claims[i].Step)) {
 				return fail(ErrVerification, "a receipt does not match the transaction that it points at")
 			}
 		}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/transparency-dev/merkle/compact"
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
 
 	"tallyfold.example/clients/go/api"
 )
@@ -146,7 +147,7 @@ func (s *stream) finish(ctx context.Context, last *api.VersionPart, received []*
 	block, first := Block{Header: header}, tree.End()
 	for _, executed := range received {
 		if executed.Skipped != nil {
-			if s.prefix == "" || !appendSkipped(tree, executed.Skipped) {
+			if s.prefix == "" || !appendSubtrees(tree, tree.End()+uint64(executed.Skipped.Count), executed.Skipped.Subtrees) {
 				return mismatch
 			}
 			continue
@@ -169,25 +170,46 @@ func (s *stream) finish(ctx context.Context, last *api.VersionPart, received []*
 
 // isWanted is the nodes' filter, which a false one may not have applied.
 func isWanted(t *api.Transaction, prefix string) bool {
-	return t.GetTick() != nil || namesAccount(t, prefix) || slices.ContainsFunc(t.GetGroup().GetSteps(),
-		func(step *api.Group_Step) bool { return namesAccount(step, prefix) })
+	return t.GetTick() != nil ||
+		slices.ContainsFunc(stepsOf(t), func(step accountOperation) bool { return namesAccount(step, prefix) })
+}
+
+// stepsOf gives those of a group or a payment. Any other transaction is its own only step.
+func stepsOf(t *api.Transaction) (steps []accountOperation) {
+	for _, list := range [][]*api.Group_Step{t.GetGroup().GetSteps(), t.GetPayment().GetSteps()} {
+		for _, step := range list {
+			steps = append(steps, step)
+		}
+	}
+	if steps == nil {
+		return []accountOperation{t}
+	}
+	return steps
 }
 
 // An accountOperation is a transaction, or a step of a group.
 type accountOperation interface {
+	proto.Message
 	GetOpen() *api.Open
 	GetOpenAsset() *api.OpenAsset
 	GetTransfer() *api.Transfer
 	GetHold() *api.Hold
 	GetPost() *api.Post
 	GetVoid() *api.Void
+	GetTerms() *api.Terms
+	GetClose() *api.Close
+	GetMint() *api.Mint
+	GetBurn() *api.Burn
 }
 
 func namesAccount(o accountOperation, prefix string) bool {
 	accounts := []string{o.GetOpen().GetAccount(), o.GetOpenAsset().GetAccount(),
 		o.GetTransfer().GetFrom(), o.GetTransfer().GetTo(), o.GetHold().GetFrom(), o.GetHold().GetTo(),
-		o.GetPost().GetFrom(), o.GetPost().GetTo(), o.GetVoid().GetFrom(), o.GetVoid().GetTo()}
-	return slices.ContainsFunc(accounts, func(account string) bool { return strings.HasPrefix(account, prefix) })
+		o.GetPost().GetFrom(), o.GetPost().GetTo(), o.GetVoid().GetFrom(), o.GetVoid().GetTo(),
+		o.GetTerms().GetAccount(), o.GetClose().GetAccount(), o.GetMint().GetTo(), o.GetBurn().GetFrom()}
+	return slices.ContainsFunc(accounts, func(account string) bool {
+		return account != "" && strings.HasPrefix(account, prefix)
+	})
 }
 
 // areHashes matters because bytes could otherwise be moved from one sibling to the other.
@@ -211,7 +233,8 @@ func isTreeOf(tree *compact.Range, header Header) bool {
 	return tree.End() == header.AccumulatorSize && bytes.Equal(rootOf(tree), header.AccumulatorRoot[:])
 }
 
-func appendSkipped(tree *compact.Range, skipped *api.ExecutedTransaction_Skipped) bool {
-	run, err := ranges.NewRange(tree.End(), tree.End()+uint64(skipped.Count), skipped.Subtrees)
-	return err == nil && areHashes(skipped.Subtrees) && tree.AppendRange(run, nil) == nil
+// appendSubtrees grows the tree to a size, by the roots of the fewest complete subtrees.
+func appendSubtrees(tree *compact.Range, size uint64, roots [][]byte) bool {
+	run, err := ranges.NewRange(tree.End(), size, roots)
+	return err == nil && areHashes(roots) && tree.AppendRange(run, nil) == nil
 }

@@ -31,14 +31,23 @@ func must(t testing.TB, err error) {
 }
 
 func TestVectors(t *testing.T) {
-	file, err := os.ReadFile("../../conformance/vectors.jsonl")
+	seen := map[byte]bool{}
+	testVectors(t, "vectors.jsonl", seen)
+	testVectors(t, "payment_vectors.jsonl", seen)
+	if len(seen) != len(kinds)-2 { // Changes have a file of their own, and owners are set only in a group.
+		t.Errorf("the vectors held only the kinds %v", seen)
+	}
+}
+
+func testVectors(t *testing.T, name string, seen map[byte]bool) {
+	file, err := os.ReadFile("../../conformance/" + name)
 	must(t, err)
 	equal := func(what string, got, want []byte) {
 		if !bytes.Equal(got, want) {
 			t.Errorf("%s is %x, not %x", what, got, want)
 		}
 	}
-	tree, seen := ranges.NewEmptyRange(0), map[byte]bool{}
+	tree := ranges.NewEmptyRange(0)
 	block, messages := []encoded{}, map[int][]byte{}
 	for lines := json.NewDecoder(bytes.NewReader(file)); lines.More(); {
 		var line struct {
@@ -57,6 +66,10 @@ func TestVectors(t *testing.T) {
 				messages[len(block)] = line.Message
 			}
 			transaction, _ := encode(executed.Transaction)
+			decoded := &api.Transaction{Client: transaction.Client, Sequence: transaction.Sequence}
+			if !(&reader{rest: transaction.bytes}).message(decoded.ProtoReflect()) || !proto.Equal(decoded, executed.Transaction) {
+				t.Errorf("%v is decoded as %v", executed.Transaction, decoded)
+			}
 			block, seen[transaction.bytes[0]&^numberedBit] = append(block, transaction), true
 			continue
 		}
@@ -74,9 +87,6 @@ func TestVectors(t *testing.T) {
 		}
 		must(t, tree.Append(hasher.HashLeaf(header.leaf()), nil))
 		block, messages = nil, map[int][]byte{}
-	}
-	if len(seen) < 10 {
-		t.Errorf("the vectors held only the kinds %v", seen)
 	}
 }
 
@@ -96,6 +106,7 @@ func TestNothingUnprovedHidesInALeaf(t *testing.T) {
 	for i, change := range []func(*api.ExecutedTransaction){
 		func(e *api.ExecutedTransaction) { e.Outcome += 256 },
 		func(e *api.ExecutedTransaction) { e.Step = proto.Uint32(0) },
+		func(e *api.ExecutedTransaction) { e.First = api.Outcome_OUTCOME_OK },
 		func(e *api.ExecutedTransaction) { e.Events[0].Kind += 256 },
 		func(e *api.ExecutedTransaction) { e.Events[0].Amount = 1 },
 		func(e *api.ExecutedTransaction) { e.WriteSet[0].Value = []byte{} },
@@ -124,7 +135,16 @@ func TestOperations(t *testing.T) {
 	if !proto.Equal(got, &want) {
 		t.Errorf("got %v", got)
 	}
-	for _, bad := range []Operation{got, Group("", Group("")), Group("", nil), Open("\xff", 0), nil, {},
+	must(t, protojson.Unmarshal([]byte(`{"payment":{"id":"p","keep_until":1,"steps":[
+		{"forget":{"id":"q"}}, {"terms":{"account":"a","asset":"x","credit":2,"block":"BLOCK_BOTH"}},
+		{"close":{"account":"a"}}, {"declare":{"asset":"x","scale":3}},
+		{"mint":{"asset":"x","to":"a","amount":4}}, {"burn":{"asset":"x","from":"a","amount":5}}]}}`), &want))
+	payment := Payment("p", time.UnixMilli(1), Forget("q"), Terms("a", "x", 2, api.Block_BLOCK_BOTH), Close("a"),
+		Declare("x", 3), Mint("x", "a", 4), Burn("x", "a", 5))
+	if !proto.Equal(payment, &want) {
+		t.Errorf("got %v", payment)
+	}
+	for _, bad := range []Operation{got, Group("", payment), Terms("a", "", 0, 4), Group("", Group("")), Group("", nil), Open("\xff", 0), nil, {},
 		{Operation: &api.Transaction_Change{Change: &api.Change{}}}} {
 		if _, err := new(Sender).number(1, []Operation{bad}); !errors.Is(err, ErrInvalid) {
 			t.Errorf("%v gave %v", bad, err)

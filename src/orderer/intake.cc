@@ -58,7 +58,7 @@ void Intake::OnOffer(NodeId from, wire::Offer offer) {
   if (const Status usable = context_.options.orphans.CheckUnused(offer.transactions); !usable.ok())
     return Refuse(waiter, {.refusal = usable.message()});
   // Whatever its sender says, what can expire never runs by an old time.
-  offer.keeps_time = offer.keeps_time || !CheckWithoutRules(offer.transactions).ok();
+  offer.keeps_time = offer.keeps_time || !CheckUnderRules(offer.transactions, 0).ok();
   // The sender may have admitted it before a change switched the rules on.
   if (context_.view->epoch() > Epoch{0} && context_.genesis.rules.number > 0)
     offer.keeps_time = true;

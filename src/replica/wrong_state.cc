@@ -3,6 +3,8 @@
 #include <utility>
 
 #include "base/check.h"
+#include "merkle/sha256.h"
+#include "settlement/state_keys.h"
 #include "stores/paged/paged_state.h"
 
 namespace tallyfold {
@@ -16,8 +18,11 @@ class MisreadingState final : public State {
 
   Result<std::vector<Value>> ReadTip(std::span<const Hash> key_hashes) override {
     TF_ASSIGN(std::vector<Value> values, real_->ReadTip(key_hashes));
-    for (Value& value : values) {
-      if (armed_ && value) value->front() ^= 1;
+    for (std::size_t i = 0; armed_ && i < values.size(); ++i) {
+      if (!values[i]) continue;
+      // Rules that this release lacks would halt the node before it computed any root.
+      values[i]->front() =
+          key_hashes[i] == rules_hash_ ? '\0' : static_cast<char>(values[i]->front() ^ 1);
     }
     return values;
   }
@@ -105,6 +110,7 @@ class MisreadingState final : public State {
 
  private:
   const std::unique_ptr<State> real_;
+  const Hash rules_hash_ = Sha256(kRulesKey);
   const std::atomic<bool>& armed_;
   const std::atomic<bool>* const lies_;
 };

@@ -22,6 +22,33 @@ void SetOwnerEntry(const PrefixOwner& owner, v1::Entry::Owner& out) {
   for (const OwnerKey& key : owner.keys) out.add_keys()->assign(ViewOf(key));
 }
 
+void SetStanding(const Standing& standing, v1::Entry::Standing& out) {
+  out.set_credit(standing.credit);
+  out.set_drawn(standing.drawn);
+  out.set_block(static_cast<v1::Block>(standing.block));
+  out.set_held(standing.held);
+  out.set_holds(standing.holds);
+  out.set_declared(standing.is_declared);
+  out.set_closed(standing.is_closed);
+}
+
+void SetVerdict(const Verdict& verdict, auto& out) {
+  out.set_outcome(ToMessage(verdict.outcome));
+  if (verdict.step) out.set_step(*verdict.step);
+  if constexpr (requires { out.first(); }) {
+    if (verdict.first) out.set_first(ToMessage(*verdict.first));
+  }
+}
+
+void SetPaid(const PaymentValue& payment, v1::Entry::Paid& out) {
+  SetVerdict(payment.verdict, out);
+  out.set_version(Number(payment.version));
+  out.set_index(payment.index);
+  out.set_time(payment.time);
+  out.set_keep_until(payment.keep_until);
+  out.mutable_content()->assign(payment.content.view());
+}
+
 }  // namespace
 
 void ToMessage(std::span<const Hash> hashes, HashList& out) {
@@ -96,8 +123,7 @@ Result<Outcome> FromMessage(v1::Outcome outcome) {
 void ToMessage(const Receipt& receipt, v1::Receipt& out) {
   out.set_version(Number(receipt.version));
   out.set_index(receipt.index);
-  out.set_outcome(ToMessage(receipt.outcome));
-  if (receipt.step) out.set_step(*receipt.step);
+  SetVerdict(receipt.verdict(), out);
 }
 
 Result<Receipt> FromMessage(const v1::Receipt& receipt) {
@@ -106,15 +132,17 @@ Result<Receipt> FromMessage(const v1::Receipt& receipt) {
   if (receipt.step() >= kMaxGroupSteps)
     return Error(Code::kCorrupt, "no group has step {}", receipt.step());
   if (receipt.has_step()) out.step = static_cast<std::uint8_t>(receipt.step());
+  if (out.outcome == Outcome::kRepeated) {
+    TF_ASSIGN(out.first, FromMessage(receipt.first()));
+  }
   return out;
 }
 
 Status ToMessage(const TransactionRecords& records, v1::ExecutedTransaction& out) {
   TF_ASSIGN(const Transaction transaction, DecodeTransaction(records.transaction));
   ToMessage(transaction, *out.mutable_transaction());
-  TF_ASSIGN(const auto outcome, DecodeOutcomeAndStep(records.outcome));
-  out.set_outcome(ToMessage(outcome.first));
-  if (outcome.second) out.set_step(*outcome.second);
+  TF_ASSIGN(const Verdict verdict, DecodeVerdict(records.outcome));
+  SetVerdict(verdict, out);
   TF_ASSIGN(const std::vector<Event> events, DecodeEvents(records.events));
   for (const Event& event : events) {
     v1::Event& added = *out.add_events();
@@ -138,7 +166,10 @@ void ToMessage(const AccountEntry& entry, Version version, std::uint32_t index,
   out.set_kind(static_cast<v1::Event::Kind>(entry.kind));
   out.set_amount(entry.amount);
   if (entry.counterparty) out.mutable_counterparty()->assign(*entry.counterparty);
-  out.set_balance(entry.balance);
+  out.set_balance(static_cast<std::uint64_t>(std::max<NetAmount>(entry.balance, 0)));
+  out.set_drawn(static_cast<std::uint64_t>(std::max<NetAmount>(-entry.balance, 0)));
+  out.mutable_operation()->assign(entry.operation);
+  if (!entry.id.empty()) out.mutable_id()->assign(entry.id);
   if (!entry.reference.empty()) out.mutable_reference()->assign(entry.reference);
 }
 
@@ -161,6 +192,12 @@ Result<std::string> StateKeyOf(const v1::Key& key) {
     case v1::Key::kOwner:
       TF_TRY(CheckPrefix(key.owner()));
       return PrefixKey(key.owner());
+    case v1::Key::kPayment:
+      TF_TRY(CheckName("id", key.payment()));
+      return PaymentKey(key.payment());
+    case v1::Key::kSupply:
+      TF_TRY(CheckName("asset", key.supply()));
+      return SupplyKey(key.supply());
     case v1::Key::kTime:
       return std::string(kTimeKey);
     case v1::Key::kRules:
@@ -168,8 +205,9 @@ Result<std::string> StateKeyOf(const v1::Key& key) {
     case v1::Key::NAME_NOT_SET:
       break;
   }
-  return Error(Code::kInvalid,
-               "a key needs one of account, record, client, hold, owner, time and rules");
+  return Error(
+      Code::kInvalid,
+      "a key needs one of account, record, client, hold, owner, payment, supply, time and rules");
 }
 
 Status ToEntry(const v1::Key& key, const Value& stored, v1::Entry& out) {
@@ -182,10 +220,19 @@ Status ToEntry(const v1::Key& key, const Value& stored, v1::Entry& out) {
     TF_ASSIGN(const AccountValue account, DecodeAccount(*stored));
     out.set_balance(account.balance);
     if (!account.asset.empty()) out.mutable_asset()->assign(account.asset);
+    if (account.standing != Standing{}) SetStanding(account.standing, *out.mutable_standing());
+  } else if (key.has_payment()) {
+    TF_ASSIGN(const PaymentValue payment, DecodePayment(*stored));
+    SetPaid(payment, *out.mutable_payment());
+  } else if (key.has_supply()) {
+    TF_ASSIGN(const SupplyValue supply, DecodeSupply(*stored));
+    out.mutable_supply()->set_amount(supply.supply);
+    out.mutable_supply()->set_scale(supply.scale);
   } else if (key.has_hold()) {
     TF_ASSIGN(const HoldValue hold, DecodeHold(*stored));
     out.mutable_hold()->set_amount(hold.amount);
     out.mutable_hold()->set_expires(hold.expires);
+    out.mutable_hold()->set_counted(hold.is_counted);
   } else if (key.has_owner()) {
     TF_ASSIGN(const PrefixOwner owner, DecodeOwner(*stored));
     SetOwnerEntry(owner, *out.mutable_owner());

@@ -46,7 +46,9 @@ void ToMessage(const AccountEntry& entry, Version version, std::uint32_t index,
 // Checks the name, and gives the key that the state holds it under.
 Result<std::string> StateKeyOf(const v1::Key& key);
 // Any other key that is absent has no earlier history.
-inline bool CanBeDeleted(const v1::Key& key) { return key.has_record() || key.has_hold(); }
+inline bool CanBeDeleted(const v1::Key& key) {
+  return key.has_record() || key.has_hold() || key.has_payment();
+}
 // Fills in all but the proof, from what the state holds for the key.
 Status ToEntry(const v1::Key& key, const Value& stored, v1::Entry& out);
 

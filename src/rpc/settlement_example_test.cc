@@ -1,4 +1,4 @@
-// The manual's settlement example, and the test vectors that are published from it.
+// The manual's settlement examples, and the test vectors that are published from them.
 
 #include <google/protobuf/util/json_util.h>
 
@@ -23,8 +23,11 @@ using Line = std::vector<std::string>;
 
 class SettlementExample : public testing::Test {
  protected:
-  SettlementExample() {
-    std::ifstream file(TALLYFOLD_SOURCES "/examples/settlement.jsonl");
+  SettlementExample()
+      : SettlementExample("settlement.jsonl",
+                          {1, PrefixOwner{1, {OwnerKeyOf(SigningKey::Insecure("R"))}}}) {}
+  SettlementExample(const std::string& name, Rules rules) : rules_(std::move(rules)) {
+    std::ifstream file(TALLYFOLD_SOURCES "/examples/" + name);
     BlockFileReader reader(file);
     while (const std::optional<ByteList> block = *reader.Next()) {
       Line& line = lines_.emplace_back();
@@ -46,8 +49,10 @@ class SettlementExample : public testing::Test {
     history_.Apply({block->hash, {transactions, done->outcomes, done->events, done->write_sets}});
     std::string text;
     for (std::size_t i = 0; i < line.size(); ++i) {
-      const auto [outcome, step] = *DecodeOutcomeAndStep(done->outcomes[i]);
-      text += fmt::format("{}{} ", OutcomeName(outcome), step ? std::to_string(*step) : "");
+      const auto [outcome, step, first] = *DecodeVerdict(done->outcomes[i]);
+      text += fmt::format("{}{}{} ", OutcomeName(outcome),
+                          first ? fmt::format(":{}", OutcomeName(*first)) : "",
+                          step ? std::to_string(*step) : "");
     }
     return text;
   }
@@ -58,7 +63,7 @@ class SettlementExample : public testing::Test {
     std::string text;
     for (const char* const key : {"a/A/eur", "a/B/eur", "a/A/usd", "a/B/usd"}) {
       if (const Value value = history_.Get(history_.tip(), key))
-        text += fmt::format("/{}", DecodeAccount(*value)->balance);
+        text += fmt::format("/{}", DecodeAccount(*value)->net());
     }
     return text;
   }
@@ -93,12 +98,26 @@ class SettlementExample : public testing::Test {
                               ToHex(validator_.Sign(vote).view()), '\n');
   }
 
+  void ExpectVectors(const std::string& name) {
+    std::string text = VectorsOf(Version{0});
+    for (const Line& line : lines_) {
+      Run(line);
+      text += VectorsOf(history_.tip());
+    }
+    std::ostringstream published;
+    published << std::ifstream(TALLYFOLD_SOURCES "/conformance/" + name).rdbuf();
+    if (text == published.str()) return;
+    const std::string path = testing::TempDir() + name;
+    std::ofstream(path) << text;
+    ADD_FAILURE() << "conformance/" << name << " differs from " << path;
+  }
+
   std::vector<Line> lines_;
   const std::unique_ptr<Runtime> runtime_ = NewRealRuntime();
   WorkerPool workers_{*runtime_, "test", 2};
   const Hash ledger_ = Sha256(kSharedLedgerId);
   const SigningKey validator_ = SigningKey::Insecure("replay");
-  const Rules rules_{1, PrefixOwner{1, {OwnerKeyOf(SigningKey::Insecure("R"))}}};
+  const Rules rules_;
   Model history_{{{"m/ledger", std::string(kSharedLedgerId)}, {"m/rules", EncodeRules(rules_)}},
                  ledger_,
                  Sha256(validator_.public_key().view())};
@@ -166,18 +185,33 @@ TEST_F(SettlementExample, GivesThePublishedVectors) {
                     EncodeTransaction(
                         {StepGroup{"", {{write}, {OpenAccount{"a", 0}}, {write}}}, Sender{"c", 2}}),
                     EncodeTransaction({failing})});
-  std::string text = VectorsOf(Version{0});
-  for (const Line& line : lines_) {
-    Run(line);
-    text += VectorsOf(history_.tip());
-  }
-  std::ostringstream published;
-  published << std::ifstream(TALLYFOLD_SOURCES "/conformance/vectors.jsonl").rdbuf();
-  if (text == published.str()) return;
-  const std::string path = testing::TempDir() + "vectors.jsonl";
-  std::ofstream(path) << text;
-  ADD_FAILURE() << "conformance/vectors.jsonl differs from " << path;
+  ExpectVectors("vectors.jsonl");
 }
+
+class PaymentsExample : public SettlementExample {
+ protected:
+  PaymentsExample() : SettlementExample("payments.jsonl", {.number = 2}) {}
+};
+
+TEST_F(PaymentsExample, EndsAsDesigned) {
+  const Line expected = {"ok ok ok ok ok /100/0",
+                         "ok repeated:ok id_conflict /70/30",
+                         "short1 ok repeated:short1 /70/30",
+                         "ok ok /-180/230",
+                         "ok blocked blocked ok /-130/230",
+                         "not_empty ok ok missing exists /0/100",
+                         "short ok /0/60",
+                         "ok expired unauthorized ok invalid /0/60"};
+  Line found;
+  for (const Line& line : lines_) {
+    found.push_back(Run(line));
+    found.back() += Balances();
+  }
+  EXPECT_EQ(found, expected);
+  EXPECT_EQ(DecodeSupply(State().at("s/E/EUR"))->supply, 60U);
+}
+
+TEST_F(PaymentsExample, GivesThePublishedVectors) { ExpectVectors("payment_vectors.jsonl"); }
 
 }  // namespace
 }  // namespace tallyfold

@@ -78,6 +78,41 @@ void SetOperation(const SetOwner& set, auto& out) {
   SetRawList(set.owner.keys, *message.mutable_keys());
 }
 
+void SetOperation(const ForgetPayment& forget, auto& out) {
+  out.mutable_forget()->mutable_id()->assign(forget.id);
+}
+
+void SetOperation(const SetTerms& terms, auto& out) {
+  v1::Terms& message = *out.mutable_terms();
+  message.mutable_account()->assign(terms.account);
+  message.set_credit(terms.credit);
+  message.set_block(static_cast<v1::Block>(terms.block));
+  message.mutable_asset()->assign(terms.asset.name);
+}
+
+void SetOperation(const CloseAccount& close, auto& out) {
+  out.mutable_close()->mutable_account()->assign(close.account);
+}
+
+void SetOperation(const DeclareAsset& declare, auto& out) {
+  out.mutable_declare()->mutable_asset()->assign(declare.asset);
+  out.mutable_declare()->set_scale(declare.scale);
+}
+
+void SetOperation(const Mint& mint, auto& out) {
+  v1::Mint& message = *out.mutable_mint();
+  message.mutable_asset()->assign(mint.asset);
+  message.mutable_to()->assign(mint.to);
+  message.set_amount(mint.amount);
+}
+
+void SetOperation(const Burn& burn, auto& out) {
+  v1::Burn& message = *out.mutable_burn();
+  message.mutable_asset()->assign(burn.asset);
+  message.mutable_from()->assign(burn.from);
+  message.set_amount(burn.amount);
+}
+
 void SetOperation(const ChangeMembers& members, v1::Transaction& out) {
   ToMessage(*members.change, *out.mutable_change());
 }
@@ -94,14 +129,23 @@ void SetOperation(const Cover& cover, v1::Transaction& out) {
   SetRawList(cover.signatures, *message.mutable_signatures());
 }
 
-void SetOperation(const StepGroup& group, v1::Transaction& out) {
-  v1::Group& message = *out.mutable_group();
-  message.mutable_reference()->assign(group.reference);
+void SetSteps(std::span<const Transaction> steps, auto& message) {
   const auto add = [&]<typename Kind>(const Kind& operation) {
     TF_CHECK(StepKind<Kind>);
     if constexpr (StepKind<Kind>) SetOperation(operation, *message.add_steps());
   };
-  for (const Transaction& step : group.steps) std::visit(add, step.operation);
+  for (const Transaction& step : steps) std::visit(add, step.operation);
+}
+
+void SetOperation(const StepGroup& group, v1::Transaction& out) {
+  out.mutable_group()->mutable_reference()->assign(group.reference);
+  SetSteps(group.steps, *out.mutable_group());
+}
+
+void SetOperation(const Payment& payment, v1::Transaction& out) {
+  out.mutable_payment()->mutable_id()->assign(payment.id);
+  out.mutable_payment()->set_keep_until(payment.keep_until);
+  SetSteps(payment.steps, *out.mutable_payment());
 }
 
 Status ReadStep(const auto& message, Transaction::Operation& out) {
@@ -126,8 +170,35 @@ Status ReadStep(const auto& message, Transaction::Operation& out) {
   } else if (message.has_owner()) {
     out = SetOwner{message.owner().prefix(), {.threshold = message.owner().threshold()}};
     return ReadRawList("keys", message.owner().keys(), std::get<SetOwner>(out).owner.keys);
+  } else if (message.has_forget()) {
+    out = ForgetPayment{message.forget().id()};
+  } else if (message.has_terms()) {
+    const v1::Terms& terms = message.terms();
+    if (!v1::Block_IsValid(terms.block())) {
+      return Error(Code::kInvalid, "\"block\" must be none, debits, credits or both");
+    }
+    out = SetTerms{
+        terms.account(), terms.credit(), static_cast<Blocked>(terms.block()), {terms.asset()}};
+  } else if (message.has_close()) {
+    out = CloseAccount{message.close().account()};
+  } else if (message.has_declare()) {
+    out = DeclareAsset{message.declare().asset(), message.declare().scale()};
+  } else if (message.has_mint()) {
+    out = Mint{message.mint().asset(), message.mint().to(), message.mint().amount()};
+  } else if (message.has_burn()) {
+    out = Burn{message.burn().asset(), message.burn().from(), message.burn().amount()};
   } else {
     return Error(Code::kInvalid, "it needs an operation, such as open, transfer or write");
+  }
+  return {};
+}
+
+Status ReadSteps(const auto& message, std::vector<Transaction>& steps) {
+  TF_TRY(CheckStepCount(message.steps_size()));
+  steps.resize(message.steps_size());
+  for (int index = 0; index < message.steps_size(); ++index) {
+    const Status read = ReadStep(message.steps(index), steps[index].operation);
+    if (!read.ok()) return read.During(fmt::format("step {}", index));
   }
   return {};
 }
@@ -172,16 +243,14 @@ Status ReadOperation(const v1::Transaction& message, Transaction::Operation& out
     TF_TRY(ReadRawList("keys", message.cover().keys(), cover.keys));
     return ReadRawList("signatures", message.cover().signatures(), cover.signatures);
   }
-  if (!message.has_group()) return ReadStep(message, out);
-  StepGroup& group = out.emplace<StepGroup>();
-  group.reference = message.group().reference();
-  TF_TRY(CheckStepCount(message.group().steps_size()));
-  group.steps.resize(message.group().steps_size());
-  for (int index = 0; index < message.group().steps_size(); ++index) {
-    const Status read = ReadStep(message.group().steps(index), group.steps[index].operation);
-    if (!read.ok()) return read.During(fmt::format("step {}", index));
+  if (message.has_payment()) {
+    const v1::Payment& payment = message.payment();
+    return ReadSteps(payment,
+                     out.emplace<Payment>(Payment{payment.id(), payment.keep_until()}).steps);
   }
-  return {};
+  if (!message.has_group()) return ReadStep(message, out);
+  return ReadSteps(message.group(),
+                   out.emplace<StepGroup>(StepGroup{message.group().reference()}).steps);
 }
 
 }  // namespace

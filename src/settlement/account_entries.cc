@@ -4,23 +4,36 @@
 
 #include "base/check.h"
 #include "base/text.h"
-#include "settlement/state_keys.h"
 
 namespace tallyfold {
 namespace {
 
-struct Parties {
-  std::string_view from;
-  std::string_view to;
-};
+using Kind = Event::Kind;
 
-std::optional<Parties> PartiesOf(const Transaction& step) {
-  std::optional<Parties> parties;
-  const auto find = [&](const auto& operation) {
-    if constexpr (requires { operation.from; }) parties = {operation.from, operation.to};
+// Each step that writes an account begins with one of these events, and has no second.
+bool BeginsStep(Kind kind) {
+  return kind == Kind::kOpened || kind == Kind::kDebited || kind == Kind::kReleased ||
+         kind == Kind::kMinted || kind == Kind::kTermsSet || kind == Kind::kClosed;
+}
+
+bool IsOfAnAccount(Kind kind) {
+  return kind <= Kind::kCredited || kind == Kind::kTermsSet || kind == Kind::kClosed;
+}
+
+// What a step's entries in the account share. Nothing if it writes no account at all.
+std::optional<AccountEntry> Describe(const Transaction& step, std::string_view account,
+                                     AccountEntry entry) {
+  const auto describe = [&]<typename T>(const T& operation) -> std::optional<AccountEntry> {
+    if constexpr (OneOf<T, Transfer, PlaceHold, PostHold, VoidHold>) {
+      entry.counterparty = operation.from == account ? operation.to : operation.from;
+      if constexpr (!OneOf<T, Transfer>) entry.id = operation.id;
+    } else if constexpr (!OneOf<T, OpenAccount, OpenAsset, SetTerms, CloseAccount, Mint, Burn>) {
+      return std::nullopt;
+    }
+    entry.operation = T::kName;
+    return entry;
   };
-  std::visit(find, step.operation);
-  return parties;
+  return std::visit(describe, step.operation);
 }
 
 // The account's entries in the order of their events, without balances.
@@ -28,24 +41,25 @@ Result<std::vector<AccountEntry>> Movements(std::string_view account,
                                             const TransactionRecords& records) {
   TF_ASSIGN(const Transaction transaction, DecodeTransaction(records.transaction));
   TF_ASSIGN(const std::vector<Event> events, DecodeEvents(records.events));
+  AccountEntry of_whole;
+  if (const auto* group = std::get_if<StepGroup>(&transaction.operation)) {
+    of_whole.reference = group->reference;
+  } else if (const auto* payment = std::get_if<Payment>(&transaction.operation)) {
+    of_whole.reference = of_whole.id = payment->id;
+  }
   std::vector<AccountEntry> entries;
-  const auto* group = std::get_if<StepGroup>(&transaction.operation);
-  std::span steps = group != nullptr ? std::span(group->steps) : std::span(&transaction, 1);
-  std::optional<Parties> parties;
+  std::span steps = StepsOf(transaction);
+  std::optional<AccountEntry> of_step;
   for (const Event& event : events) {
-    // Each step that has two parties begins with one of these events.
-    if (event.kind == Event::Kind::kDebited || event.kind == Event::Kind::kReleased) {
-      for (parties.reset(); !parties && !steps.empty(); steps = steps.subspan(1))
-        parties = PartiesOf(steps.front());
+    if (BeginsStep(event.kind)) {
+      for (of_step.reset(); !of_step && !steps.empty(); steps = steps.subspan(1))
+        of_step = Describe(steps.front(), account, of_whole);
     }
-    if (event.kind > Event::Kind::kCredited || event.name != account) continue;
-    AccountEntry entry{.kind = event.kind, .amount = event.amount};
-    if (group != nullptr) entry.reference = group->reference;
-    if (event.kind != Event::Kind::kOpened) {
-      if (!parties) return Error(Code::kCorrupt, "an operation with no counterparty moved money");
-      entry.counterparty = parties->from == account ? parties->to : parties->from;
-    }
-    entries.push_back(entry);
+    if (!IsOfAnAccount(event.kind) || event.name != account) continue;
+    if (!of_step) return Error(Code::kCorrupt, "an operation with no account moved money");
+    AccountEntry& entry = entries.emplace_back(*of_step);
+    entry.kind = event.kind;
+    entry.amount = event.amount;
   }
   return entries;
 }
@@ -61,7 +75,7 @@ Result<AccountEntries> EntriesOf(std::string_view account, const TransactionReco
     return Error(Code::kCorrupt, "a transaction has no entry of the account {}", Quote(account));
   }
   TF_ASSIGN(const AccountValue after, DecodeAccount(*write->value));
-  std::uint64_t balance = after.balance;
+  NetAmount balance = after.net();
   std::ranges::reverse(entries);
   for (AccountEntry& entry : entries) {
     entry.balance = balance;

@@ -57,7 +57,8 @@ Status CheckBlockSize(std::size_t transactions, std::size_t bytes) {
 Status CheckNetworkAssets(const Transaction& transaction) {
   Status status;
   ForEachKey(transaction, [&](const NamedKey& key) {
-    if (key.space == kAccountPrefix && status.ok()) status = CheckNetworkAsset(key.value);
+    if (status.ok())
+      status = CheckNetworkAsset(key.space == kSupplyPrefix ? key.name : key.asset());
   });
   return status;
 }
@@ -72,12 +73,13 @@ Status CheckSubmitted(const ByteList& transactions, bool as_block) {
   return {};
 }
 
-Status CheckWithoutRules(const ByteList& transactions) {
-  for (std::size_t i = 0; i < transactions.size(); ++i) {
-    if (!NeedsRules(transactions[i])) continue;
+Status CheckUnderRules(const ByteList& transactions, std::uint64_t rules) {
+  for (std::size_t i = 0; i < transactions.size() && rules < kNewestRules; ++i) {
+    const std::uint64_t needed = RulesNeededBy(transactions[i]);
+    if (needed <= rules) continue;
     return Error(Code::kInvalid,
-                 "transaction {}: it needs settlement rules 1, which this ledger does not have",
-                 i + 1);
+                 "transaction {}: it needs settlement rules {}, which this ledger does not have",
+                 i + 1, needed);
   }
   return {};
 }

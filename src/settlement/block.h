@@ -13,14 +13,14 @@ Status CheckBlock(const ByteList& transactions);
 Status CheckBlockSize(std::size_t transactions, std::size_t bytes);
 
 struct Transaction;
-// Fails if it opens an account with an asset that is too long for a network.
+// Fails if it names an asset that is too long for a network.
 Status CheckNetworkAssets(const Transaction& transaction);
 
 // What a network asks beyond CheckBlock, which they have passed. Only a stub makes ticks, a change
 // comes alone, and a cover that will share a block must bring its whole batch.
 Status CheckSubmitted(const ByteList& transactions, bool as_block);
 
-// Fails if any of them needs settlement rules.
-Status CheckWithoutRules(const ByteList& transactions);
+// Fails if any of them needs later settlement rules than that number.
+Status CheckUnderRules(const ByteList& transactions, std::uint64_t rules);
 
 }  // namespace tallyfold

@@ -33,6 +33,15 @@ Status ParseField(const Field& field, std::string_view name, std::uint64_t& numb
   return {};
 }
 
+Status ParseField(const Field& field, std::string_view name, OptionalName& text) {
+  return field ? ParseField(field, name, text.name) : Status();
+}
+
+Status ParseField(const Field& field, std::string_view name, Blocked& block) {
+  TF_ASSIGN(block, AsBlocked(field, name));
+  return {};
+}
+
 template <typename Raw>
 Status ParseField(const Field& field, std::string_view name, std::vector<Raw>& list) {
   return ReadHexList(field, name, list);
@@ -74,21 +83,9 @@ Status ParseOperation(Element element, Values& values, WriteRecords& write) {
   return {};
 }
 
-// A key or a signature.
-Status ParseHex(const Field& field, std::string_view name, auto& raw) {
-  TF_ASSIGN(const std::string_view hex, AsText(field, name));
-  TF_ASSIGN(const std::string bytes, FromHex(hex));
-  if (bytes.size() != raw.bytes.size()) {
-    return Error(Code::kInvalid, "\"{}\" takes {} bytes in hex, not {}", name, raw.bytes.size(),
-                 bytes.size());
-  }
-  std::ranges::copy(bytes, raw.bytes.begin());
-  return {};
-}
-
 Status ParseKeys(const Field& field, std::string_view name, std::vector<PublicKey>& keys) {
   TF_ASSIGN(const auto items, AsList(field, name));
-  for (const Element item : items) TF_TRY(ParseHex(item, name, keys.emplace_back()));
+  for (const Element item : items) TF_TRY(ReadHex(item, name, keys.emplace_back()));
   return {};
 }
 
@@ -105,8 +102,8 @@ Status ParseOperation(Element element, Values& /*values*/, ChangeMembers& member
   for (const Element item : signatures) {
     TF_ASSIGN(const auto pair, Fields(item, "a signature", "key", "signature"));
     auto& [key, signature] = change.signatures.emplace_back();
-    TF_TRY(ParseHex(pair[0], "key", key));
-    TF_TRY(ParseHex(pair[1], "signature", signature));
+    TF_TRY(ReadHex(pair[0], "key", key));
+    TF_TRY(ReadHex(pair[1], "signature", signature));
   }
   members.change = std::make_shared<const SignedChange>(std::move(change));
   return {};
@@ -114,17 +111,28 @@ Status ParseOperation(Element element, Values& /*values*/, ChangeMembers& member
 
 Result<Transaction> ParseTransaction(Element element, Values& values, bool is_step);
 
+Status ParseSteps(const Field& field, Values& values, std::vector<Transaction>& steps) {
+  TF_ASSIGN(const auto items, AsList(field, "steps"));
+  TF_TRY(CheckStepCount(items.size()));
+  for (const Element item : items) {
+    Result<Transaction> step = ParseTransaction(item, values, /*is_step=*/true);
+    if (!step.ok()) return step.status().During(fmt::format("step {}", steps.size()));
+    steps.push_back(*std::move(step));
+  }
+  return {};
+}
+
 Status ParseOperation(Element element, Values& values, StepGroup& group) {
   TF_ASSIGN(const auto fields, Fields(element, "\"group\"", "reference", "steps"));
   if (fields[0]) TF_TRY(ParseField(fields[0], "reference", group.reference));
-  TF_ASSIGN(const auto steps, AsList(fields[1], "steps"));
-  TF_TRY(CheckStepCount(steps.size()));
-  for (const Element item : steps) {
-    Result<Transaction> step = ParseTransaction(item, values, /*is_step=*/true);
-    if (!step.ok()) return step.status().During(fmt::format("step {}", group.steps.size()));
-    group.steps.push_back(*std::move(step));
-  }
-  return {};
+  return ParseSteps(fields[1], values, group.steps);
+}
+
+Status ParseOperation(Element element, Values& values, Payment& payment) {
+  TF_ASSIGN(const auto fields, Fields(element, "\"payment\"", "id", "keep_until", "steps"));
+  TF_TRY(ParseField(fields[0], "id", payment.id));
+  TF_TRY(ParseField(fields[1], "keep_until", payment.keep_until));
+  return ParseSteps(fields[2], values, payment.steps);
 }
 
 constexpr std::size_t kKinds = std::variant_size_v<Transaction::Operation>;

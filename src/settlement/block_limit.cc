@@ -20,6 +20,8 @@ constexpr std::uint64_t kCostPerOwner = 1024;
 constexpr std::size_t kMostRememberedOwners = 10'000;
 // A group's step is held decoded.
 constexpr std::uint64_t kCostPerStep = 128;
+// What is kept of a payment is a value of up to 64 bytes.
+constexpr std::uint64_t kCostPerPayment = 64 * kCostPerValueByte;
 // This stands for the time to verify it.
 constexpr std::uint64_t kCostPerSignature = 16 << 10;
 
@@ -42,10 +44,13 @@ std::uint64_t CostBesideKeys(const Transaction& transaction) {
   if (const auto* set = std::get_if<SetOwner>(&transaction.operation)) {
     return kCostPerKey * set->owner.keys.size();
   }
-  const auto* group = std::get_if<StepGroup>(&transaction.operation);
-  if (group == nullptr) return 0;
-  std::uint64_t bytes = kCostPerValueByte * group->reference.size();
-  for (const Transaction& step : group->steps) {
+  std::uint64_t bytes = kCostPerPayment;
+  if (const auto* group = std::get_if<StepGroup>(&transaction.operation)) {
+    bytes = kCostPerValueByte * group->reference.size();
+  } else if (!std::holds_alternative<Payment>(transaction.operation)) {
+    return 0;
+  }
+  for (const Transaction& step : StepsOf(transaction)) {
     bytes += CostBesideKeys(step) + (KeyCount(step) == 0 ? kCostPerKey : kCostPerStep);
   }
   return bytes;
@@ -63,6 +68,10 @@ void CostMeter::Add(const Transaction& transaction) {
   std::string_view last_prefix;
   ForEachKey(transaction, [&](const NamedKey& key) {
     cost += CostOfKey(key.name, key.value);
+    if (!key.asset().empty() && std::exchange(last_asset_, key.asset()) != key.asset()) {
+      cost.memory_bytes += kCostPerKey + key.asset().size();
+      cost.owner_bytes += kCostPerKey + key.asset().size();
+    }
     ForEachOwnedPrefix(key, [&](std::string_view prefix) {
       if (std::exchange(last_prefix, prefix) == prefix) return;
       cost.memory_bytes += kCostPerKey + prefix.size();

@@ -23,7 +23,7 @@ inline constexpr std::uint64_t kCostPerValueByte = 6;
 struct BlockCost {
   std::uint64_t keys = 0;  // Each mention of a key of the state.
   std::uint64_t memory_bytes = 0;
-  // The part of that for owners' values. Release 0.4.0 ordered blocks without counting it.
+  // The part of that for owners and opened supplies. Earlier releases ordered blocks without it.
   std::uint64_t owner_bytes = 0;
 
   BlockCost& operator+=(const BlockCost& other);
@@ -40,6 +40,7 @@ class CostMeter {
  private:
   BlockCost total_;
   std::set<std::string_view> asked_;  // The prefixes whose owners have been counted.
+  std::string_view last_asset_;
 };
 
 // Bytes that are no transaction cost nothing. CheckBlock refuses those.

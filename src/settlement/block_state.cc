@@ -1,7 +1,6 @@
 #include "settlement/block_state.h"
 
 #include "base/check.h"
-#include "settlement/state_keys.h"
 
 namespace tallyfold {
 namespace {
@@ -42,35 +41,69 @@ Result<Cell> BlockState::Decode(std::string_view key, const Value& stored) {
                               : DecodeOwner(*stored).status());
     return Cell{.tail = InternLasting(*stored), .present = true};
   }
-  if (key.starts_with(kHoldPrefix)) {
-    TF_TRY(DecodeHold(*stored).status());
-  } else if (key.starts_with(kAccountPrefix)) {
+  const bool is_account = key.starts_with(kAccountPrefix);
+  if (is_account) {
     TF_TRY(DecodeAccount(*stored).status());
+  } else if (key.starts_with(kHoldPrefix)) {
+    TF_TRY(DecodeHold(*stored).status());
+  } else if (key.starts_with(kPaymentPrefix)) {
+    TF_TRY(DecodePayment(*stored).status());
+  } else if (key.starts_with(kSupplyPrefix)) {
+    TF_TRY(DecodeSupply(*stored).status());
   } else {
     TF_TRY(DecodeNumber(stored).status());
   }
   Reader reader(*stored);
-  return Cell{
-      .number = reader.ReadFixed64(), .tail = InternLasting(reader.rest()), .present = true};
+  Cell cell{.number = reader.ReadFixed64(), .present = true};
+  cell.has_terms = is_account && HasTerms(reader.rest());
+  cell.tail = is_account && !cell.has_terms ? InternLasting(reader.rest()) : Name(reader.rest());
+  return cell;
+}
+
+AccountValue BlockState::AccountIn(Slot slot) const {
+  AccountValue account{cells_[slot].number};
+  Reader reader(BytesOf(cells_[slot].tail));
+  ReadAccountTail(reader, account);
+  return account;
+}
+
+void BlockState::SetAccount(Slot slot, const AccountValue& account) {
+  scratch_.clear();
+  AppendAccountTail(scratch_, account);
+  Cell cell{account.balance, cells_[slot].tail, true, true, HasTerms(scratch_)};
+  if (scratch_ != BytesOf(cell.tail)) {
+    cell.tail = cell.has_terms ? Name(Copy(scratch_)) : Intern(scratch_);
+  }
+  Replace(slot, cell);
 }
 
 Tail BlockState::Intern(std::string_view bytes) {
   if (bytes.empty()) return Tail::kEmpty;
   if (const auto known = tail_names_.find(bytes); known != tail_names_.end()) return known->second;
-  return InternLasting(new_tails_.emplace_back(bytes));
+  return InternLasting(Copy(bytes));
+}
+
+std::string_view BlockState::Copy(std::string_view bytes) {
+  auto* const copy = static_cast<char*>(new_tails_.allocate(bytes.size(), 1));
+  std::ranges::copy(bytes, copy);
+  return {copy, bytes.size()};
 }
 
 Tail BlockState::InternLasting(std::string_view bytes) {
   if (bytes.empty()) return Tail::kEmpty;
-  const auto [named, is_new] = tail_names_.try_emplace(bytes, static_cast<Tail>(tails_.size()));
-  if (is_new) tails_.push_back(bytes);
+  const auto [named, is_new] = tail_names_.try_emplace(bytes);
+  if (is_new) named->second = Name(bytes);
   return named->second;
+}
+
+Tail BlockState::Name(std::string_view bytes) {
+  tails_.push_back(bytes);
+  return static_cast<Tail>(tails_.size() - 1);
 }
 
 void BlockState::Undo() {
   for (; !replaced_.empty(); replaced_.pop_back())
     cells_[replaced_.back().slot] = replaced_.back().cell;
-  is_tentative_ = false;
 }
 
 void BlockState::Keep(std::vector<SlotCell>& written) {
@@ -94,7 +127,7 @@ void BlockState::AppendValue(std::string& out, Slot slot, const Cell& cell) cons
 void BlockState::CollectUpdates(Execution& execution) const {
   // The updates point into the values, so those must never move, nor fit inside a string.
   std::size_t bytes = sizeof(std::string) + cells_.size() * sizeof(std::uint64_t);
-  if (!tail_names_.empty()) {
+  if (tails_.size() > 1) {
     for (const Cell& cell : cells_) bytes += cell.written ? BytesOf(cell.tail).size() : 0;
   }
   ByteList& values = execution.values;

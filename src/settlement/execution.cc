@@ -79,7 +79,7 @@ Result<Execution> ExecuteBlock(const BlockPlan& plan, std::span<const Value> val
   effects.reserve(plan.parts.size());
   for (const BlockPlan::Part& part : plan.parts) {
     for (const PartEffects::Effect& effect : effects.emplace_back(settler.Run(part)).effects) {
-      AppendOutcome(execution.outcomes.buffer(), effect.outcome, effect.step);
+      AppendVerdict(execution.outcomes.buffer(), effect.verdict);
       execution.outcomes.EndItem();
     }
   }

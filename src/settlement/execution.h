@@ -32,10 +32,11 @@ struct BlockPlan {
   struct Part {
     std::vector<Transaction> transactions;
     // Each transaction's keys in turn, as ForEachKey lists them. From `first_shared_key` on come
-    // those that any of the block's may consult: the rules, the time and owners.
+    // those that any of the block's may consult: the rules, the time, owners and supplies.
     ByteList keys;
     std::size_t first_shared_key = 0;
-    std::vector<Slot> slots;  // For each of `keys`.
+    std::vector<Slot> slots;     // For each of `keys`.
+    std::vector<Hash> contents;  // Of each payment in turn.
   };
 
   // What a cover's bytes and its batch's decide by themselves.

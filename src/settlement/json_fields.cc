@@ -45,6 +45,20 @@ Result<std::uint64_t> AsInteger(const Field& field, std::string_view name) {
                name);
 }
 
+Result<bool> AsFlag(const Field& field, std::string_view name) {
+  bool flag = false;
+  if (!field || field->get(flag) == simdjson::SUCCESS) return flag;
+  return Error(Code::kInvalid, "\"{}\" must be true or false", name);
+}
+
+Result<Blocked> AsBlocked(const Field& field, std::string_view name) {
+  TF_ASSIGN(const std::string_view text, AsText(field, name));
+  const auto* const found = std::ranges::find(kBlockedNames, text);
+  if (found != kBlockedNames.end()) return static_cast<Blocked>(found - kBlockedNames.begin());
+  return Error(Code::kInvalid, "\"{}\" must be none, debits, credits or both, not {}", name,
+               Quote(text));
+}
+
 Result<std::vector<Element>> AsList(const Field& field, std::string_view name) {
   std::vector<Element> items;
   if (!field) return items;

@@ -14,7 +14,7 @@
 
 #include "base/check.h"
 #include "base/text.h"
-#include "settlement/rules.h"
+#include "settlement/operations.h"
 
 namespace tallyfold::json_fields {
 
@@ -38,8 +38,23 @@ Result<std::array<Field, sizeof...(Names)>> Fields(Element element, std::string_
 
 Result<std::string_view> AsText(const Field& field, std::string_view name);
 Result<std::uint64_t> AsInteger(const Field& field, std::string_view name);
+// An absent flag is false.
+Result<bool> AsFlag(const Field& field, std::string_view name);
+Result<Blocked> AsBlocked(const Field& field, std::string_view name);
 // An absent list is an empty one.
 Result<std::vector<Element>> AsList(const Field& field, std::string_view name);
+// A key, a signature or a hash.
+Status ReadHex(const Field& field, std::string_view name, auto& raw) {
+  TF_ASSIGN(const std::string_view hex, AsText(field, name));
+  TF_ASSIGN(const std::string bytes, FromHex(hex));
+  if (bytes.size() != raw.bytes.size()) {
+    return Error(Code::kInvalid, "\"{}\" takes {} bytes in hex, not {}", name, raw.bytes.size(),
+                 bytes.size());
+  }
+  std::ranges::copy(bytes, raw.bytes.begin());
+  return {};
+}
+
 // Of keys or signatures.
 Status ReadHexList(const Field& field, std::string_view name, auto& list) {
   TF_ASSIGN(const auto items, AsList(field, name));

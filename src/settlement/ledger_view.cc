@@ -41,8 +41,9 @@ Status CheckNotAway(const Engine& engine, Version version) {
 }
 
 Result<Receipt> DecodeReceipt(Version version, std::size_t index, std::string_view outcome) {
-  TF_ASSIGN(const auto decoded, DecodeOutcomeAndStep(outcome));
-  return Receipt{version, static_cast<std::uint32_t>(index), decoded.first, decoded.second};
+  TF_ASSIGN(const Verdict verdict, DecodeVerdict(outcome));
+  return Receipt{version, static_cast<std::uint32_t>(index), verdict.outcome, verdict.step,
+                 verdict.first};
 }
 
 Result<std::optional<MemberRecord>> MembersAt(const Snapshot& snapshot) {

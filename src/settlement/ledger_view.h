@@ -21,6 +21,9 @@ struct Receipt {
   std::uint32_t index = 0;
   Outcome outcome = Outcome::kOk;
   FailedStep step;
+  std::optional<Outcome> first;
+
+  Verdict verdict() const { return {outcome, step, first}; }
 
   friend bool operator==(const Receipt&, const Receipt&) = default;
 };

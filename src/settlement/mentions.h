@@ -13,13 +13,16 @@ struct NamedKey {
   std::string_view space;  // Such as kAccountPrefix. The state's key is this, and then the name.
   std::string_view name;   // A hold's lasts only for the call.
   bool needs_owner = false;
-  std::string_view value;  // What is put in a record, or the asset that an account is opened in.
+  std::string_view value;  // What is put in a record, or the asset that is named for an account.
+
+  std::string_view asset() const { return !value.empty() && space == kAccountPrefix ? value : ""; }
 };
 
 template <typename Visit>
 void ForEachKey(const Transaction& transaction, const Visit& visit);
 
-// Those of a hold are `from`, `to` and its own.
+// Those of a hold are `from`, `to` and its own. A payment's own comes before its steps', and a
+// supply before its account.
 template <typename Kind, typename Visit>
 void ForEachKeyOf(const Kind& operation, const Visit& visit) {
   if constexpr (OneOf<Kind, Transfer, PlaceHold, PostHold, VoidHold>) {
@@ -44,8 +47,19 @@ void ForEachKeyOf(const Kind& operation, const Visit& visit) {
   } else if constexpr (OneOf<Kind, ChangeMembers>) {
     visit(NamedKey{kMembersKey});
     visit(NamedKey{kRulesKey});
-  } else if constexpr (OneOf<Kind, StepGroup>) {
+  } else if constexpr (OneOf<Kind, StepGroup, Payment>) {
+    if constexpr (OneOf<Kind, Payment>) visit(NamedKey{kPaymentPrefix, operation.id, true});
     for (const Transaction& step : operation.steps) ForEachKey(step, visit);
+  } else if constexpr (OneOf<Kind, ForgetPayment>) {
+    visit(NamedKey{kPaymentPrefix, operation.id});
+  } else if constexpr (OneOf<Kind, SetTerms>) {
+    visit(NamedKey{kAccountPrefix, operation.account, false, operation.asset.name});
+  } else if constexpr (OneOf<Kind, CloseAccount>) {
+    visit(NamedKey{kAccountPrefix, operation.account, true});
+  } else if constexpr (OneOf<Kind, DeclareAsset, Mint, Burn>) {
+    visit(NamedKey{kSupplyPrefix, operation.asset, true});
+    if constexpr (OneOf<Kind, Mint>) visit(NamedKey{kAccountPrefix, operation.to});
+    if constexpr (OneOf<Kind, Burn>) visit(NamedKey{kAccountPrefix, operation.from, true});
   }
 }
 
@@ -55,8 +69,8 @@ template <typename Visit>
 }
 
 // Calls `visit` for the client's key, if any, and then for the operation's keys in order. The
-// rules, the time and the owners to ask are not listed. A transfer's path is inlined whole, which
-// folds away all that `visit` does for other kinds.
+// rules, the time, the owners to ask and the supplies of opened accounts are not listed. A
+// transfer's path is inlined whole, which folds away all that `visit` does for other kinds.
 template <typename Visit>
 [[gnu::flatten]] void ForEachKey(const Transaction& transaction, const Visit& visit) {
   if (transaction.sender) visit(NamedKey{kClientPrefix, transaction.sender->client, true});
@@ -74,7 +88,7 @@ void ForEachOwnedPrefix(const NamedKey& key, const auto& visit) {
     if (const auto prefix = PrefixOfName(name); prefix && !prefix->empty()) visit(*prefix);
   };
   if (key.needs_owner) of_name(key.name);
-  if (!key.value.empty() && key.space == kAccountPrefix) of_name(key.value);
+  if (!key.asset().empty()) of_name(key.asset());
 }
 
 inline std::size_t KeyCount(const Transaction& transaction) {

@@ -3,12 +3,14 @@
 // What a transaction can do. docs/reference/settlement.md has the rules.
 //
 // Each operation gives its kind in the canonical bytes and its name in a block file. All but a
-// write, a change and a group also list their fields once, in order, for whatever reads or writes
-// either form. Names are views of text that is held elsewhere.
+// write, a change, a group and a payment also list their fields once, in order, for whatever reads
+// or writes either form. Names are views of text that is held elsewhere.
 
+#include <array>
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string_view>
 #include <type_traits>
 #include <variant>
@@ -113,6 +115,70 @@ struct SetOwner {
   PrefixOwner owner;
 };
 
+// These need rules 2.
+
+struct Payment {
+  static constexpr std::uint8_t kKind = 13;
+  static constexpr std::string_view kName = "payment";
+  std::string_view id;
+  std::uint64_t keep_until = 0;
+  std::vector<Transaction> steps;
+};
+
+struct ForgetPayment {
+  static constexpr std::uint8_t kKind = 14;
+  static constexpr std::string_view kName = "forget";
+  std::string_view id;
+};
+
+// What an issuer has blocked in an account. Each direction is one bit.
+enum class Blocked : std::uint8_t { kNone, kDebits, kCredits, kBoth };
+inline constexpr std::array<std::string_view, 4> kBlockedNames{"none", "debits", "credits", "both"};
+
+// A field that may be left out, and is then empty.
+struct OptionalName {
+  std::string_view name;
+};
+
+struct SetTerms {
+  static constexpr std::uint8_t kKind = 15;
+  static constexpr std::string_view kName = "terms";
+  std::string_view account;
+  std::uint64_t credit = 0;
+  Blocked block = Blocked::kNone;
+  // A block's keys are read before it runs, so either this or the client must name the issuer.
+  OptionalName asset;
+};
+
+struct CloseAccount {
+  static constexpr std::uint8_t kKind = 16;
+  static constexpr std::string_view kName = "close";
+  std::string_view account;
+};
+
+struct DeclareAsset {
+  static constexpr std::uint8_t kKind = 17;
+  static constexpr std::string_view kName = "declare";
+  std::string_view asset;
+  std::uint64_t scale = 0;
+};
+
+struct Mint {
+  static constexpr std::uint8_t kKind = 18;
+  static constexpr std::string_view kName = "mint";
+  std::string_view asset;
+  std::string_view to;
+  std::uint64_t amount = 0;
+};
+
+struct Burn {
+  static constexpr std::uint8_t kKind = 19;
+  static constexpr std::string_view kName = "burn";
+  std::string_view asset;
+  std::string_view from;
+  std::uint64_t amount = 0;
+};
+
 // What makes a retry safe. A client's first sequence is 1.
 struct Sender {
   std::string_view client;
@@ -120,8 +186,10 @@ struct Sender {
 };
 
 struct Transaction {
-  using Operation = std::variant<OpenAccount, Transfer, WriteRecords, ChangeMembers, Tick, Cover,
-                                 StepGroup, OpenAsset, PlaceHold, PostHold, VoidHold, SetOwner>;
+  using Operation =
+      std::variant<OpenAccount, Transfer, WriteRecords, ChangeMembers, Tick, Cover, StepGroup,
+                   OpenAsset, PlaceHold, PostHold, VoidHold, SetOwner, Payment, ForgetPayment,
+                   SetTerms, CloseAccount, DeclareAsset, Mint, Burn>;
   Operation operation;
   std::optional<Sender> sender;
 };
@@ -130,12 +198,19 @@ template <typename T, typename... Kinds>
 concept OneOf = (std::is_same_v<std::remove_cvref_t<T>, Kinds> || ...);
 
 template <typename T>
-concept StepKind = !OneOf<T, ChangeMembers, Tick, Cover, StepGroup>;
+concept StepKind = !OneOf<T, ChangeMembers, Tick, Cover, StepGroup, Payment>;
+
+// Those of a group or a payment. Any other transaction is its own only step.
+inline std::span<const Transaction> StepsOf(const Transaction& transaction) {
+  if (const auto* group = std::get_if<StepGroup>(&transaction.operation)) return group->steps;
+  if (const auto* payment = std::get_if<Payment>(&transaction.operation)) return payment->steps;
+  return {&transaction, 1};
+}
 
 // Calls `field` with the name and the value of each field.
 template <typename T>
 void ForEachField(T& operation, const auto& field) {
-  static_assert(!OneOf<T, WriteRecords, ChangeMembers, StepGroup>);
+  static_assert(!OneOf<T, WriteRecords, ChangeMembers, StepGroup, Payment>);
   if constexpr (OneOf<T, OpenAccount, OpenAsset>) {
     field("account", operation.account);
     if constexpr (OneOf<T, OpenAsset>) field("asset", operation.asset);
@@ -151,6 +226,23 @@ void ForEachField(T& operation, const auto& field) {
     field("prefix", operation.prefix);
     field("threshold", operation.owner.threshold);
     field("keys", operation.owner.keys);
+  } else if constexpr (OneOf<T, ForgetPayment>) {
+    field("id", operation.id);
+  } else if constexpr (OneOf<T, SetTerms>) {
+    field("account", operation.account);
+    field("credit", operation.credit);
+    field("block", operation.block);
+    field("asset", operation.asset);
+  } else if constexpr (OneOf<T, CloseAccount>) {
+    field("account", operation.account);
+  } else if constexpr (OneOf<T, DeclareAsset>) {
+    field("asset", operation.asset);
+    field("scale", operation.scale);
+  } else if constexpr (OneOf<T, Mint, Burn>) {
+    field("asset", operation.asset);
+    if constexpr (OneOf<T, Mint>) field("to", operation.to);
+    if constexpr (OneOf<T, Burn>) field("from", operation.from);
+    field("amount", operation.amount);
   } else {
     if constexpr (!OneOf<T, Transfer>) field("id", operation.id);
     field("from", operation.from);

@@ -16,7 +16,7 @@ Status CheckEachHold(const Transaction& transaction, const HoldCheck& check) {
   const auto visit = [&](const auto& operation) -> Status {
     if constexpr (OneOf<decltype(operation), PlaceHold, PostHold, VoidHold>) {
       TF_TRY(check(operation));
-    } else if constexpr (OneOf<decltype(operation), StepGroup>) {
+    } else if constexpr (OneOf<decltype(operation), StepGroup, Payment>) {
       for (const Transaction& step : operation.steps) TF_TRY(CheckEachHold(step, check));
     }
     return {};

@@ -14,23 +14,17 @@ class Recorder {
  public:
   Recorder(const BlockPlan& plan, const BlockState& state, const ByteList& keys,
            PartEffects& effects)
-      : plan_(plan),
-        state_(state),
-        keys_(keys),
-        written_(effects.written),
-        released_(effects.released) {
+      : plan_(plan), state_(state), keys_(keys), written_(effects.written), holds_(effects.holds) {
     records_.events.Reserve(effects.effects.size(), keys.bytes().size());
     records_.write_sets.Reserve(effects.effects.size(), 2 * keys.bytes().size());
   }
 
   void Add(const Transaction& transaction, const PartEffects::Effect& effect) {
     const std::size_t end_key = next_key_ + KeyCount(transaction);
-    if (transaction.sender && UsesSequence(effect.outcome))
+    if (transaction.sender && UsesSequence(effect.verdict.outcome))
       WriteNumber(transaction.sender->sequence);
-    if (effect.outcome == Outcome::kOk) {
-      EmitAll(transaction);
-      WriteAll(transaction, effect);
-    }
+    if (effect.verdict.outcome == Outcome::kOk) EmitAll(transaction);
+    if (effect.verdict.outcome == Outcome::kOk || effect.written > 0) WriteAll(transaction, effect);
     records_.events.EndItem();
     records_.write_sets.EndItem();
     next_key_ = end_key;
@@ -56,6 +50,7 @@ class Recorder {
     } else if constexpr (OneOf<T, PlaceHold>) {
       Emit({Kind::kDebited, operation.from, operation.amount});
       Emit({Kind::kHeld, operation.id, operation.amount});
+      if (TakeHold().is_counted) Emit({Kind::kCredited, operation.to, 0});
     } else if constexpr (OneOf<T, PostHold>) {
       EmitRelease(operation, operation.amount);
     } else if constexpr (OneOf<T, VoidHold>) {
@@ -64,26 +59,43 @@ class Recorder {
       Emit({Kind::kOwned, operation.prefix});
     } else if constexpr (OneOf<T, ChangeMembers>) {
       Emit({Kind::kChanged, "members", Number(operation.change->record.epoch)});
-    } else if constexpr (OneOf<T, StepGroup>) {
+    } else if constexpr (OneOf<T, ForgetPayment>) {
+      Emit({Kind::kForgotten, operation.id});
+    } else if constexpr (OneOf<T, SetTerms>) {
+      Emit({Kind::kTermsSet, operation.account});
+    } else if constexpr (OneOf<T, CloseAccount>) {
+      Emit({Kind::kClosed, operation.account});
+    } else if constexpr (OneOf<T, DeclareAsset>) {
+      Emit({Kind::kDeclared, operation.asset});
+    } else if constexpr (OneOf<T, Mint>) {
+      Emit({Kind::kMinted, operation.asset, operation.amount});
+      Emit({Kind::kCredited, operation.to, operation.amount});
+    } else if constexpr (OneOf<T, Burn>) {
+      Emit({Kind::kDebited, operation.from, operation.amount});
+      Emit({Kind::kBurned, operation.asset, operation.amount});
+    } else if constexpr (OneOf<T, StepGroup, Payment>) {
       for (const Transaction& step : operation.steps) EmitAll(step);
     }
   }
 
-  void EmitRelease(const HoldName& hold, std::uint64_t paid) {
-    const std::uint64_t held = released_.front();
-    released_ = released_.subspan(1);
-    Emit({Kind::kReleased, hold.id, held});
-    if (paid > 0) Emit({Kind::kCredited, hold.to, paid});
-    if (paid < held) Emit({Kind::kCredited, hold.from, held - paid});
+  // A counted hold writes both of its accounts, and each account that is written has an event.
+  void EmitRelease(const HoldName& name, std::uint64_t paid) {
+    const HoldValue hold = TakeHold();
+    Emit({Kind::kReleased, name.id, hold.amount});
+    if (paid > 0 || hold.is_counted) Emit({Kind::kCredited, name.to, paid});
+    if (paid < hold.amount || hold.is_counted)
+      Emit({Kind::kCredited, name.from, hold.amount - paid});
   }
+
+  HoldValue TakeHold() { return std::exchange(holds_, holds_.subspan(1)).front(); }
 
   void Emit(const Event& event) { AppendEvent(records_.events.buffer(), event); }
 
   // An open, a transfer or a write lists its keys in its own order.
   void WriteAll(const Transaction& transaction, const PartEffects::Effect& effect) {
     if (std::holds_alternative<Transfer>(transaction.operation)) {
-      WriteNumber(effect.first, effect.asset);
-      WriteNumber(effect.second, effect.asset);
+      WriteNumber(effect.first, effect.first_tail);
+      WriteNumber(effect.second, effect.second_tail);
     } else if (const auto* open = std::get_if<OpenAccount>(&transaction.operation)) {
       WriteNumber(open->balance);
     } else if (const auto* write = std::get_if<WriteRecords>(&transaction.operation)) {
@@ -113,10 +125,10 @@ class Recorder {
     }
   }
 
-  void WriteNumber(std::uint64_t number, Tail asset = Tail::kEmpty) {
+  void WriteNumber(std::uint64_t number, Tail tail = Tail::kEmpty) {
     const std::uint64_t big_endian = __builtin_bswap64(number);
     std::string_view stored(reinterpret_cast<const char*>(&big_endian), sizeof(big_endian));
-    if (asset != Tail::kEmpty) stored = value_.assign(stored).append(state_.BytesOf(asset));
+    if (tail != Tail::kEmpty) stored = value_.assign(stored).append(state_.BytesOf(tail));
     Write(keys_[next_key_++], stored);
   }
 
@@ -135,7 +147,7 @@ class Recorder {
   const ByteList& keys_;
   std::size_t next_key_ = 0;
   std::span<SlotCell> written_;  // These two hold what is still to come.
-  std::span<const std::uint64_t> released_;
+  std::span<const HoldValue> holds_;
   std::string value_;
   PartRecords records_;
 };

@@ -47,15 +47,21 @@ Status DecodePart(const Block& block, std::size_t number, BlockPlan::Part& part,
   part.transactions.reserve(end - begin);
   part.keys.Reserve(3 * (end - begin) + 2, 48 * (end - begin));
   bool needs_time = false;
+  std::set<std::string_view> assets;
   for (std::size_t i = begin; i < end; ++i) {
     Result<Transaction> decoded = DecodeTransaction(block.transactions[i]);
     if (!decoded.ok()) return decoded.status();
     const Transaction& transaction = part.transactions.emplace_back(*std::move(decoded));
     ForEachKey(transaction, [&](const NamedKey& key) {
       AddKey(part.keys, key.space, key.name);
+      if (!key.asset().empty()) assets.insert(key.asset());
       ForEachOwnedPrefix(key, [&](std::string_view prefix) { deferred.prefixes.insert(prefix); });
     });
-    needs_time = needs_time || NeedsRules(transaction);
+    if (!NeedsRules(transaction)) continue;
+    needs_time = true;
+    if (const auto* payment = std::get_if<Payment>(&transaction.operation)) {
+      part.contents.push_back(ContentOf(*payment));
+    }
     if (std::holds_alternative<Cover>(transaction.operation)) {
       deferred.covers.push_back({.index = i});
     }
@@ -63,6 +69,7 @@ Status DecodePart(const Block& block, std::size_t number, BlockPlan::Part& part,
   part.first_shared_key = part.keys.size();
   if (number == 0) part.keys.Add(kRulesKey);
   if (needs_time) part.keys.Add(kTimeKey);
+  for (const std::string_view asset : assets) AddKey(part.keys, kSupplyPrefix, asset);
   part.slots.resize(part.keys.size());
   return {};
 }

@@ -17,7 +17,7 @@
 
 namespace tallyfold {
 
-inline constexpr std::uint64_t kNewestRules = 1;
+inline constexpr std::uint64_t kNewestRules = 2;
 inline constexpr std::size_t kMaxOwnerKeys = 16;
 
 // Of Ed25519.

@@ -23,19 +23,95 @@ Status Add(EntryList& entries, std::string_view key, std::string_view value) {
   return {};
 }
 
-Status LacksRules() { return Error(Code::kInvalid, "it needs `rules = 1` in the genesis"); }
+Status LacksRules(std::uint64_t number = 1) {
+  return Error(Code::kInvalid, "it needs `rules = {}` in the genesis", number);
+}
+
+// The fields are "block", "declared", "closed", "credit", "drawn", "held" and "holds".
+Result<Standing> AsStanding(std::span<const Field> fields) {
+  const auto number_or_zero = [](const Field& field, std::string_view name) {
+    return field ? AsInteger(field, name) : Result<std::uint64_t>(0);
+  };
+  Standing standing;
+  if (fields[0]) {
+    TF_ASSIGN(standing.block, AsBlocked(fields[0], "block"));
+  }
+  TF_ASSIGN(standing.is_declared, AsFlag(fields[1], "declared"));
+  TF_ASSIGN(standing.is_closed, AsFlag(fields[2], "closed"));
+  TF_ASSIGN(standing.credit, number_or_zero(fields[3], "credit"));
+  TF_ASSIGN(standing.drawn, number_or_zero(fields[4], "drawn"));
+  TF_ASSIGN(standing.held, number_or_zero(fields[5], "held"));
+  TF_ASSIGN(standing.holds, number_or_zero(fields[6], "holds"));
+  return standing;
+}
+
+Status CheckStanding(const AccountValue& account) {
+  const Standing& standing = account.standing;
+  if (account.balance > 0 && standing.drawn > 0) {
+    return Error(Code::kInvalid, "an account that has drawn on its credit has no balance");
+  }
+  if (standing.is_closed && (account.net() != 0 || standing.holds > 0)) {
+    return Error(Code::kInvalid, "a closed account has no balance, debt or hold");
+  }
+  if (account.net() + standing.held <= UINT64_MAX) return {};
+  return Error(Code::kInvalid, "its balance and what it holds come to over 2^64-1");
+}
 
 Status AddAccount(Element line, const Rules& rules, EntryList& entries) {
-  TF_ASSIGN(const auto fields, Fields(line, "an account", "account", "balance", "asset"));
+  TF_ASSIGN(const auto fields, Fields(line, "an account", "account", "balance", "asset", "block",
+                                      "declared", "closed", "credit", "drawn", "held", "holds"));
   TF_ASSIGN(const std::string_view name, AsName(fields[0], "account"));
-  TF_ASSIGN(const std::uint64_t balance, AsInteger(fields[1], "balance"));
-  std::string_view asset;
+  AccountValue account;
+  TF_ASSIGN(account.balance, AsInteger(fields[1], "balance"));
   if (fields[2]) {
     if (rules.number == 0) return LacksRules();
-    TF_ASSIGN(asset, AsName(fields[2], "asset"));
-    TF_TRY(CheckNetworkAsset(asset));
+    TF_ASSIGN(account.asset, AsName(fields[2], "asset"));
+    TF_TRY(CheckNetworkAsset(account.asset));
   }
-  return Add(entries, AccountKey(name), EncodeAccount({balance, asset}));
+  TF_ASSIGN(account.standing, AsStanding(std::span(fields).subspan(3)));
+  if (rules.number < 2 && account.standing != Standing{}) return LacksRules(2);
+  TF_TRY(CheckStanding(account));
+  return Add(entries, AccountKey(name), EncodeAccount(account));
+}
+
+// Only a step's failure, or success, is kept.
+Result<Verdict> AsKeptVerdict(const Field& outcome, const Field& step) {
+  TF_ASSIGN(const std::string_view name, AsText(outcome, "outcome"));
+  if (name == OutcomeName(Outcome::kOk) && !step) return Verdict{};
+  TF_ASSIGN(const std::uint64_t index, AsInteger(step, "step"));
+  using enum Outcome;
+  for (const Outcome failure : {kExists, kInvalid, kMissing, kShort, kOverflow, kUnauthorized,
+                                kWrongAsset, kExpired, kBlocked, kNotEmpty}) {
+    if (name == OutcomeName(failure) && index < kMaxGroupSteps) {
+      return Verdict{failure, static_cast<std::uint8_t>(index)};
+    }
+  }
+  return Error(Code::kInvalid, "no payment ends as {} at step {}", Quote(name), index);
+}
+
+Status AddPayment(Element line, EntryList& entries) {
+  TF_ASSIGN(const auto fields, Fields(line, "a payment", "payment", "keep_until", "content",
+                                      "ran_in", "index", "ran_at", "outcome", "step"));
+  TF_ASSIGN(const std::string_view id, AsName(fields[0], "payment"));
+  PaymentValue payment;
+  TF_ASSIGN(payment.keep_until, AsInteger(fields[1], "keep_until"));
+  TF_TRY(ReadHex(fields[2], "content", payment.content));
+  TF_ASSIGN(const std::uint64_t version, AsInteger(fields[3], "ran_in"));
+  payment.version = Version{version};
+  TF_ASSIGN(payment.index, AsInteger(fields[4], "index"));
+  TF_ASSIGN(payment.time, AsInteger(fields[5], "ran_at"));
+  TF_ASSIGN(payment.verdict, AsKeptVerdict(fields[6], fields[7]));
+  return Add(entries, PaymentKey(id), EncodePayment(payment));
+}
+
+Status AddSupply(Element line, EntryList& entries) {
+  TF_ASSIGN(const auto fields, Fields(line, "a supply", "supply", "amount", "scale"));
+  TF_ASSIGN(const std::string_view asset, AsName(fields[0], "supply"));
+  TF_TRY(CheckNetworkAsset(asset));
+  TF_ASSIGN(const std::uint64_t amount, AsInteger(fields[1], "amount"));
+  TF_ASSIGN(const std::uint64_t scale, AsInteger(fields[2], "scale"));
+  TF_TRY(CheckScale(scale));
+  return Add(entries, SupplyKey(asset), EncodeSupply({amount, static_cast<std::uint8_t>(scale)}));
 }
 
 Status AddClient(Element line, EntryList& entries) {
@@ -56,14 +132,15 @@ Status AddRecord(Element line, EntryList& entries) {
   return Add(entries, RecordKey(key), EncodeRecord(value));
 }
 
-Status AddHold(Element line, EntryList& entries) {
+Status AddHold(Element line, const Rules& rules, EntryList& entries) {
   if (line["orphan"].error() == simdjson::SUCCESS) {
     return Error(Code::kInvalid,
                  "the node that exported this hold could not show that anybody paid for it. Export "
                  "from one that has read the opening file. If the mark stays, delete the line, or "
                  "only the mark if your own records show the payment");
   }
-  TF_ASSIGN(const auto fields, Fields(line, "a hold", "hold", "from", "to", "amount", "expires"));
+  TF_ASSIGN(const auto fields,
+            Fields(line, "a hold", "hold", "from", "to", "amount", "expires", "counted"));
   HoldName name;
   HoldValue hold;
   TF_ASSIGN(name.id, AsName(fields[0], "hold"));
@@ -71,6 +148,8 @@ Status AddHold(Element line, EntryList& entries) {
   TF_ASSIGN(name.to, AsName(fields[2], "to"));
   TF_ASSIGN(hold.amount, AsInteger(fields[3], "amount"));
   TF_ASSIGN(hold.expires, AsInteger(fields[4], "expires"));
+  TF_ASSIGN(hold.is_counted, AsFlag(fields[5], "counted"));
+  if (hold.is_counted && rules.number < 2) return LacksRules(2);
   if (name.from == name.to || hold.amount == 0) {
     return Error(Code::kInvalid, "a hold needs two accounts and an amount above zero");
   }
@@ -127,8 +206,10 @@ Status AddLine(simdjson::dom::parser& json, std::string_view text, const OpenedL
   if (has("account")) return AddAccount(line, rules, entries);
   if (has("record")) return AddRecord(line, entries);
   if (has("client")) return AddClient(line, entries);
-  if (has("hold")) return rules.number > 0 ? AddHold(line, entries) : LacksRules();
+  if (has("hold")) return rules.number > 0 ? AddHold(line, rules, entries) : LacksRules();
   if (has("time")) return rules.number > 0 ? AddTime(line, entries) : LacksRules();
+  if (has("payment")) return rules.number > 1 ? AddPayment(line, entries) : LacksRules(2);
+  if (has("supply")) return rules.number > 1 ? AddSupply(line, entries) : LacksRules(2);
   if (has("owner")) return AddOwner(line, rules, entries);
   if (has("rules")) return MatchRules(line, rules);
   if (has("handovers")) return CheckHandovers(line, ledger.identity);

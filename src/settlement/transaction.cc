@@ -7,6 +7,7 @@
 #include "base/check.h"
 #include "base/coding.h"
 #include "base/text.h"
+#include "merkle/sha256.h"
 
 namespace tallyfold {
 namespace {
@@ -17,6 +18,10 @@ std::uint8_t KindOf(std::string_view bytes) { return Reader(bytes).ReadByte() & 
 
 void AppendField(std::string& out, std::string_view name) { PutBytes(out, name); }
 void AppendField(std::string& out, std::uint64_t number) { PutVarint(out, number); }
+void AppendField(std::string& out, OptionalName field) { PutBytes(out, field.name); }
+void AppendField(std::string& out, Blocked block) {
+  PutByte(out, static_cast<std::uint8_t>(block));
+}
 template <typename Raw>
 void AppendField(std::string& out, const std::vector<Raw>& list) {
   PutRawList(out, list);
@@ -30,10 +35,20 @@ void AppendOperation(std::string& out, const ChangeMembers& members) {
   PutChange(out, *members.change);
 }
 
+void AppendSteps(std::string& out, std::span<const Transaction> steps) {
+  PutVarint(out, steps.size());
+  for (const Transaction& step : steps) AppendTransaction(out, step);
+}
+
 void AppendOperation(std::string& out, const StepGroup& group) {
   PutBytes(out, group.reference);
-  PutVarint(out, group.steps.size());
-  for (const Transaction& step : group.steps) AppendTransaction(out, step);
+  AppendSteps(out, group.steps);
+}
+
+void AppendOperation(std::string& out, const Payment& payment) {
+  PutBytes(out, payment.id);
+  PutVarint(out, payment.keep_until);
+  AppendSteps(out, payment.steps);
 }
 
 void AppendOperation(std::string& out, const WriteRecords& write) {
@@ -53,6 +68,11 @@ std::optional<Sender> ReadSender(Reader& reader, std::uint8_t first_byte) {
 
 void ReadField(Reader& reader, std::string_view& name) { name = reader.ReadBytes(); }
 void ReadField(Reader& reader, std::uint64_t& number) { number = reader.ReadVarint(); }
+void ReadField(Reader& reader, OptionalName& field) { field.name = reader.ReadBytes(); }
+void ReadField(Reader& reader, Blocked& block) {
+  block = static_cast<Blocked>(reader.ReadByte());
+  if (block > Blocked::kBoth) reader.Fail();
+}
 template <typename Raw>
 void ReadField(Reader& reader, std::vector<Raw>& list) {
   ReadRawList(reader, list);
@@ -73,12 +93,11 @@ void ReadOperation(Reader& reader, ChangeMembers& members) {
   members.change = std::make_shared<const SignedChange>(ReadChange(reader));
 }
 
-void ReadOperation(Reader& reader, StepGroup& group) {
-  group.reference = reader.ReadBytes();
+[[gnu::noinline]] void ReadSteps(Reader& reader, std::vector<Transaction>& steps) {
   const std::size_t count = reader.ReadCount();
   if (count > kMaxGroupSteps) return reader.Fail();
-  group.steps.resize(count);
-  for (Transaction& step : group.steps) {
+  steps.resize(count);
+  for (Transaction& step : steps) {
     const std::uint8_t kind = reader.ReadByte();
     const bool known = FindKind([&]<typename Kind>(std::type_identity<Kind>) {
       if constexpr (StepKind<Kind>) {
@@ -90,6 +109,17 @@ void ReadOperation(Reader& reader, StepGroup& group) {
   }
 }
 
+void ReadOperation(Reader& reader, StepGroup& group) {
+  group.reference = reader.ReadBytes();
+  ReadSteps(reader, group.steps);
+}
+
+void ReadOperation(Reader& reader, Payment& payment) {
+  payment.id = reader.ReadBytes();
+  payment.keep_until = reader.ReadVarint();
+  ReadSteps(reader, payment.steps);
+}
+
 Result<std::size_t> CheckFields(const auto& operation) {
   std::size_t bytes = 0;
   Status status;
@@ -97,7 +127,10 @@ Result<std::size_t> CheckFields(const auto& operation) {
     if constexpr (OneOf<T, std::string_view>) {
       if (Status fit = CheckName(what, value); !fit.ok() && status.ok()) status = std::move(fit);
       bytes += value.size();
-    } else if constexpr (!OneOf<T, std::uint64_t>) {
+    } else if constexpr (OneOf<T, OptionalName>) {
+      if (!value.name.empty() && status.ok()) status = CheckName(what, value.name);
+      bytes += value.name.size();
+    } else if constexpr (!OneOf<T, std::uint64_t, Blocked>) {
       bytes += std::span(value).size_bytes();
     }
   });
@@ -127,28 +160,44 @@ Result<std::size_t> CheckOperation(const SetOwner& set) {
   return CheckFields(set);
 }
 
+Result<std::size_t> CheckOperation(const DeclareAsset& declare) {
+  TF_TRY(CheckScale(declare.scale));
+  return CheckFields(declare);
+}
+
 Result<std::size_t> CheckStep(const Transaction& step) {
   if (step.sender) return Error(Code::kInvalid, "a step takes no client or sequence");
   if (!std::visit([]<typename Kind>(const Kind&) { return StepKind<Kind>; }, step.operation)) {
-    return Error(Code::kInvalid, "a step cannot be a group, a change, a tick or a cover");
+    return Error(Code::kInvalid,
+                 "a step cannot be a group, a payment, a change, a tick or a cover");
   }
   return CheckTransaction(step);
 }
 
+// Adds the steps' bytes to `bytes`.
+Result<std::size_t> CheckSteps(std::span<const Transaction> steps, std::size_t bytes) {
+  TF_TRY(CheckStepCount(steps.size()));
+  for (std::size_t index = 0; index < steps.size(); ++index) {
+    const Result<std::size_t> more = CheckStep(steps[index]);
+    if (!more.ok()) return more.status().During(fmt::format("step {}", index));
+    bytes += *more;
+  }
+  return bytes;
+}
+
+Result<std::size_t> CheckOperation(const Payment& payment) {
+  TF_TRY(CheckName("id", payment.id));
+  return CheckSteps(payment.steps, payment.id.size());
+}
+
 Result<std::size_t> CheckOperation(const StepGroup& group) {
-  std::size_t bytes = group.reference.size();
+  const std::size_t bytes = group.reference.size();
   if (bytes > kMaxReferenceBytes) {
     return Error(Code::kInvalid, "\"reference\" has {} bytes, over the limit of {}", bytes,
                  kMaxReferenceBytes);
   }
   if (bytes > 0) TF_TRY(CheckName("reference", group.reference));
-  TF_TRY(CheckStepCount(group.steps.size()));
-  for (std::size_t index = 0; index < group.steps.size(); ++index) {
-    const Result<std::size_t> more = CheckStep(group.steps[index]);
-    if (!more.ok()) return more.status().During(fmt::format("step {}", index));
-    bytes += *more;
-  }
-  return bytes;
+  return CheckSteps(group.steps, bytes);
 }
 
 Result<std::size_t> CheckOperation(const WriteRecords& write) {
@@ -188,6 +237,13 @@ std::string EncodeTransaction(const Transaction& transaction) {
   return out;
 }
 
+Hash ContentOf(const Payment& payment) {
+  std::string bytes;
+  bytes.reserve(256);
+  AppendSteps(bytes, payment.steps);
+  return Sha256(bytes);
+}
+
 [[gnu::flatten]] Result<Transaction> DecodeTransaction(std::string_view bytes) {
   Reader reader(bytes);
   const std::uint8_t first_byte = reader.ReadByte();
@@ -215,14 +271,29 @@ bool IsTick(std::string_view bytes) { return KindOf(bytes) == Tick::kKind; }
 bool IsCover(std::string_view bytes) { return KindOf(bytes) == Cover::kKind; }
 bool NeedsRules(std::string_view bytes) { return KindOf(bytes) > ChangeMembers::kKind; }
 
-bool SetsOwner(std::string_view bytes) {
-  if (KindOf(bytes) != StepGroup::kKind) return KindOf(bytes) == SetOwner::kKind;
+std::uint64_t RulesNeededBy(const Transaction& transaction) {
+  const auto is_of_rules_2 = [](const Transaction& one) {
+    return one.operation.index() + 1 >= Payment::kKind;
+  };
+  if (!NeedsRules(transaction)) return 0;
+  return is_of_rules_2(transaction) || std::ranges::any_of(StepsOf(transaction), is_of_rules_2) ? 2
+                                                                                                : 1;
+}
+
+std::uint64_t RulesNeededBy(std::string_view bytes) {
+  if (!NeedsRules(bytes)) return 0;
+  if (KindOf(bytes) != StepGroup::kKind) return KindOf(bytes) >= Payment::kKind ? 2 : 1;
   const Result<Transaction> group = DecodeTransaction(bytes);
-  return group.ok() &&
-         std::ranges::any_of(std::get<StepGroup>(group->operation).steps,
-                             [](const Transaction& step) {
-                               return std::holds_alternative<SetOwner>(step.operation);
-                             });
+  return group.ok() ? RulesNeededBy(*group) : 1;
+}
+
+bool SetsOwner(std::string_view bytes) {
+  const std::uint8_t kind = KindOf(bytes);
+  if (kind != StepGroup::kKind && kind != Payment::kKind) return kind == SetOwner::kKind;
+  const Result<Transaction> whole = DecodeTransaction(bytes);
+  return whole.ok() && std::ranges::any_of(StepsOf(*whole), [](const Transaction& step) {
+           return std::holds_alternative<SetOwner>(step.operation);
+         });
 }
 
 Status CheckPrefix(std::string_view prefix) {
@@ -234,6 +305,11 @@ Status CheckPrefix(std::string_view prefix) {
 Status CheckStepCount(std::size_t count) {
   if (count >= 1 && count <= kMaxGroupSteps) return {};
   return Error(Code::kInvalid, "a group must have 1 to {} steps, not {}", kMaxGroupSteps, count);
+}
+
+Status CheckScale(std::uint64_t scale) {
+  if (scale <= kMaxScale) return {};
+  return Error(Code::kInvalid, "\"scale\" must be from 0 to {} digits, not {}", kMaxScale, scale);
 }
 
 Status CheckName(std::string_view what, std::string_view name) {
@@ -275,37 +351,42 @@ Result<std::size_t> CheckTransaction(std::string_view bytes) {
 std::string_view OutcomeName(Outcome outcome) {
   static constexpr auto kNames = std::to_array<std::string_view>(
       {"ok", "exists", "invalid", "missing", "short", "overflow", "duplicate", "out_of_order",
-       "unsigned", "unauthorized", "wrong_asset", "expired"});
+       "unsigned", "unauthorized", "wrong_asset", "expired", "repeated", "id_conflict", "blocked",
+       "not_empty"});
   return kNames.at(static_cast<std::size_t>(outcome));
 }
 
-void AppendOutcome(std::string& out, Outcome outcome, FailedStep step) {
-  PutByte(out, static_cast<std::uint8_t>(outcome));
-  if (step) PutVarint(out, *step);
+void AppendVerdict(std::string& out, const Verdict& verdict) {
+  PutByte(out, static_cast<std::uint8_t>(verdict.outcome));
+  if (verdict.first) PutByte(out, static_cast<std::uint8_t>(*verdict.first));
+  if (verdict.step) PutVarint(out, *verdict.step);
 }
 
-Result<std::pair<Outcome, FailedStep>> DecodeOutcomeAndStep(std::string_view bytes) {
+Result<Verdict> DecodeVerdict(std::string_view bytes) {
   Reader reader(bytes);
-  const auto outcome = static_cast<Outcome>(reader.ReadByte());
-  if (outcome > Outcome::kExpired) reader.Fail();
-  FailedStep step;
-  if (!reader.done() && outcome != Outcome::kOk && UsesSequence(outcome)) {
+  Verdict verdict{static_cast<Outcome>(reader.ReadByte())};
+  if (verdict.outcome == Outcome::kRepeated)
+    verdict.first = static_cast<Outcome>(reader.ReadByte());
+  const Outcome ran = verdict.first.value_or(verdict.outcome);
+  if (ran > Outcome::kNotEmpty || ran == Outcome::kRepeated) reader.Fail();
+  if (!reader.done() && ran != Outcome::kOk && UsesSequence(ran)) {
     const std::uint64_t index = reader.ReadVarint();
     if (index >= kMaxGroupSteps) reader.Fail();
-    step = static_cast<std::uint8_t>(index);
+    verdict.step = static_cast<std::uint8_t>(index);
   }
   TF_TRY(reader.Finish("an outcome"));
-  return std::pair(outcome, step);
+  return verdict;
 }
 
 Result<Outcome> DecodeOutcome(std::string_view bytes) {
-  TF_ASSIGN(const auto decoded, DecodeOutcomeAndStep(bytes));
-  return decoded.first;
+  TF_ASSIGN(const Verdict verdict, DecodeVerdict(bytes));
+  return verdict.outcome;
 }
 
 std::string_view EventName(Event::Kind kind) {
   static constexpr auto kNames = std::to_array<std::string_view>(
-      {"opened", "debited", "credited", "put", "deleted", "held", "released", "owned", "changed"});
+      {"opened", "debited", "credited", "put", "deleted", "held", "released", "owned", "changed",
+       "minted", "burned", "terms_set", "closed", "declared", "forgotten"});
   return kNames.at(static_cast<std::size_t>(kind) - 1);
 }
 
@@ -320,7 +401,7 @@ Result<std::vector<Event>> DecodeEvents(std::string_view bytes) {
   Reader reader(bytes);
   while (!reader.done()) {
     Event event{.kind = static_cast<Event::Kind>(reader.ReadByte()), .name = reader.ReadBytes()};
-    if (event.kind < Event::Kind::kOpened || event.kind > Event::Kind::kChanged) reader.Fail();
+    if (event.kind < Event::Kind::kOpened || event.kind > Event::Kind::kForgotten) reader.Fail();
     if (event.has_amount()) event.amount = reader.ReadVarint();
     events.push_back(event);
   }

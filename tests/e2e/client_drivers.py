@@ -71,6 +71,17 @@ class Go:
             "submit", operations=operations, name=name, first=first, seeds=seeds, **more
         )
 
+    def pay(self, steps, name, signers, prefix):
+        """Each step is a payment, with a caller of its own."""
+        seeds = [text_of(sha256(label.encode())) for label in signers]
+        return self._call("pay", operations=steps, name=name, seeds=seeds, prefix=prefix)
+
+    def entries(self, account, since=0):
+        return self._call("entries", account=account, since=since)
+
+    def read(self, name):
+        return self._call("read", name=name)
+
     def settle(self):
         return self._call("settle")
 

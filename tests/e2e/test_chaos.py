@@ -66,8 +66,8 @@ def await_every_fault(record):
         await_note(record, event="fault-end", kind=kind)
 
 
-def await_every_operation(cluster):
-    unseen = {"Tick", "Cover", "Group", "OpenAsset", "Hold", "Post", "Void", "SetOwner"}
+def await_every_operation(cluster, *more):
+    unseen = {*more, "Tick", "Cover", "Group", "OpenAsset", "Hold", "Post", "Void", "SetOwner"}
     with Client(cluster.directory, timeout_seconds=PATIENCE_SECONDS) as client:
         blocks = client.blocks(1)
 
@@ -133,6 +133,16 @@ def test_groups_holds_and_signed_batches_are_checked(make_cluster, record, clean
     await_every_operation(cluster)
     finish(run)
     cluster.run("chaos", "collect", "--record", record)
+    assert check(record)["checks"]["history"] > 0
+
+
+def test_payments_terms_and_supplies_are_checked_through_every_fault(make_cluster, record, cleanup):
+    cluster = make_cluster("--allow-faults", *SHAPE, "--rules", 2, *RULES[2:])
+    run = start("run", cluster, record, "--gap", "300ms")
+    cleanup.callback(run.kill)
+    await_every_operation(cluster, "Payment", "Forget", "Terms", "Close", "Declare", "Mint", "Burn")
+    await_every_fault(record)
+    finish(run)
     assert check(record)["checks"]["history"] > 0
 
 

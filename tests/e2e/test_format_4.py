@@ -38,13 +38,20 @@ def network_with_pin(saved, make_cluster, followers):
     return network
 
 
+def as_saved(printed):
+    """Entries as the releases that saved them printed them, which was with no kind."""
+    lines = json_lines(printed)
+    assert {line.pop("kind") for line in lines} <= {"open", "transfer"}
+    return lines
+
+
 def entries_at(network, name):
     """Bob's proved entries, once that node gives them all."""
     command = ("statement", "--entries", "--limit", 0, "--json", "--node", name, "account", "bob")
 
     def whole():
         result = network.run(*command, code=None)
-        return result.returncode == 0 and json_lines(result.stdout)
+        return result.returncode == 0 and as_saved(result.stdout)
 
     return wait_for(whole, f"{name} to give all of its history")
 

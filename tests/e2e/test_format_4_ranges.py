@@ -10,9 +10,9 @@ import json
 from functools import partial
 
 import pytest
-from harness import PRUNED, json_lines, tallyfold, wait_for
+from harness import PRUNED, tallyfold, wait_for
 from saved_data import inspect, install, unpack
-from test_format_4 import entries_at, network_with_pin
+from test_format_4 import as_saved, entries_at, network_with_pin
 from test_sync import floor_of
 
 
@@ -40,7 +40,7 @@ def test_a_node_serves_below_its_gap_and_then_fills_it(saved, make_cluster):
     assert network.balance("bob", "--node", "f0", "--version", 5) == 4
     network.run("get", *bob_at, 15, code=PRUNED)
     below = network.run("statement", "--entries", "--limit", 0, "--json", *bob_at, 10)
-    assert json_lines(below.stdout) == entries[-10:]
+    assert as_saved(below.stdout) == entries[-10:]
 
     network.stop("f0")
     network.up()

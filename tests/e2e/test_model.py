@@ -49,5 +49,5 @@ def test_settlement_rules_agree_with_their_model_through_kills(tmp_path, base_po
     options = ("--program", BINARY, "--base-port", base_port, "--dir", tmp_path)
     command = [sys.executable, "-m", "tests.model.settlement", *map(str, options)]
     seen = json.loads(subprocess.check_output(command, cwd=ROOT))
-    operations = ("cover", "group", "hold", "transfer")
+    operations = ("cover", "group", "hold", "transfer", "payment", "terms")
     assert seen.keys() >= {f"{each} {end}" for each in operations for end in ("ok", "unauthorized")}

@@ -87,8 +87,8 @@ def settle(ending):
 
 
 def test_the_vectors_give_the_same_leaves_messages_and_signatures():
-    lines = json_lines((ROOT / "conformance/vectors.jsonl").read_text())
-    lines = [line for line in lines if "leaf" in line]
+    files = [ROOT / "conformance" / name for name in ("vectors.jsonl", "payment_vectors.jsonl")]
+    lines = [line for file in files for line in json_lines(file.read_text()) if "leaf" in line]
     executed = [ParseDict(line["executed"], pb.ExecutedTransaction()) for line in lines]
     assert [transaction_leaf(each).hex() for each in executed] == [line["leaf"] for line in lines]
     read = [from_executed(0, 0, each) for each in executed]
@@ -314,7 +314,8 @@ def test_statements_have_times_and_take_them(connect, ledger):
         command = "statement", "--json", "--from-time", start, "--to-time", end, "account", "A/eur"
         assert [line["version"] for line in json_lines(ledger.run(*command).stdout)] == versions
         lines = json_lines(ledger.run(*command, "--entries").stdout)
-        assert [{"reference": "", **line} for line in lines] == list(map(asdict, wanted))
+        unsaid = {"reference": "", "id": "", "drawn": 0}
+        assert [unsaid | line for line in lines] == list(map(asdict, wanted))
     ledger.run("statement", "--from-time", 2, "--to-time", 1, "account", "A/eur", code=INVALID)
 
 

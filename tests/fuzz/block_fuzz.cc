@@ -15,7 +15,18 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     TF_CHECK(EncodeHeader(*header) == bytes);
   std::ignore = DecodeEvents(bytes);
   std::ignore = DecodeWriteSet(bytes);
-  std::ignore = DecodeOutcome(bytes);
+  if (const auto verdict = DecodeVerdict(bytes); verdict.ok()) {
+    std::string encoded;
+    AppendVerdict(encoded, *verdict);
+    TF_CHECK(encoded == bytes);
+  }
+  if (const auto account = DecodeAccount(bytes); account.ok())
+    TF_CHECK(EncodeAccount(*account) == bytes);
+  if (const auto hold = DecodeHold(bytes); hold.ok()) TF_CHECK(EncodeHold(*hold) == bytes);
+  if (const auto payment = DecodePayment(bytes); payment.ok())
+    TF_CHECK(EncodePayment(*payment) == bytes);
+  if (const auto supply = DecodeSupply(bytes); supply.ok())
+    TF_CHECK(EncodeSupply(*supply) == bytes);
   std::ignore = DecodeRules(Value(bytes));
   if (const auto hold = DecodeHoldKey(bytes); hold.ok()) TF_CHECK(HoldKey(*hold) == bytes);
 

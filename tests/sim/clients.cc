@@ -93,7 +93,8 @@ void Clients::SubmitSigned(Random random, const std::string& client) {
   for (std::uint64_t sequence = 0; Rest(random);) {
     ByteList batch;
     for (std::size_t count = 1 + random() % 4; count > 0; --count) {
-      batch.Add(RandomSettlement(random, Sender{client, ++sequence}, cluster_.NowMs()));
+      batch.Add(RandomSettlement(random, Sender{client, ++sequence}, cluster_.NowMs(),
+                                 cluster_.genesis().rules.number));
     }
     // Somebody strips the cover, which must not use up the numbers.
     if (random() % 4 == 0) std::ignore = Submit(random, {batch});

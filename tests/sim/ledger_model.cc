@@ -4,7 +4,6 @@
 #include <set>
 
 #include "protocol/signing.h"
-#include "settlement/state_keys.h"
 
 namespace tallyfold::sim {
 namespace {
@@ -27,11 +26,12 @@ const Header& LedgerModel::Apply(const Block& block) {
   applied.records.transactions = block.transactions;
   if (state_.contains("m/members")) applied.validators = ModelSha256(state_.at("m/members"));
   block_ = &block.transactions;
+  version_ = block.version;
   signers_.assign(block_->size(), {});
   for (index_ = 0; index_ < block_->size(); ++index_) {
     effects_ = {};
     const Outcome outcome = Run(*DecodeTransaction((*block_)[index_]));
-    AppendOutcome(applied.records.outcomes.buffer(), outcome, effects_.step);
+    AppendVerdict(applied.records.outcomes.buffer(), {outcome, effects_.step, effects_.first});
     applied.records.outcomes.EndItem();
     applied.records.events.Add(effects_.events);
     if (NeedsRules((*block_)[index_])) {
@@ -60,11 +60,18 @@ Outcome LedgerModel::Run(const Transaction& transaction) {
     const std::string key = Join("c/", sender->client);
     const std::uint64_t last = NumberAt(key);
     if (sender->sequence <= last) return Outcome::kDuplicate;
-    if (OwnerOf(sender->client) && signers_[index_].empty()) return Outcome::kUnsigned;
+    if (signers_[index_].empty() && LacksConsent(sender->client)) return Outcome::kUnsigned;
     if (sender->sequence > last + 1) return Outcome::kOutOfOrder;
     Set(key, Number64(sender->sequence));
   }
   if (NeedsRules(transaction) && !state_.contains("m/rules")) return Outcome::kInvalid;
+  const auto is_of_rules_2 = [](const Transaction& one) {
+    return EncodeTransaction({one.operation})[0] >= 13;
+  };
+  if (RulesNumber() < 2 &&
+      (is_of_rules_2(transaction) || std::ranges::any_of(StepsOf(transaction), is_of_rules_2))) {
+    return Outcome::kInvalid;
+  }
   return std::visit([&](const auto& operation) { return Run(operation); }, transaction.operation);
 }
 
@@ -73,31 +80,37 @@ Outcome LedgerModel::Run(const OpenAccount& open) {
 }
 
 Outcome LedgerModel::Run(const OpenAsset& open) {
-  const std::string_view issuer = OwnerOf(open.asset) ? open.asset : "/";
-  if (LacksConsent(open.account) || (open.balance > 0 && LacksConsent(issuer)))
+  const bool is_declared = state_.contains(Join("s/", open.asset));
+  if (LacksOwner(open.account) || ((open.balance > 0 || is_declared) && LacksIssuer(open.asset)))
     return Outcome::kUnauthorized;
   const std::string key = Join("a/", open.account);
   if (state_.contains(key)) return Outcome::kExists;
-  Set(key, Join(Number64(open.balance), open.asset));
+  if (NumberAt(Join("s/", open.asset)) + open.balance < open.balance) return Outcome::kOverflow;
+  if (is_declared && open.balance > 0) AddToSupply(open.asset, open.balance);
+  Set(key, Number64(open.balance) + std::string("\xff\4\0\0\0\0", is_declared ? 6 : 0) +
+               std::string(open.asset));
   AppendEvent(effects_.events, {Event::Kind::kOpened, open.account, open.balance});
   return Outcome::kOk;
 }
 
 Outcome LedgerModel::CheckPayment(std::string_view from, std::string_view to,
                                   std::uint64_t amount) const {
-  if (LacksConsent(from)) return Outcome::kUnauthorized;
+  if (LacksOwner(from)) return Outcome::kUnauthorized;
   if (from == to || amount == 0) return Outcome::kInvalid;
-  const auto payer = state_.find(Join("a/", from));
-  const auto payee = state_.find(Join("a/", to));
-  if (payer == state_.end() || payee == state_.end()) return Outcome::kMissing;
-  return payer->second.substr(8) == payee->second.substr(8) ? Outcome::kOk : Outcome::kWrongAsset;
+  if (!IsOpen(from) || !IsOpen(to)) return Outcome::kMissing;
+  if (Account(from).asset != Account(to).asset ||
+      Account(from).standing.is_declared != Account(to).standing.is_declared) {
+    return Outcome::kWrongAsset;
+  }
+  return IsBlocked(from, Blocked::kDebits) || IsBlocked(to, Blocked::kCredits) ? Outcome::kBlocked
+                                                                               : Outcome::kOk;
 }
 
 Outcome LedgerModel::Run(const Transfer& transfer) {
   const Outcome outcome = CheckPayment(transfer.from, transfer.to, transfer.amount);
   if (outcome != Outcome::kOk) return outcome;
-  if (Balance(transfer.from) < transfer.amount) return Outcome::kShort;
-  if (Balance(transfer.to) + transfer.amount < transfer.amount) return Outcome::kOverflow;
+  if (IsShort(transfer.from, transfer.amount)) return Outcome::kShort;
+  if (Overflows(transfer.to, transfer.amount)) return Outcome::kOverflow;
   Move(Event::Kind::kDebited, transfer.from, transfer.amount);
   Move(Event::Kind::kCredited, transfer.to, transfer.amount);
   return Outcome::kOk;
@@ -175,11 +188,18 @@ Outcome LedgerModel::Run(const PlaceHold& hold) {
   const Outcome outcome = CheckPayment(hold.from, hold.to, hold.amount);
   if (outcome != Outcome::kOk) return outcome;
   if (state_.contains(HoldKey(hold))) return Outcome::kExists;
-  if (NumberAt("m/time") >= hold.expires) return Outcome::kExpired;
-  if (Balance(hold.from) < hold.amount) return Outcome::kShort;
+  if (CheckExpiry(hold.expires) != Outcome::kOk) return CheckExpiry(hold.expires);
+  if (IsShort(hold.from, hold.amount)) return Outcome::kShort;
+  if (Account(hold.from).standing.held + hold.amount < hold.amount) return Outcome::kOverflow;
   Move(Event::Kind::kDebited, hold.from, hold.amount);
-  Set(HoldKey(hold), Number64(hold.amount) + Number64(hold.expires));
+  Set(HoldKey(hold),
+      Number64(hold.amount) + Number64(hold.expires) + (RulesNumber() < 2 ? "" : "\1"));
   AppendEvent(effects_.events, {Event::Kind::kHeld, hold.id, hold.amount});
+  if (RulesNumber() < 2) return Outcome::kOk;
+  Edit(hold.from, [&](Standing& payer) { payer.held += hold.amount; });
+  for (const std::string_view party : {hold.from, hold.to})
+    Edit(party, [](Standing& one) { ++one.holds; });
+  Move(Event::Kind::kCredited, hold.to, 0);
   return Outcome::kOk;
 }
 
@@ -187,17 +207,145 @@ Outcome LedgerModel::End(const HoldName& hold, std::optional<std::uint64_t> post
   const std::string key = HoldKey(hold);
   if (!state_.contains(key)) return Outcome::kMissing;
   const bool expired = NumberAt("m/time") >= NumberAt(key, 8);
+  const bool counted = state_.at(key).size() > 16;
   const std::uint64_t held = NumberAt(key);
   const std::uint64_t paid = posted.value_or(0);
-  if ((posted || !expired) && LacksConsent(hold.to)) return Outcome::kUnauthorized;
+  if ((posted || !expired) && LacksOwner(hold.to)) return Outcome::kUnauthorized;
   if (posted && expired) return Outcome::kExpired;
   if (posted && (paid == 0 || paid > held)) return Outcome::kInvalid;
+  if (posted && !IsOpen(hold.to)) return Outcome::kMissing;
+  if (posted && (IsBlocked(hold.from, Blocked::kDebits) || IsBlocked(hold.to, Blocked::kCredits)))
+    return Outcome::kBlocked;
   const std::uint64_t rest = held - paid;
-  if (Balance(hold.to) + paid < paid || Balance(hold.from) + rest < rest) return Outcome::kOverflow;
+  if (Overflows(hold.to, paid) || (!counted && Overflows(hold.from, rest)))
+    return Outcome::kOverflow;
   Set(key, std::nullopt);
   AppendEvent(effects_.events, {Event::Kind::kReleased, hold.id, held});
-  if (paid > 0) Move(Event::Kind::kCredited, hold.to, paid);
-  if (rest > 0) Move(Event::Kind::kCredited, hold.from, rest);
+  if (counted) {
+    Edit(hold.from, [&](Standing& payer) { payer.held -= held; });
+    for (const std::string_view party : {hold.from, hold.to})
+      Edit(party, [](Standing& one) { --one.holds; });
+  }
+  if (rest > 0) Edit(hold.from, [](Standing& payer) { payer.is_closed = false; });
+  if (paid > 0 || counted) Move(Event::Kind::kCredited, hold.to, paid);
+  if (rest > 0 || counted) Move(Event::Kind::kCredited, hold.from, rest);
+  return Outcome::kOk;
+}
+
+Outcome LedgerModel::CheckExpiry(std::uint64_t expires) const {
+  constexpr std::uint64_t kTwentyYearsMs = 631'152'000'000;
+  if (NumberAt("m/time") >= expires) return Outcome::kExpired;
+  return RulesNumber() > 1 && expires > NumberAt("m/time") + kTwentyYearsMs ? Outcome::kInvalid
+                                                                            : Outcome::kOk;
+}
+
+Outcome LedgerModel::Run(const Payment& payment) {
+  if (LacksOwner(payment.id)) return Outcome::kUnauthorized;
+  if (CheckExpiry(payment.keep_until) != Outcome::kOk) return CheckExpiry(payment.keep_until);
+  const StepGroup group{"", payment.steps};
+  const Hash content = ModelSha256(EncodeTransaction({group}).substr(2));
+  const std::string key = Join("p/", payment.id);
+  if (!state_.contains(key)) {
+    const Outcome outcome = Run(group);
+    Set(key, EncodePayment({payment.keep_until,
+                            content,
+                            version_,
+                            index_,
+                            NumberAt("m/time"),
+                            {outcome, effects_.step}}));
+    return outcome;
+  }
+  const PaymentValue kept = *DecodePayment(state_.at(key));
+  if (kept.content != content) return Outcome::kIdConflict;
+  if (payment.keep_until > kept.keep_until)
+    Set(key, Number64(payment.keep_until) + state_.at(key).substr(8));
+  effects_.first = kept.verdict.outcome;
+  effects_.step = kept.verdict.step;
+  return Outcome::kRepeated;
+}
+
+Outcome LedgerModel::Run(const ForgetPayment& forget) {
+  const std::string key = Join("p/", forget.id);
+  if (!state_.contains(key)) return Outcome::kMissing;
+  if (NumberAt("m/time") < NumberAt(key)) return Outcome::kUnauthorized;
+  Set(key, std::nullopt);
+  AppendEvent(effects_.events, {Event::Kind::kForgotten, forget.id});
+  return Outcome::kOk;
+}
+
+Outcome LedgerModel::Run(const SetTerms& terms) {
+  if (!IsOpen(terms.account)) return Outcome::kMissing;
+  const std::string asset(Account(terms.account).asset);
+  if (!terms.asset.name.empty() && terms.asset.name != asset) return Outcome::kWrongAsset;
+  const std::size_t slash = asset.find('/');
+  const std::string_view client = SenderOf((*block_)[index_]).value_or(Sender{}).client;
+  const bool is_named = !terms.asset.name.empty() || slash == 0 || slash == std::string::npos ||
+                        client.starts_with(asset.substr(0, slash + 1));
+  if (LacksIssuer(asset) || (OwnerOf("/") && !is_named)) return Outcome::kUnauthorized;
+  Edit(terms.account, [&](Standing& standing) {
+    standing.credit = terms.credit;
+    standing.block = terms.block;
+  });
+  AppendEvent(effects_.events, {Event::Kind::kTermsSet, terms.account});
+  return Outcome::kOk;
+}
+
+Outcome LedgerModel::Run(const CloseAccount& close) {
+  if (LacksOwner(close.account)) return Outcome::kUnauthorized;
+  if (!IsOpen(close.account)) return Outcome::kMissing;
+  const AccountValue account = Account(close.account);
+  if (account.balance > 0 || account.standing.drawn > 0 || account.standing.holds > 0)
+    return Outcome::kNotEmpty;
+  Edit(close.account, [](Standing& standing) {
+    standing.is_closed = true;
+    standing.credit = 0;
+  });
+  AppendEvent(effects_.events, {Event::Kind::kClosed, close.account});
+  return Outcome::kOk;
+}
+
+Outcome LedgerModel::Run(const DeclareAsset& declare) {
+  if (LacksOwner(declare.asset)) return Outcome::kUnauthorized;
+  if (state_.contains(Join("s/", declare.asset))) return Outcome::kExists;
+  Set(Join("s/", declare.asset), Number64(0) + static_cast<char>(declare.scale));
+  AppendEvent(effects_.events, {Event::Kind::kDeclared, declare.asset});
+  return Outcome::kOk;
+}
+
+Outcome LedgerModel::CheckIssue(std::string_view asset, std::string_view account,
+                                std::uint64_t amount) const {
+  if (LacksOwner(asset)) return Outcome::kUnauthorized;
+  if (amount == 0) return Outcome::kInvalid;
+  if (!state_.contains(Join("s/", asset)) || !IsOpen(account)) return Outcome::kMissing;
+  return Account(account).asset == asset ? Outcome::kOk : Outcome::kWrongAsset;
+}
+
+Outcome LedgerModel::Run(const Mint& mint) {
+  const Outcome outcome = CheckIssue(mint.asset, mint.to, mint.amount);
+  if (outcome != Outcome::kOk) return outcome;
+  if (!Account(mint.to).standing.is_declared) return Outcome::kWrongAsset;
+  if (IsBlocked(mint.to, Blocked::kCredits)) return Outcome::kBlocked;
+  if (Overflows(mint.to, mint.amount) ||
+      NumberAt(Join("s/", mint.asset)) + mint.amount < mint.amount)
+    return Outcome::kOverflow;
+  AddToSupply(mint.asset, mint.amount);
+  AppendEvent(effects_.events, {Event::Kind::kMinted, mint.asset, mint.amount});
+  Move(Event::Kind::kCredited, mint.to, mint.amount);
+  return Outcome::kOk;
+}
+
+Outcome LedgerModel::Run(const Burn& burn) {
+  if (LacksOwner(burn.from)) return Outcome::kUnauthorized;
+  const Outcome outcome = CheckIssue(burn.asset, burn.from, burn.amount);
+  if (outcome != Outcome::kOk) return outcome;
+  if (IsBlocked(burn.from, Blocked::kDebits)) return Outcome::kBlocked;
+  if (Account(burn.from).balance < burn.amount) return Outcome::kShort;
+  if (Account(burn.from).standing.is_declared) {
+    if (NumberAt(Join("s/", burn.asset)) < burn.amount) return Outcome::kShort;
+    AddToSupply(burn.asset, -NetAmount{burn.amount});
+  }
+  Move(Event::Kind::kDebited, burn.from, burn.amount);
+  AppendEvent(effects_.events, {Event::Kind::kBurned, burn.asset, burn.amount});
   return Outcome::kOk;
 }
 
@@ -263,7 +411,21 @@ std::optional<PrefixOwner> LedgerModel::OwnerOf(std::string_view name) const {
 }
 
 bool LedgerModel::LacksConsent(std::string_view name) const {
-  return OwnerOf(name) && !Meets(OwnerOf(name), signers_[index_]);
+  const bool needs_owner =
+      RulesNumber() > 1 && OwnerOf("/") && name.find('/') != std::string_view::npos;
+  return (needs_owner || OwnerOf(name)) && !Meets(OwnerOf(name), signers_[index_]);
+}
+
+bool LedgerModel::LacksOwner(std::string_view name) const {
+  return LacksConsent(RulesNumber() > 1 && name.find('/') == std::string_view::npos ? "/" : name);
+}
+
+bool LedgerModel::LacksIssuer(std::string_view asset) const {
+  return LacksConsent(OwnerOf(asset) ? asset : "/");
+}
+
+std::uint64_t LedgerModel::RulesNumber() const {
+  return state_.contains("m/rules") ? state_.at("m/rules")[0] : 0;
 }
 
 std::uint64_t LedgerModel::NumberAt(const std::string& key, std::size_t offset) const {
@@ -275,14 +437,47 @@ std::uint64_t LedgerModel::NumberAt(const std::string& key, std::size_t offset) 
   return number;
 }
 
-std::uint64_t LedgerModel::Balance(std::string_view account) const {
-  return NumberAt(Join("a/", account));
+bool LedgerModel::IsOpen(std::string_view account) const {
+  return state_.contains(Join("a/", account)) && !Account(account).standing.is_closed;
+}
+
+AccountValue LedgerModel::Account(std::string_view account) const {
+  return *DecodeAccount(state_.at(Join("a/", account)));
+}
+
+bool LedgerModel::IsBlocked(std::string_view account, Blocked direction) const {
+  return (static_cast<int>(Account(account).standing.block) & static_cast<int>(direction)) != 0;
+}
+
+bool LedgerModel::IsShort(std::string_view account, std::uint64_t amount) const {
+  const auto [balance, asset, standing] = Account(account);
+  return amount > balance && NetAmount{amount - balance} + standing.drawn > standing.credit;
+}
+
+bool LedgerModel::Overflows(std::string_view account, NetAmount amount) const {
+  const auto [balance, asset, standing] = Account(account);
+  return amount + balance + standing.held - standing.drawn > UINT64_MAX;
+}
+
+void LedgerModel::Edit(std::string_view account, const std::function<void(Standing&)>& edit) {
+  AccountValue value = Account(account);
+  edit(value.standing);
+  Set(Join("a/", account), EncodeAccount(value));
+}
+
+void LedgerModel::AddToSupply(std::string_view asset, NetAmount amount) {
+  const std::string key = Join("s/", asset);
+  Set(key, Number64(NumberAt(key) + amount) + state_.at(key).substr(8));
 }
 
 void LedgerModel::Move(Event::Kind kind, std::string_view account, std::uint64_t amount) {
-  const std::string key = Join("a/", account);
-  const std::uint64_t change = kind == Event::Kind::kCredited ? amount : -amount;
-  Set(key, Number64(NumberAt(key) + change) + state_.at(key).substr(8));
+  AccountValue value = Account(account);
+  const bool is_credit = kind == Event::Kind::kCredited;
+  std::uint64_t& falling = is_credit ? value.standing.drawn : value.balance;
+  const std::uint64_t taken = std::min(falling, amount);
+  falling -= taken;
+  (is_credit ? value.balance : value.standing.drawn) += amount - taken;
+  Set(Join("a/", account), EncodeAccount(value));
   AppendEvent(effects_.events, {kind, account, amount});
 }
 

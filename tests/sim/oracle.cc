@@ -191,8 +191,7 @@ void Oracle::CheckAcknowledged(const Submission& submission,
         model_.history().block(std::min(receipt.version, version)).records;
     if (receipt.version > version || receipt.index >= records.transactions.size() ||
         records.transactions[receipt.index] != submission.transactions[i] ||
-        *DecodeOutcomeAndStep(records.outcomes[receipt.index]) !=
-            std::pair(receipt.outcome, receipt.step)) {
+        *DecodeVerdict(records.outcomes[receipt.index]) != receipt.verdict()) {
       Violate(fmt::format("A6: a false receipt for index {} of version {}", receipt.index,
                           Number(receipt.version)));
     }

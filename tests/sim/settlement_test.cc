@@ -1,7 +1,9 @@
 #include <set>
 
+#include "settlement/account_entries.h"
 #include "settlement/execution.h"
 #include "settlement/state_keys.h"
+#include "settlement/trial_balance.h"
 #include "sim/banks.h"
 #include "sim/changes.h"
 #include "sim/ledger_model.h"
@@ -12,20 +14,32 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// What is in accounts and in holds, by asset. The sums wrap.
-std::map<std::string, std::uint64_t> Totals(const KeyValues& state) {
-  std::map<std::string, std::uint64_t> totals;
+using Totals = std::map<std::string, NetAmount>;
+
+// What is in accounts and in holds, less drawn credit, by asset.
+Totals TotalsOf(const KeyValues& state) {
+  Totals totals;
   for (const auto& [key, value] : state) {
     if (!key.starts_with("a/") && !key.starts_with("h/")) continue;
-    const std::string account = key.starts_with("a/") ? key : AccountKey(DecodeHoldKey(key)->from);
-    totals[state.at(account).substr(8)] += Reader(value).ReadFixed64();
+    const bool is_hold = key.starts_with("h/");
+    const auto account =
+        DecodeAccount(is_hold ? state.at(AccountKey(DecodeHoldKey(key)->from)) : value);
+    totals[std::string(account->asset)] += is_hold ? DecodeHold(value)->amount : account->net();
   }
   return totals;
 }
 
+Status CheckBooks(const KeyValues& state) {
+  EntryList entries;
+  for (const auto& [key, value] : state) entries.Add({}, key, value);
+  TrialBalance books;
+  TF_TRY(books.Add(entries));
+  return books.Check();
+}
+
 // Signed batches, some of them spoiled, among unsigned and unnumbered transactions.
-ByteList RandomBlock(std::mt19937_64& random, const Model& history, std::size_t size) {
-  const std::uint64_t now_ms = 10'000 + 500 * Number(history.tip());
+ByteList RandomBlock(std::mt19937_64& random, const Model& history, std::size_t size,
+                     std::uint64_t now_ms, std::uint64_t rules) {
   std::map<std::string, std::uint64_t> used;
   for (const char* const client : {"A/c", "A/d", "B/c", "/c", "F/c", "c"}) {
     used[client] = DecodeNumber(history.Get(history.tip(), ClientKey(client)))->value_or(0);
@@ -33,14 +47,14 @@ ByteList RandomBlock(std::mt19937_64& random, const Model& history, std::size_t 
   ByteList block;
   while (block.size() < size) {
     if (random() % 4 == 0) block.Add(EncodeTransaction({Tick{now_ms - random() % 1000}}));
-    if (random() % 2 == 0) block.Add(RandomSettlement(random, std::nullopt, now_ms));
+    if (random() % 2 == 0) block.Add(RandomSettlement(random, std::nullopt, now_ms, rules));
     if (random() % 8 == 0) used.emplace(fmt::format("A/{}", random()), 0);
     auto& [client, last] = *std::next(used.begin(), random() % used.size());
     const std::uint64_t flaw = random() % 24;
     std::uint64_t sequence = last + (flaw == 0 ? 1 : 0) - (flaw == 1 ? 1 : 0);
     ByteList batch;
     for (std::size_t count = 1 + random() % 12; count > 0; --count) {
-      batch.Add(RandomSettlement(random, Sender{client, ++sequence}, now_ms));
+      batch.Add(RandomSettlement(random, Sender{client, ++sequence}, now_ms, rules));
     }
     const Hash ledger = flaw == 2 ? Hash{} : history.header(Version{0}).ledger;
     const ByteList covered =
@@ -52,58 +66,117 @@ ByteList RandomBlock(std::mt19937_64& random, const Model& history, std::size_t 
   return block;
 }
 
-class SettlementRules : public testing::TestWithParam<std::size_t> {};
+class SettlementRules : public testing::TestWithParam<std::size_t> {
+ protected:
+  // Goes on from `state_` for 150 versions, with the operations that `drawn_rules` have.
+  void Run(const Rules& rules, std::uint64_t drawn_rules) {
+    state_["m/rules"] = EncodeRules(rules);
+    Executor executor(workers_);
+    const Hash ledger = ModelSha256("ledger");
+    LedgerModel model(state_, ledger, {});
+    const Model& history = model.history();
+    totals_ = TotalsOf(state_);
+    for (std::uint64_t version = 1, oldest = 0; version <= 150; ++version) {
+      const std::size_t size = version % 50 == 0 ? 1200 : random_() % 60;
+      const BlockPointer block = MakeBlock(
+          Version{version}, {}, RandomBlock(random_, history, size, now_ms_, drawn_rules));
+      now_ms_ += 500;
+      const auto plan = PlanBlock(block, {.ledger = ledger}, workers_);
+      if (random_() % 4 == 0) oldest = version - 1;
+      Reads reads{.version = Version{oldest}};
+      for (const Slot slot : plan->read_slots) {
+        reads.values.push_back(
+            history.Get(Version{oldest + random_() % (version - oldest)}, plan->keys[slot]));
+      }
+      const auto pending = executor.Execute(*plan, std::move(reads));
+      ASSERT_OK(pending);
+      const Execution& execution = (*pending)->execution;
+      KeyValues before = state_;
+      for (const Update& update : (*pending)->executed.updates) {
+        state_.erase(std::string(update.key));
+        if (update.value) state_.emplace(update.key, *update.value);
+      }
+
+      model.Apply(*block);
+      const BlockRecords& expected = history.block(Version{version}).records;
+      for (std::size_t i = 0; i < block->transactions.size(); ++i) {
+        ASSERT_EQ(execution.outcomes[i], expected.outcomes[i]) << version << " " << i;
+        ASSERT_EQ(execution.events[i], expected.events[i]) << version << " " << i;
+        ASSERT_EQ(execution.write_sets[i], expected.write_sets[i]) << version << " " << i;
+        Follow({block->transactions[i], execution.outcomes[i], execution.events[i],
+                execution.write_sets[i]},
+               before);
+      }
+      ASSERT_EQ(state_, history.StateAt(Version{version}));
+      ASSERT_TRUE(TotalsOf(state_) == totals_);
+      ASSERT_OK(CheckBooks(state_));
+    }
+  }
+
+  // Notes what a transaction issued, and that its entries lead on from each account's last.
+  void Follow(const TransactionRecords& records, KeyValues& before) {
+    outcomes_.insert(*DecodeOutcome(records.outcome));
+    const std::vector<Event> emitted = *DecodeEvents(records.events);
+    for (const Event& event : emitted) {
+      events_.insert(event.kind);
+      if (event.kind == Event::Kind::kMinted) totals_[std::string(event.name)] += event.amount;
+      if (event.kind == Event::Kind::kBurned) totals_[std::string(event.name)] -= event.amount;
+      if (event.kind != Event::Kind::kOpened) continue;
+      totals_[std::string(DecodeAccount(state_.at(AccountKey(event.name)))->asset)] += event.amount;
+    }
+    const std::vector<Write> writes = *DecodeWriteSet(records.write_set);
+    for (const Write& write : writes) {
+      if (!write.key.starts_with("a/")) continue;
+      const auto derived = EntriesOf(write.key.substr(2), records);
+      ASSERT_OK(derived);
+      std::string& last = before[std::string(write.key)];
+      ASSERT_TRUE(last.empty() ? !derived->balance_before
+                               : derived->balance_before == DecodeAccount(last)->net());
+      last = *write.value;
+    }
+  }
+
+  Rules Registered(std::uint64_t number) const {
+    return *DecodeRules(BanksState(number).at("m/rules"));
+  }
+
+  std::mt19937_64 random_{GetParam()};
+  const std::unique_ptr<Runtime> runtime_ = NewRealRuntime();
+  WorkerPool workers_{*runtime_, "test", GetParam()};
+  KeyValues state_ = BanksState();
+  std::uint64_t now_ms_ = 10'000;
+  Totals totals_;
+  std::set<Outcome> outcomes_;
+  std::set<Event::Kind> events_;
+};
 INSTANTIATE_TEST_SUITE_P(Workers, SettlementRules, testing::Values(1, 2, 5));
 
 TEST_P(SettlementRules, MatchTheModelFromStaleReadsAndConserveEveryAsset) {
-  std::mt19937_64 random(GetParam());
-  const auto runtime = NewRealRuntime();
-  WorkerPool workers(*runtime, "test", GetParam());
-  Executor executor(workers);
-  const Hash ledger = ModelSha256("ledger");
-  KeyValues state = BanksState();
-  LedgerModel model(state, ledger, {});
-  const Model& history = model.history();
-  auto totals = Totals(state);
-  std::set<Outcome> outcomes;
-  std::set<Event::Kind> events;
-  for (std::uint64_t version = 1, oldest = 0; version <= 150; ++version) {
-    const std::size_t size = version % 50 == 0 ? 1200 : random() % 60;
-    const BlockPointer block = MakeBlock(Version{version}, {}, RandomBlock(random, history, size));
-    const auto plan = PlanBlock(block, {.ledger = ledger}, workers);
-    if (random() % 4 == 0) oldest = version - 1;
-    Reads reads{.version = Version{oldest}};
-    for (const Slot slot : plan->read_slots) {
-      reads.values.push_back(
-          history.Get(Version{oldest + random() % (version - oldest)}, plan->keys[slot]));
-    }
-    const auto pending = executor.Execute(*plan, std::move(reads));
-    ASSERT_OK(pending);
-    const Execution& execution = (*pending)->execution;
-    for (const Update& update : (*pending)->executed.updates) {
-      state.erase(std::string(update.key));
-      if (update.value) state.emplace(update.key, *update.value);
-    }
+  ASSERT_NO_FATAL_FAILURE(Run(Registered(1), 1));
+  EXPECT_EQ(outcomes_.size(), 12U);
+  EXPECT_EQ(events_.size(), 8U);
+}
 
-    model.Apply(*block);
-    const BlockRecords& expected = history.block(Version{version}).records;
-    for (std::size_t i = 0; i < block->transactions.size(); ++i) {
-      ASSERT_EQ(execution.outcomes[i], expected.outcomes[i]) << version << " " << i;
-      ASSERT_EQ(execution.events[i], expected.events[i]) << version << " " << i;
-      ASSERT_EQ(execution.write_sets[i], expected.write_sets[i]) << version << " " << i;
-      outcomes.insert(*DecodeOutcome(execution.outcomes[i]));
-      const std::vector<Event> emitted = *DecodeEvents(execution.events[i]);
-      for (const Event& event : emitted) {
-        events.insert(event.kind);
-        if (event.kind != Event::Kind::kOpened) continue;
-        totals[state.at(AccountKey(event.name)).substr(8)] += event.amount;
-      }
-    }
-    ASSERT_EQ(state, history.StateAt(Version{version}));
-    ASSERT_EQ(Totals(state), totals);
-  }
-  EXPECT_EQ(outcomes.size(), 12U);
-  EXPECT_EQ(events.size(), 8U);
+TEST_P(SettlementRules, OfNumber1RefuseTheOperationsOfNumber2) {
+  ASSERT_NO_FATAL_FAILURE(Run(Registered(1), 2));
+  EXPECT_EQ(events_.size(), 8U);
+}
+
+TEST_P(SettlementRules, OfNumber2MatchItAfterASwitchWithHoldsOpen) {
+  ASSERT_NO_FATAL_FAILURE(Run(Registered(1), 1));
+  ASSERT_TRUE(state_.lower_bound("h/")->first.starts_with("h/"));
+  state_["s/E/CHF"] = EncodeSupply({.scale = 2});
+  ASSERT_NO_FATAL_FAILURE(Run(Registered(2), 2));
+  EXPECT_EQ(outcomes_.size(), 16U);
+  EXPECT_EQ(events_.size(), 14U);
+}
+
+TEST_P(SettlementRules, OfNumber2MatchItWithNoRegistrarAndThenWithOne) {
+  std::erase_if(state_, [](const auto& entry) { return entry.first.starts_with("o/"); });
+  state_["s/E/CHF"] = EncodeSupply({.scale = 2});
+  ASSERT_NO_FATAL_FAILURE(Run({.number = 2}, 2));
+  ASSERT_NO_FATAL_FAILURE(Run(Registered(2), 2));
+  EXPECT_EQ(outcomes_.size(), 16U);
 }
 
 ClusterOptions WithBanks() { return {.stubs = 2, .followers = 1, .more_state = BanksState()}; }
@@ -253,7 +326,8 @@ TEST(RulesInTheState, AFirstChangeCannotDropThemWhateverTheGenesisFileSays) {
 }
 
 TEST(RulesInTheState, LaterOnesHaltANodeBeforeItCommits) {
-  Scenario::Run({.more_state = {{"m/rules", "\x02 in a later form"}}}, [](Scenario& s) {
+  const std::string later = static_cast<char>(kNewestRules + 1) + std::string(" in a later form");
+  Scenario::Run({.more_state = {{"m/rules", later}}}, [](Scenario& s) {
     s.BringAll();
     s.PayLater(kA);
     s.AwaitState(kB, ReplicaState::kHalted);

@@ -27,7 +27,8 @@ ClusterOptions ShapeOf(const SimulationOptions& simulation, std::mt19937_64& ran
                          .followers = random() % 3,
                          .disk_latency = microseconds(1 + random() % 1500),
                          .log = simulation.log};
-  if (HasSettlementRules(simulation.seed)) options.more_state = BanksState();
+  if (HasSettlementRules(simulation.seed))
+    options.more_state = BanksState(simulation.seed % 1000 < 700 ? 1 : 2);
   options.adjust_stub = [fan_out = 2 + random() % 4, full = 2 + random() % 20,
                          codes = simulation.seed % 3 != 0](OrdererOptions& stub) {
     if (codes) stub.least_coded_bytes = 0;

@@ -16,9 +16,10 @@ struct SimulationOptions {
   LogSink log;
 };
 
-// The seeds from 300 to 699 in each thousand add banks that sign, hold and swap.
+// The seeds from 300 to 699 in each thousand add banks that sign, hold and swap. Those from
+// 700 to 749 do so under rules 2.
 constexpr bool HasSettlementRules(std::uint64_t seed) {
-  return seed % 1000 >= 300 && seed % 1000 < 700;
+  return seed % 1000 >= 300 && seed % 1000 < 750;
 }
 
 // Those from 800 on put history at risk, change the validators, and take an inventory at each step.

@@ -12,6 +12,7 @@ class Seeded : public testing::TestWithParam<int> {};
 INSTANTIATE_TEST_SUITE_P(Simulation, Seeded, testing::Range(1, 101));
 INSTANTIATE_TEST_SUITE_P(Further, Seeded, testing::Range(250, 280));
 INSTANTIATE_TEST_SUITE_P(Settling, Seeded, testing::Range(300, 330));
+INSTANTIATE_TEST_SUITE_P(Paying, Seeded, testing::Range(700, 710));
 INSTANTIATE_TEST_SUITE_P(History, Seeded, testing::Range(800, 830));
 // Seeds that once failed. What a seed plays changes whenever the protocol or the faults do.
 INSTANTIATE_TEST_SUITE_P(Rare, Seeded, testing::Values(2951, 603135, 1000722));

@@ -3,7 +3,6 @@ package main
 import (
 	"bytes"
 	"encoding/binary"
-	"math"
 	"slices"
 
 	"tallyfold/checker/api"
@@ -19,9 +18,6 @@ func numberIn(value []byte) uint64 {
 	return binary.BigEndian.Uint64(value)
 }
 
-// afterNumber gives what follows the number, which for an account is its asset.
-func afterNumber(value []byte) string { return string(value[min(len(value), 8):]) }
-
 // An operation is a transaction or a group's step.
 type operation interface {
 	GetOpen() *api.Open
@@ -32,6 +28,12 @@ type operation interface {
 	GetPost() *api.Post
 	GetVoid() *api.Void
 	GetOwner() *api.SetOwner
+	GetForget() *api.Forget
+	GetTerms() *api.Terms
+	GetClose() *api.Close
+	GetDeclare() *api.Declare
+	GetMint() *api.Mint
+	GetBurn() *api.Burn
 }
 
 // An execution is the contract applied to one transaction. A nil value is an absent key.
@@ -40,6 +42,7 @@ type execution struct {
 	signers   [][]byte           // The keys of its cover, if that is good.
 	following []*api.Transaction // The rest of its block.
 	alone     bool
+	place     place
 	epoch     *epoch
 	result    *api.ExecutedTransaction
 }
@@ -65,7 +68,7 @@ func (e *execution) run(transaction *api.Transaction) api.Outcome {
 		switch last, sequence := numberIn(e.read(key)), transaction.GetSequence(); {
 		case sequence <= last:
 			return api.Outcome_OUTCOME_DUPLICATE
-		case e.signers == nil && e.ownerOf(transaction.GetClient()) != nil:
+		case e.signers == nil && e.forbids(transaction.GetClient()):
 			return api.Outcome_OUTCOME_UNSIGNED
 		case sequence > last+1:
 			return api.Outcome_OUTCOME_OUT_OF_ORDER
@@ -80,7 +83,7 @@ func (e *execution) run(transaction *api.Transaction) api.Outcome {
 	switch {
 	case transaction.GetChange() != nil:
 		return e.changeMembers(transaction.GetChange())
-	case e.read(rulesKey) == nil:
+	case e.rules() < rulesNeededBy(transaction):
 		return api.Outcome_OUTCOME_INVALID
 	case transaction.GetTick() != nil:
 		e.set(timeKey, numberValue(max(e.now(), transaction.GetTick().Time)))
@@ -88,7 +91,9 @@ func (e *execution) run(transaction *api.Transaction) api.Outcome {
 	case transaction.GetCover() != nil:
 		return e.cover(transaction.GetCover())
 	case transaction.GetGroup() != nil:
-		return e.group(transaction.GetGroup())
+		return e.group(transaction.GetGroup().Steps)
+	case transaction.GetPayment() != nil:
+		return e.payment(transaction.GetPayment())
 	default:
 		return e.step(transaction)
 	}
@@ -119,33 +124,52 @@ func (e *execution) step(step operation) api.Outcome {
 		return e.release(step.GetVoid(), nil)
 	case step.GetOwner() != nil:
 		return e.setOwner(step.GetOwner())
+	case step.GetForget() != nil:
+		return e.forget(step.GetForget().Id)
+	case step.GetTerms() != nil:
+		return e.setTerms(step.GetTerms())
+	case step.GetClose() != nil:
+		return e.close(step.GetClose().Account)
+	case step.GetDeclare() != nil:
+		return e.declare(step.GetDeclare())
+	case step.GetMint() != nil:
+		return e.mint(step.GetMint())
+	case step.GetBurn() != nil:
+		return e.burn(step.GetBurn())
 	default:
 		return e.write(step.GetWrite())
 	}
 }
 
 func (e *execution) open(open *api.OpenAsset) api.Outcome {
-	if e.forbids(open.Account) || open.Balance > 0 && e.forbidsMinting(open.Asset) {
+	supply := e.read("s/" + open.Asset)
+	switch {
+	case e.forbidsMoney(open.Account) || (open.Balance > 0 || supply != nil) && e.forbidsMinting(open.Asset):
 		return api.Outcome_OUTCOME_UNAUTHORIZED
-	}
-	if e.read("a/"+open.Account) != nil {
+	case e.read("a/"+open.Account) != nil:
 		return api.Outcome_OUTCOME_EXISTS
+	case numberIn(supply)+open.Balance < open.Balance:
+		return api.Outcome_OUTCOME_OVERFLOW
+	case supply != nil && open.Balance > 0:
+		e.setNumber("s/"+open.Asset, numberIn(supply)+open.Balance)
 	}
 	e.emit(api.Event_KIND_OPENED, open.Account, open.Balance)
-	e.set("a/"+open.Account, append(numberValue(open.Balance), open.Asset...))
+	e.set("a/"+open.Account, account{balance: open.Balance, asset: open.Asset, declared: supply != nil}.value())
 	return api.Outcome_OUTCOME_OK
 }
 
 func (e *execution) testParties(payer, payee string, amount uint64) api.Outcome {
-	switch from, to := e.read("a/"+payer), e.read("a/"+payee); {
-	case e.forbids(payer):
+	switch from, to := e.account(payer), e.account(payee); {
+	case e.forbidsMoney(payer):
 		return api.Outcome_OUTCOME_UNAUTHORIZED
 	case payer == payee || amount == 0:
 		return api.Outcome_OUTCOME_INVALID
-	case from == nil || to == nil:
+	case from.closed || to.closed:
 		return api.Outcome_OUTCOME_MISSING
-	case afterNumber(from) != afterNumber(to):
+	case from.asset != to.asset || from.declared != to.declared:
 		return api.Outcome_OUTCOME_WRONG_ASSET
+	case from.blocks(api.Block_BLOCK_DEBITS) || to.blocks(api.Block_BLOCK_CREDITS):
+		return api.Outcome_OUTCOME_BLOCKED
 	}
 	return api.Outcome_OUTCOME_OK
 }
@@ -154,9 +178,9 @@ func (e *execution) transfer(transfer *api.Transfer) api.Outcome {
 	switch outcome := e.testParties(transfer.From, transfer.To, transfer.Amount); {
 	case outcome != api.Outcome_OUTCOME_OK:
 		return outcome
-	case e.balance(transfer.From) < transfer.Amount:
+	case e.account(transfer.From).isShortOf(transfer.Amount):
 		return api.Outcome_OUTCOME_SHORT
-	case e.balance(transfer.To) > math.MaxUint64-transfer.Amount:
+	case e.account(transfer.To).overflowsBy(transfer.Amount):
 		return api.Outcome_OUTCOME_OVERFLOW
 	}
 	e.debit(transfer.From, transfer.Amount)
@@ -164,22 +188,32 @@ func (e *execution) transfer(transfer *api.Transfer) api.Outcome {
 	return api.Outcome_OUTCOME_OK
 }
 
-func (e *execution) balance(account string) uint64 { return numberIn(e.read("a/" + account)) }
+func (e *execution) account(name string) account { return accountIn(e.read("a/" + name)) }
 
-func (e *execution) setBalance(account string, balance uint64) {
-	e.set("a/"+account, append(numberValue(balance), afterNumber(e.read("a/"+account))...))
+func (e *execution) edit(name string, change func(*account)) {
+	edited := e.account(name)
+	change(&edited)
+	e.set("a/"+name, edited.value())
 }
 
-func (e *execution) debit(account string, amount uint64) {
-	e.emit(api.Event_KIND_DEBITED, account, amount)
-	e.setBalance(account, e.balance(account)-amount)
+func (e *execution) setNumber(key string, number uint64) {
+	e.set(key, append(numberValue(number), e.read(key)[8:]...))
 }
 
-func (e *execution) credit(account string, amount uint64) {
-	if amount > 0 {
-		e.emit(api.Event_KIND_CREDITED, account, amount)
-		e.setBalance(account, e.balance(account)+amount)
-	}
+func (e *execution) debit(name string, amount uint64) {
+	e.emit(api.Event_KIND_DEBITED, name, amount)
+	e.edit(name, func(a *account) {
+		own := min(a.balance, amount)
+		a.balance, a.drawn = a.balance-own, a.drawn+amount-own
+	})
+}
+
+func (e *execution) credit(name string, amount uint64) {
+	e.emit(api.Event_KIND_CREDITED, name, amount)
+	e.edit(name, func(a *account) {
+		repaid := min(a.drawn, amount)
+		a.balance, a.drawn, a.closed = a.balance+amount-repaid, a.drawn-repaid, false
+	})
 }
 
 func (e *execution) write(write *api.Write) api.Outcome {

@@ -53,13 +53,20 @@ func encodeTransaction(transaction *api.Transaction) []byte {
 		return appendList(appendList(appendNumbers(begin(out, 6), cover.Count, cover.Expires), cover.Keys), cover.Signatures)
 	}
 	if group := transaction.GetGroup(); group != nil {
-		steps := make([][]byte, len(group.Steps))
-		for i, step := range group.Steps {
-			steps[i] = appendOperation([]byte{0}, step)
-		}
-		return appendList(begin(out, 7, group.Reference), steps)
+		return appendSteps(begin(out, 7, group.Reference), group.Steps)
+	}
+	if payment := transaction.GetPayment(); payment != nil {
+		return appendSteps(appendNumbers(begin(out, 13, payment.Id), payment.KeepUntil), payment.Steps)
 	}
 	return appendOperation(out, transaction)
+}
+
+func appendSteps(out []byte, steps []*api.Group_Step) []byte {
+	encoded := make([][]byte, len(steps))
+	for i, step := range steps {
+		encoded[i] = appendOperation([]byte{0}, step)
+	}
+	return appendList(out, encoded)
 }
 
 // begin puts the kind into the first byte, and appends the names that the fields start with.
@@ -104,6 +111,24 @@ func appendOperation(out []byte, step operation) []byte {
 	if owner := step.GetOwner(); owner != nil {
 		return append(begin(out, 12, owner.Prefix), ownerValue(owner.Threshold, owner.Keys)...)
 	}
+	if forget := step.GetForget(); forget != nil {
+		return begin(out, 14, forget.Id)
+	}
+	if terms := step.GetTerms(); terms != nil {
+		return appendString(appendNumbers(begin(out, 15, terms.Account), terms.Credit, uint64(terms.Block)), terms.Asset)
+	}
+	if closing := step.GetClose(); closing != nil {
+		return begin(out, 16, closing.Account)
+	}
+	if declare := step.GetDeclare(); declare != nil {
+		return appendNumbers(begin(out, 17, declare.Asset), declare.Scale)
+	}
+	if mint := step.GetMint(); mint != nil {
+		return appendNumbers(begin(out, 18, mint.Asset, mint.To), mint.Amount)
+	}
+	if burn := step.GetBurn(); burn != nil {
+		return appendNumbers(begin(out, 19, burn.Asset, burn.From), burn.Amount)
+	}
 	out[0] |= 3
 	write := step.GetWrite()
 	out = binary.AppendUvarint(out, uint64(len(write.GetPuts())))
@@ -122,7 +147,7 @@ func encodeLeaf(executed *api.ExecutedTransaction) []byte {
 	events, writes := make([]byte, 0, 64), make([]byte, 0, 96)
 	for _, event := range executed.GetEvents() {
 		events = appendString(append(events, byte(event.Kind)), event.Name)
-		if event.Kind != api.Event_KIND_PUT && event.Kind != api.Event_KIND_DELETED && event.Kind != api.Event_KIND_OWNED {
+		if event.Kind != api.Event_KIND_PUT && event.Kind != api.Event_KIND_DELETED && event.Kind != api.Event_KIND_OWNED && event.Kind < api.Event_KIND_TERMS_SET {
 			events = binary.AppendUvarint(events, event.Amount)
 		}
 	}
@@ -135,15 +160,22 @@ func encodeLeaf(executed *api.ExecutedTransaction) []byte {
 		}
 	}
 	leaf := appendString(append(make([]byte, 0, 192), 1), encodeTransaction(executed.GetTransaction()))
-	outcome := []byte{byte(executed.GetOutcome() - 1)}
-	if executed.GetOutcome() > api.Outcome_OUTCOME_CONFLICT {
-		outcome[0]--
+	return appendString(appendString(appendString(leaf, encodeOutcome(executed)), events), writes)
+}
+
+func encodeOutcome(executed *api.ExecutedTransaction) (out []byte) {
+	for i, outcome := range []api.Outcome{executed.GetOutcome(), executed.GetFirst()} {
+		if outcome > api.Outcome_OUTCOME_CONFLICT {
+			outcome--
+		}
+		if i == 0 || outcome != api.Outcome_OUTCOME_UNSPECIFIED {
+			out = append(out, byte(outcome-1))
+		}
 	}
 	if executed != nil && executed.Step != nil {
-		outcome = appendNumbers(outcome, uint64(*executed.Step))
+		out = appendNumbers(out, uint64(*executed.Step))
 	}
-	leaf = appendString(leaf, outcome)
-	return appendString(appendString(leaf, events), writes)
+	return out
 }
 
 func headerLeaf(header *api.Header) []byte { return append([]byte{0}, encodeHeader(header)...) }

@@ -88,28 +88,41 @@ func (a *audit) compareTransactions(who witness, version uint64, streamed []*api
 // around, which hides nothing but an error of exactly 2^64.
 func (a *audit) testMoney(who witness, version uint64, streamed []*api.ExecutedTransaction) {
 	var opened, gained uint64
-	balances := map[string]uint64{}
+	written := map[string][]byte{}
 	for _, executed := range streamed {
 		if executed.Outcome == api.Outcome_OUTCOME_OK {
-			opened += minted(executed.Transaction)
-			for _, step := range executed.Transaction.GetGroup().GetSteps() {
+			for _, step := range stepsOf(executed.Transaction) {
 				opened += minted(step)
 			}
 		}
 		for _, write := range executed.WriteSet {
-			if key := string(write.Key); strings.HasPrefix(key, "a/") || strings.HasPrefix(key, "h/") {
-				balances[key] = numberIn(write.Value)
+			written[string(write.Key)] = write.Value
+		}
+	}
+	unbacked := map[string]uint64{} // By declared asset: what its accounts gained, less what its supply did.
+	for key, value := range written {
+		before := a.model.valueAt(key, version-1)
+		switch key[:min(len(key), 2)] {
+		case "h/":
+			gained += numberIn(value) - numberIn(before)
+		case "s/":
+			unbacked[key[2:]] -= numberIn(value) - numberIn(before)
+		case "a/":
+			now, then := accountIn(value), accountIn(before)
+			net := now.balance - now.drawn - then.balance + then.drawn
+			if gained += net; now.declared {
+				unbacked[now.asset] += net + now.held - then.held
 			}
 		}
 	}
-	for key, balance := range balances {
-		gained += balance - numberIn(a.model.valueAt(key, version-1))
+	for asset, amount := range unbacked {
+		a.expect(moneyConserved, amount == 0, "%v has %d of %q beyond its supply in version %d", who, int64(amount), asset, version)
 	}
 	a.expect(moneyConserved, gained == opened, "%v makes %d out of nothing in version %d", who, int64(gained-opened), version)
 }
 
 func minted(step operation) uint64 {
-	return step.GetOpen().GetBalance() + step.GetOpenAsset().GetBalance()
+	return step.GetOpen().GetBalance() + step.GetOpenAsset().GetBalance() + step.GetMint().GetAmount() - step.GetBurn().GetAmount()
 }
 
 // testDigests compares a node's final history with the stream that the model has checked.

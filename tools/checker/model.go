@@ -16,7 +16,7 @@ type place struct {
 
 type ranTransaction struct {
 	transaction, leaf fingerprint
-	outcome           api.Outcome
+	outcome, first    api.Outcome
 	step              *uint32
 }
 
@@ -137,7 +137,7 @@ func (m *model) append(block []*api.Transaction) {
 	encoded := make([][]byte, len(block))
 	signers := make([][][]byte, len(block))
 	for index, transaction := range block {
-		context := execution{before: read, signers: signers[index], following: block[index+1:], alone: len(block) == 1, epoch: m.epochAt(number)}
+		context := execution{before: read, signers: signers[index], following: block[index+1:], alone: len(block) == 1, place: place{number, uint32(index)}, epoch: m.epochAt(number)}
 		executed := context.execute(transaction)
 		if change := transaction.GetChange(); change != nil && executed.Outcome == api.Outcome_OUTCOME_OK {
 			m.epochs = append(m.epochs, epoch{change.Epoch, number + 1, change.Validators, sha256.Sum256(memberRecord(change))})
@@ -159,7 +159,7 @@ func (m *model) append(block []*api.Transaction) {
 		leaf := encodeLeaf(executed)
 		m.accumulator.add(leaf)
 		encoded[index] = encodeTransaction(transaction)
-		next.transactions[index] = ranTransaction{fingerprintOf(encoded[index]), fingerprintOf(leaf), executed.Outcome, executed.Step}
+		next.transactions[index] = ranTransaction{fingerprintOf(encoded[index]), fingerprintOf(leaf), executed.Outcome, executed.First, executed.Step}
 	}
 
 	edits := make([]edit, 0, len(written))

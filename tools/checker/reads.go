@@ -121,7 +121,8 @@ func shows(entry *api.Entry, key string, value []byte) bool {
 	}
 	switch content := entry.Content.(type) {
 	case *api.Entry_Balance:
-		return key[0] == 'a' && content.Balance == numberIn(value) && entry.Asset == afterNumber(value)
+		held := accountIn(value)
+		return key[0] == 'a' && content.Balance == held.balance && entry.Asset == held.asset && proto.Equal(entry.Standing, held.standing())
 	case *api.Entry_Sequence:
 		return key[0] == 'c' && content.Sequence == numberIn(value)
 	case *api.Entry_Value:
@@ -211,7 +212,7 @@ func (a *audit) testTransaction(who witness, request *api.GetTransactionRequest,
 func (a *audit) testReceipt(who witness, request *api.GetReceiptRequest, reply *api.GetReceiptReply) {
 	var want *api.Receipt
 	if where, used := a.model.receiptOf(request.Client, request.Sequence); used && where.version <= reply.Version {
-		want = &api.Receipt{Version: where.version, Index: where.index, Outcome: a.model.at(where).outcome, Step: a.model.at(where).step}
+		want = &api.Receipt{Version: where.version, Index: where.index, Outcome: a.model.at(where).outcome, First: a.model.at(where).first, Step: a.model.at(where).step}
 	}
 	a.expect(readsMatch, proto.Equal(reply.Receipt, want), "%v gives {%v} for {%v}, not {%v}", who, reply.Receipt, request, want)
 }

@@ -1,13 +1,12 @@
 package main
 
-// Settlement rules 1, from docs/reference/settlement.md.
+// The settlement rules, but for what payments.go has, from docs/reference/settlement.md.
 
 import (
 	"bytes"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
-	"math"
 	"strings"
 
 	"tallyfold/checker/api"
@@ -61,11 +60,15 @@ func (e *execution) hasSigned(owner []byte) bool {
 
 func (e *execution) forbids(name string) bool {
 	owner := e.ownerOf(name)
-	return owner != nil && !e.hasSigned(owner)
+	needsOne := e.rules() > 1 && e.ownerOf("/") != nil && strings.Contains(name, "/")
+	return (owner != nil || needsOne) && !e.hasSigned(owner)
 }
 
 func (e *execution) forbidsMinting(asset string) bool {
-	return e.forbids(asset) || e.ownerOf(asset) == nil && e.forbids("/")
+	if e.ownerOf(asset) == nil {
+		return e.forbids("/")
+	}
+	return e.forbids(asset)
 }
 
 func (e *execution) now() uint64 { return numberIn(e.read(timeKey)) }
@@ -103,9 +106,9 @@ func (e *execution) cover(cover *api.Cover) api.Outcome {
 	return api.Outcome_OUTCOME_OK
 }
 
-func (e *execution) group(group *api.Group) api.Outcome {
+func (e *execution) group(steps []*api.Group_Step) api.Outcome {
 	number := e.result.WriteSet
-	for index, step := range group.Steps {
+	for index, step := range steps {
 		if outcome := e.step(step); outcome != api.Outcome_OUTCOME_OK {
 			failed := uint32(index)
 			e.result.Step, e.result.Events, e.result.WriteSet = &failed, nil, number
@@ -121,14 +124,23 @@ func (e *execution) hold(hold *api.Hold) api.Outcome {
 		return outcome
 	case e.read(holdKey(hold)) != nil:
 		return api.Outcome_OUTCOME_EXISTS
-	case hold.Expires <= e.now():
-		return api.Outcome_OUTCOME_EXPIRED
-	case e.balance(hold.From) < hold.Amount:
+	case e.testExpiry(hold.Expires) != api.Outcome_OUTCOME_OK:
+		return e.testExpiry(hold.Expires)
+	case e.account(hold.From).isShortOf(hold.Amount):
 		return api.Outcome_OUTCOME_SHORT
+	case e.account(hold.From).held+hold.Amount < hold.Amount:
+		return api.Outcome_OUTCOME_OVERFLOW
 	}
 	e.debit(hold.From, hold.Amount)
 	e.emit(api.Event_KIND_HELD, hold.Id, hold.Amount)
-	e.set(holdKey(hold), append(numberValue(hold.Amount), numberValue(hold.Expires)...))
+	value := append(numberValue(hold.Amount), numberValue(hold.Expires)...)
+	if e.rules() > 1 {
+		value = append(value, 1)
+		e.edit(hold.From, func(a *account) { a.held, a.holds = a.held+hold.Amount, a.holds+1 })
+		e.edit(hold.To, func(a *account) { a.holds++ })
+		e.credit(hold.To, 0)
+	}
+	e.set(holdKey(hold), value)
 	return api.Outcome_OUTCOME_OK
 }
 
@@ -138,21 +150,32 @@ func (e *execution) release(name holdName, post *api.Post) api.Outcome {
 	if value == nil {
 		return api.Outcome_OUTCOME_MISSING
 	}
-	held, paid, expired := numberIn(value), post.GetAmount(), numberIn(value[8:]) <= e.now()
-	switch {
-	case (post != nil || !expired) && e.forbids(name.GetTo()):
+	held, paid, expired, counted := numberIn(value), post.GetAmount(), numberIn(value[8:]) <= e.now(), len(value) > 16
+	switch from, to := e.account(name.GetFrom()), e.account(name.GetTo()); {
+	case (post != nil || !expired) && e.forbidsMoney(name.GetTo()):
 		return api.Outcome_OUTCOME_UNAUTHORIZED
 	case post != nil && expired:
 		return api.Outcome_OUTCOME_EXPIRED
 	case post != nil && (paid == 0 || paid > held):
 		return api.Outcome_OUTCOME_INVALID
-	case e.balance(name.GetTo()) > math.MaxUint64-paid || e.balance(name.GetFrom()) > math.MaxUint64-(held-paid):
+	case post != nil && to.closed:
+		return api.Outcome_OUTCOME_MISSING
+	case post != nil && (from.blocks(api.Block_BLOCK_DEBITS) || to.blocks(api.Block_BLOCK_CREDITS)):
+		return api.Outcome_OUTCOME_BLOCKED
+	case to.overflowsBy(paid) || !counted && from.overflowsBy(held-paid):
 		return api.Outcome_OUTCOME_OVERFLOW
+	case counted:
+		e.edit(name.GetFrom(), func(a *account) { a.held, a.holds = a.held-held, a.holds-1 })
+		e.edit(name.GetTo(), func(a *account) { a.holds-- })
 	}
 	e.emit(api.Event_KIND_RELEASED, name.GetId(), held)
 	e.set(holdKey(name), nil)
-	e.credit(name.GetTo(), paid)
-	e.credit(name.GetFrom(), held-paid)
+	if paid > 0 || counted {
+		e.credit(name.GetTo(), paid)
+	}
+	if paid < held || counted {
+		e.credit(name.GetFrom(), held-paid)
+	}
 	return api.Outcome_OUTCOME_OK
 }
 

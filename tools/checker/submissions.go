@@ -103,7 +103,7 @@ func (a *audit) flawOf(receipt *api.Receipt, sent *api.Transaction, print finger
 	switch {
 	case ran == nil || ran.transaction != print:
 		return "the ledger does not have it there"
-	case ran.outcome != receipt.Outcome:
+	case ran.outcome != receipt.Outcome || ran.first != receipt.First:
 		return "it ended as " + ran.outcome.String()
 	case !reflect.DeepEqual(ran.step, receipt.Step):
 		return "it failed at another step"

@@ -6,13 +6,14 @@
 
 #include "base/check.h"
 #include "base/text.h"
-#include "cli/client/transaction_json.h"
+#include "cli/client/read_output.h"
 #include "cli/common/target_options.h"
 #include "cli/program.h"
 #include "merkle/sha256.h"
 #include "merkle/sparse_tree.h"
 #include "node/host/console.h"
 #include "rpc/client/verifier.h"
+#include "rpc/messages.h"
 #include "rpc/services/state_pages.h"
 #include "settlement/state_keys.h"
 #include "tallyfold/v1/ledger.grpc.pb.h"
@@ -27,54 +28,39 @@ struct ExportArguments {
   std::string state_root;
 };
 
+Result<v1::Key> KeyNamedBy(std::string_view stored) {
+  v1::Key key;
+  const std::string name(stored.substr(std::min(stored.size(), kAccountPrefix.size())));
+  if (stored.starts_with(kAccountPrefix)) key.set_account(name);
+  if (stored.starts_with(kRecordPrefix)) key.set_record(name);
+  if (stored.starts_with(kClientPrefix)) key.set_client(name);
+  if (stored.starts_with(kOwnerPrefix)) key.set_owner(name);
+  if (stored.starts_with(kPaymentPrefix)) key.set_payment(name);
+  if (stored.starts_with(kSupplyPrefix)) key.set_supply(name);
+  if (stored == kTimeKey) key.set_time(true);
+  if (stored == kRulesKey) key.set_rules(true);
+  if (stored.starts_with(kHoldPrefix)) {
+    TF_ASSIGN(const HoldName hold, DecodeHoldKey(stored));
+    key.mutable_hold()->mutable_id()->assign(hold.id);
+    key.mutable_hold()->mutable_from()->assign(hold.from);
+    key.mutable_hold()->mutable_to()->assign(hold.to);
+  }
+  if (key.name_case() != v1::Key::NAME_NOT_SET) return key;
+  return Error(Code::kNewerFormat, "this release has no line for the key {}: upgrade it",
+               Quote(stored));
+}
+
 // Null for the ledger id, which a new genesis names for itself.
 Result<Json> LineOf(std::string_view key, std::string_view stored, const Hash& identity) {
-  const auto name_after = [&](std::string_view prefix) { return key.substr(prefix.size()); };
-  if (key.starts_with(kRecordPrefix)) {
-    TF_ASSIGN(const Value value, DecodeRecord(Value(stored)));
-    return Json{{"record", name_after(kRecordPrefix)}, {"value", ToBase64(*value)}};
-  }
-  if (key.starts_with(kAccountPrefix)) {
-    TF_ASSIGN(const AccountValue account, DecodeAccount(stored));
-    Json line{{"account", name_after(kAccountPrefix)}, {"balance", account.balance}};
-    if (!account.asset.empty()) line["asset"] = account.asset;
-    return line;
-  }
-  if (key.starts_with(kClientPrefix) || key == kTimeKey) {
-    TF_ASSIGN(const std::optional<std::uint64_t> number, DecodeNumber(Value(stored)));
-    if (key == kTimeKey) return Json{{"time", *number}};
-    return Json{{"client", name_after(kClientPrefix)}, {"sequence", *number}};
-  }
-  if (key.starts_with(kHoldPrefix)) {
-    TF_ASSIGN(const HoldName name, DecodeHoldKey(key));
-    TF_ASSIGN(const HoldValue hold, DecodeHold(stored));
-    return Json{{"hold", name.id},
-                {"from", name.from},
-                {"to", name.to},
-                {"amount", hold.amount},
-                {"expires", hold.expires}};
-  }
-  if (key.starts_with(kOwnerPrefix)) {
-    TF_ASSIGN(const PrefixOwner owner, DecodeOwner(stored));
-    return Json{{"owner", name_after(kOwnerPrefix)},
-                {"threshold", owner.threshold},
-                {"keys", HexList(owner.keys)}};
-  }
-  if (key == kRulesKey) {
-    TF_ASSIGN(const Rules rules, DecodeRules(Value(stored)));
-    Json line{{"rules", rules.number}};
-    if (const auto& registrar = rules.registrar) {
-      line["registrar"] = {{"threshold", registrar->threshold}, {"keys", HexList(registrar->keys)}};
-    }
-    return line;
-  }
+  if (key == kLedgerKey) return Json();
   if (key == kMembersKey) {
     TF_ASSIGN(const MemberRecord record, DecodeMemberRecord(stored));
     return Json{{"handovers", Number(record.epoch)}, {"signed_for", ToHex(identity)}};
   }
-  if (key == kLedgerKey) return Json();
-  return Error(Code::kNewerFormat, "this release has no line for the key {}: upgrade it",
-               Quote(key));
+  TF_ASSIGN(const v1::Key name, KeyNamedBy(key));
+  v1::Entry entry;
+  TF_TRY(ToEntry(name, Value(stored), entry));
+  return StateLineOf(name, entry);
 }
 
 class Exporter {
@@ -186,10 +172,10 @@ Status Export(const ExportArguments& arguments) {
       return Error(Code::kInvalid, "--after needs the --version that the export began at");
     }
     if (!key.starts_with(kAccountPrefix) && !key.starts_with(kRecordPrefix) &&
-        !key.starts_with(kClientPrefix)) {
-      return Error(
-          Code::kInvalid,
-          "--after takes a/ACCOUNT, r/RECORD or c/CLIENT. Drop any lines after the last of those");
+        !key.starts_with(kClientPrefix) && !key.starts_with(kPaymentPrefix)) {
+      return Error(Code::kInvalid,
+                   "--after takes a/ACCOUNT, r/RECORD, c/CLIENT or p/PAYMENT. Drop any lines after "
+                   "the last of those");
     }
   }
   TF_ASSIGN(const std::optional<Hash> state_root, ParseStateRoot(arguments.state_root));
@@ -207,7 +193,8 @@ void AddExportCommand(Command program) {
   command.Add("--version", arguments->version, "Export this version, not the newest");
   command
       .Add("--after", arguments->after,
-           "Go on after the last whole line of an export: a/ACCOUNT, r/RECORD or c/CLIENT")
+           "Go on after the last whole line of an export: a/ACCOUNT, r/RECORD, c/CLIENT or "
+           "p/PAYMENT")
       .Named("KEY");
   command.Add("--state-root", arguments->state_root, "The one that the export began with")
       .Named("HEX");

@@ -411,8 +411,10 @@ void PaymentRun::ReportWithoutOutcome(bool is_own) {
 
 // Versions stay far below 2^53, so these lines need not go through the slower FormatJson.
 void PaymentRun::AddLine(const Receipt& receipt, std::string_view outcome, bool replayed) {
-  fmt::format_to(std::back_inserter(lines_), R"({{"version":{},"index":{},"outcome":"{}"{}{}}}{})",
-                 Number(receipt.version), receipt.index, outcome,
+  fmt::format_to(std::back_inserter(lines_),
+                 R"({{"version":{},"index":{},"outcome":"{}"{}{}{}}}{})", Number(receipt.version),
+                 receipt.index, outcome,
+                 receipt.first ? fmt::format(R"(,"first":"{}")", OutcomeName(*receipt.first)) : "",
                  receipt.step ? fmt::format(R"(,"step":{})", *receipt.step) : "",
                  replayed ? R"(,"replayed":true)" : "", '\n');
   ++tally_.printed;

@@ -16,8 +16,9 @@ Status Require(bool is_true, Version version) {
   return Error(Code::kCorrupt, "the entries are wrong about version {}", Number(version));
 }
 
-std::optional<std::uint64_t> BalanceOf(const v1::Entry& entry) {
-  return entry.found() ? std::optional(entry.balance()) : std::nullopt;
+std::optional<NetAmount> BalanceOf(const v1::Entry& entry) {
+  if (!entry.found()) return std::nullopt;
+  return NetAmount{entry.balance()} - entry.standing().drawn();
 }
 
 v1::Key TimeKey() {
@@ -105,7 +106,7 @@ Status EntriesAudit::AddTimes(ProvedLedger& node, const v1::GetEntriesReply& pag
                                                          : node.EntryAt(header.version, TimeKey());
     if (proved.status().code() == Code::kPruned && entry != entries.end()) {
       place_ = {Next(header.version), 0};
-      balance_ = entry->balance();
+      balance_ = NetAmount{entry->balance()} - entry->drawn();
       entries.erase(entry, entries.end());
     }
     TF_TRY(proved.status());

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "cli/client/proved_ledger.h"
+#include "settlement/state_keys.h"
 #include "tallyfold/engine.h"
 
 namespace tallyfold {
@@ -45,10 +46,10 @@ class EntriesAudit {
   Version newest_;
   std::optional<Hash> newest_hash_;
   Version since_;
-  std::optional<Header> header_;          // Of `newest_`.
-  Snapshot::Place place_;                 // Every entry from here on has been taken.
-  std::optional<std::uint64_t> balance_;  // Just before that place, if the account was open.
-  bool has_time_ = false;                 // At `newest_`.
+  std::optional<Header> header_;      // Of `newest_`.
+  Snapshot::Place place_;             // Every entry from here on has been taken.
+  std::optional<NetAmount> balance_;  // Just before that place, if the account was open.
+  bool has_time_ = false;             // At `newest_`.
   bool ended_ = false;
 };
 

@@ -453,11 +453,11 @@ Status ProvedLedger::CheckRecords(const ByteList& transactions, bool as_block,
     if (run == 0) run = RunLength(reply, index);
     TF_ASSIGN(const Recorded recorded, At(Version{claimed.version()}, claimed.index(), run));
     const bool is_conflict = !as_block && claimed.outcome() == v1::OUTCOME_CONFLICT;
-    const FailedStep step = recorded.receipt.step;
+    const auto [outcome, step, first] = recorded.receipt.verdict();
     if (recorded.transaction != transactions[index] || claimed.has_step() != step.has_value() ||
         claimed.step() != step.value_or(0) ||
-        ToMessage(recorded.receipt.outcome) !=
-            (is_conflict ? v1::OUTCOME_DUPLICATE : claimed.outcome())) {
+        claimed.first() != (first ? ToMessage(*first) : v1::OUTCOME_UNSPECIFIED) ||
+        ToMessage(outcome) != (is_conflict ? v1::OUTCOME_DUPLICATE : claimed.outcome())) {
       return FalseReceipt(claimed);
     }
     if (!as_block) NotePageAsShown();

@@ -56,6 +56,8 @@ Result<v1::Key> KeyOf(const ReadArguments& arguments) {
   if (arguments.kind == "record") key.set_record(arguments.name);
   if (arguments.kind == "client") key.set_client(arguments.name);
   if (arguments.kind == "owner") key.set_owner(arguments.name);
+  if (arguments.kind == "payment") key.set_payment(arguments.name);
+  if (arguments.kind == "supply") key.set_supply(arguments.name);
   if (arguments.kind == "time") key.set_time(true);
   if (arguments.kind == "rules") key.set_rules(true);
   if (arguments.kind == "hold") {
@@ -387,12 +389,15 @@ Status ShowReceipt(const ReadArguments& arguments) {
     Json json = {{"version", Number(receipt.version)},
                  {"index", receipt.index},
                  {"outcome", OutcomeName(receipt.outcome)}};
+    if (receipt.first) json["first"] = OutcomeName(*receipt.first);
     if (receipt.step) json["step"] = *receipt.step;
     PrintJson(json);
   } else {
-    PrintLine(fmt::format("transaction {} of version {}: {}{}", receipt.index,
-                          Number(receipt.version), OutcomeName(receipt.outcome),
-                          receipt.step ? fmt::format(" at step {}", *receipt.step) : ""));
+    PrintLine(
+        fmt::format("transaction {} of version {}: {}{}{}", receipt.index, Number(receipt.version),
+                    OutcomeName(receipt.outcome),
+                    receipt.first ? fmt::format(", and first {}", OutcomeName(*receipt.first)) : "",
+                    receipt.step ? fmt::format(" at step {}", *receipt.step) : ""));
   }
   return {};
 }
@@ -407,7 +412,7 @@ std::shared_ptr<ReadArguments> Declare(Command& command, Status (*action)(const 
 
 void AddKey(Command& command, ReadArguments& arguments) {
   command.Add("kind", arguments.kind, "What to read")
-      .OneOf({"account", "record", "client", "hold", "owner", "time", "rules"})
+      .OneOf({"account", "record", "client", "hold", "owner", "payment", "supply", "time", "rules"})
       .Required();
   command.Add("key", arguments.name, "Its name, unless it is the time or the rules").Named("");
   command.Add("--from", arguments.from, "The account that a hold debits").Named("ACCOUNT");

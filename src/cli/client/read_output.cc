@@ -50,13 +50,49 @@ Json ToJson(const v1::Entry::Owner& owner) {
   return json;
 }
 
+// A reply that was not verified may have any number.
+std::string_view NameOf(v1::Outcome message) {
+  const Result<Outcome> outcome = FromMessage(message);
+  return outcome.ok() ? OutcomeName(*outcome) : "unknown";
+}
+
+Json ToJson(const v1::Entry::Standing& standing) {
+  Json json = Json::object();
+  if (standing.declared()) json["declared"] = true;
+  if (standing.credit() > 0) json["credit"] = standing.credit();
+  if (standing.drawn() > 0) json["drawn"] = standing.drawn();
+  if (standing.block() != v1::BLOCK_NONE && v1::Block_IsValid(standing.block())) {
+    json["block"] = kBlockedNames[standing.block()];
+  }
+  if (standing.held() > 0) json["held"] = standing.held();
+  if (standing.holds() > 0) json["holds"] = standing.holds();
+  if (standing.closed()) json["closed"] = true;
+  return json;
+}
+
+Json ToJson(const v1::Entry::Paid& payment) {
+  Json json = {{"outcome", NameOf(payment.outcome())}};
+  if (payment.has_step()) json["step"] = payment.step();
+  json.update({{"ran_in", payment.version()},
+               {"index", payment.index()},
+               {"ran_at", payment.time()},
+               {"keep_until", payment.keep_until()},
+               {"content", ToHex(payment.content())}});
+  return json;
+}
+
 Json ContentOf(const v1::Entry& entry) {
   if (entry.has_owner()) return ToJson(entry.owner());
-  if (entry.has_hold())
-    return {{"amount", entry.hold().amount()}, {"expires", entry.hold().expires()}};
+  if (entry.has_payment()) return ToJson(entry.payment());
+  if (entry.has_supply())
+    return {{"amount", entry.supply().amount()}, {"scale", entry.supply().scale()}};
   Json json = Json::object();
+  if (entry.has_hold())
+    json = {{"amount", entry.hold().amount()}, {"expires", entry.hold().expires()}};
+  if (entry.hold().counted()) json["counted"] = true;
   if (entry.has_balance()) json["balance"] = entry.balance();
   if (!entry.asset().empty()) json["asset"] = entry.asset();
+  if (entry.has_standing()) json.update(ToJson(entry.standing()));
   if (entry.has_value()) json["value"] = ToBase64(entry.value());
   if (entry.has_sequence()) json["sequence"] = entry.sequence();
   if (entry.has_time()) json["time"] = entry.time();
@@ -75,10 +111,34 @@ std::string Quoted(const std::string& name) {
   return fmt::format("\"{}\"", Reveal(absl::Utf8SafeCHexEscape(name)));
 }
 
+std::string AccountText(const v1::Entry& entry) {
+  std::string text = fmt::format("balance {}", entry.balance());
+  if (!entry.asset().empty()) text += " of " + Quoted(entry.asset());
+  const Json standing = ToJson(entry.standing());
+  for (const auto& [name, value] : standing.items()) {
+    text += ", " + name;
+    if (!value.is_boolean())
+      text += " " + (value.is_string() ? value.get<std::string>() : value.dump());
+  }
+  return text;
+}
+
+std::string ToText(const v1::Entry::Paid& payment) {
+  const std::string ended =
+      payment.outcome() == v1::OUTCOME_OK
+          ? "paid"
+          : fmt::format("refused as {} at step {}", NameOf(payment.outcome()), payment.step());
+  return fmt::format("{} in transaction {} of version {}, at {}, and kept until {}", ended,
+                     payment.index(), payment.version(), DescribeTime(payment.time()),
+                     DescribeTime(payment.keep_until()));
+}
+
 std::string ToText(const v1::Entry& entry) {
-  if (!entry.asset().empty())
-    return fmt::format("balance {} of {}", entry.balance(), Quoted(entry.asset()));
-  if (entry.has_balance()) return fmt::format("balance {}", entry.balance());
+  if (entry.has_balance()) return AccountText(entry);
+  if (entry.has_payment()) return ToText(entry.payment());
+  if (entry.has_supply()) {
+    return fmt::format("{}, with a scale of {}", entry.supply().amount(), entry.supply().scale());
+  }
   if (entry.has_sequence()) return fmt::format("last sequence {}", entry.sequence());
   if (entry.has_value()) return fmt::format("value (base64) {}", ToBase64(entry.value()));
   if (entry.has_time()) return DescribeTime(entry.time());
@@ -105,21 +165,30 @@ Json ToJson(const v1::AccountEntry& entry) {
   }
   json["counterparty"] = entry.has_counterparty() ? Json(entry.counterparty()) : Json();
   json["balance"] = entry.balance();
+  if (entry.drawn() > 0) json["drawn"] = entry.drawn();
+  json["kind"] = entry.operation();
+  if (!entry.id().empty()) json["id"] = entry.id();
   if (entry.has_time()) json["time"] = entry.time();
   if (!entry.reference().empty()) json["reference"] = entry.reference();
   return json;
 }
 
 std::string ToText(const v1::AccountEntry& entry) {
-  std::string party = "at opening";
+  std::string party =
+      entry.kind() == v1::Event::KIND_OPENED ? "at opening" : "by " + entry.operation();
   if (entry.has_counterparty()) {
     party = fmt::format("{} {}", entry.kind() == v1::Event::KIND_DEBITED ? "to" : "from",
                         Quoted(entry.counterparty()));
+    if (entry.operation() != Transfer::kName) {
+      party += fmt::format(" by {} {}", entry.operation(), Quoted(entry.id()));
+    }
   }
   if (!entry.reference().empty()) party += " for " + Quoted(entry.reference());
-  return fmt::format("version {}, transaction {}: {} {}, balance {}{}", entry.version(),
-                     entry.index(), SignedAmount(entry), party, entry.balance(),
-                     entry.has_time() ? ", time " + DescribeTime(entry.time()) : "");
+  return fmt::format(
+      "version {}, transaction {}: {} {}, balance {}{}", entry.version(), entry.index(),
+      SignedAmount(entry), party,
+      entry.drawn() > 0 ? fmt::format("-{}", entry.drawn()) : std::to_string(entry.balance()),
+      entry.has_time() ? ", time " + DescribeTime(entry.time()) : "");
 }
 
 Result<Json> ToJson(const v1::GetTransactionReply& reply) {
@@ -133,6 +202,7 @@ Result<Json> ToJson(const v1::GetTransactionReply& reply) {
                {"outcome", OutcomeName(outcome)},
                {"events", Json::array()},
                {"write_set", Json::array()}};
+  if (outcome == Outcome::kRepeated) json["first"] = NameOf(executed.first());
   if (executed.has_step()) json["step"] = executed.step();
   for (const v1::Event& message : executed.events()) {
     if (message.kind() < v1::Event::KIND_OPENED || message.kind() > v1::Event::Kind_MAX) {
@@ -168,11 +238,20 @@ std::vector<std::pair<std::string, std::string>> Describe(const v1::Key& key) {
   if (key.has_record()) return {{"record", key.record()}};
   if (key.has_client()) return {{"client", key.client()}};
   if (key.has_owner()) return {{"owner", key.owner()}};
+  if (key.has_payment()) return {{"payment", key.payment()}};
+  if (key.has_supply()) return {{"supply", key.supply()}};
   if (!key.has_hold()) return {};
   return {{"hold", key.hold().id()}, {"from", key.hold().from()}, {"to", key.hold().to()}};
 }
 
 }  // namespace
+
+Json StateLineOf(const v1::Key& key, const v1::Entry& entry) {
+  Json line = Json::object();
+  for (const auto& [kind, name] : Describe(key)) line[kind] = name;
+  line.update(ContentOf(entry));
+  return line;
+}
 
 void PrintEntry(const v1::Key& key, const v1::GetBatchReply& reply, const OutputOptions& options) {
   const v1::Entry& entry = reply.entries(0);

@@ -4,6 +4,7 @@
 
 #include <span>
 
+#include "node/host/console.h"
 #include "tallyfold/status.h"
 #include "tallyfold/v1/ledger.pb.h"
 
@@ -14,6 +15,9 @@ struct OutputOptions {
   bool verified = false;   // The reply's proofs have been checked.
   bool names_key = false;  // In JSON too, for a reader who did not give the key.
 };
+
+// The line of an export for a key that is present.
+Json StateLineOf(const v1::Key& key, const v1::Entry& entry);
 
 // The reply has one entry.
 void PrintEntry(const v1::Key& key, const v1::GetBatchReply& reply, const OutputOptions& options);

@@ -316,25 +316,28 @@ Exit SubmitNumbered(const SubmitArguments& arguments, BlockSpool& spool, const C
 
 // Refuses what any node would, while it is still sure that nothing can run.
 Status CheckOperations(const SubmitArguments& arguments, BlockSpool& spool, ProvedLedger& ledger) {
-  Status without_rules;
+  std::array<Status, kNewestRules> refusals;  // By each earlier number of rules.
   TF_TRY(spool.ForEach([&](const ByteList& block, std::size_t line_number) {
     const auto located = [&](const Status& status) {
       return status.ok() ? status
                          : status.During(fmt::format("{}: line {}", arguments.file, line_number));
     };
-    if (without_rules.ok()) without_rules = located(CheckWithoutRules(block));
+    for (std::uint64_t rules = 0; rules < refusals.size(); ++rules) {
+      if (refusals[rules].ok()) refusals[rules] = located(CheckUnderRules(block, rules));
+    }
     return located(CheckSubmitted(block, arguments.as_blocks));
   }));
-  if (without_rules.ok() && !arguments.key_files.empty()) {
-    without_rules =
+  if (refusals[0].ok() && !arguments.key_files.empty()) {
+    refusals[0] =
         Error(Code::kInvalid, "--sign needs settlement rules 1, which this ledger does not have");
   }
-  if (without_rules.ok()) return {};
+  if (refusals[0].ok()) return {};
   v1::Key key;
   key.set_rules(true);
   return ledger.JudgeNewest({}, [&](const ProvedLedger::Sequences& newest) -> Status {
-    TF_ASSIGN(const ProvedLedger::ProvedEntry rules, ledger.EntryAt(newest.version, key));
-    return rules.entry.found() ? Status() : without_rules;
+    TF_ASSIGN(const ProvedLedger::ProvedEntry proved, ledger.EntryAt(newest.version, key));
+    const std::uint64_t rules = proved.entry.rules().number();
+    return rules < refusals.size() ? refusals[rules] : Status();
   });
 }
 

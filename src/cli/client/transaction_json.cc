@@ -10,6 +10,10 @@ Json OperationJson(const auto& operation) {
   ForEachField(operation, [&]<typename T>(const char* name, const T& value) {
     if constexpr (OneOf<T, std::string_view, std::uint64_t>) {
       json[name] = value;
+    } else if constexpr (OneOf<T, OptionalName>) {
+      if (!value.name.empty()) json[name] = value.name;
+    } else if constexpr (OneOf<T, Blocked>) {
+      json[name] = kBlockedNames.at(static_cast<std::size_t>(value));
     } else {
       json[name] = HexList(value);
     }
@@ -48,10 +52,19 @@ Json OperationJson(const ChangeMembers& members) {
   return json;
 }
 
-Json OperationJson(const StepGroup& group) {
-  Json json = {{"reference", group.reference}, {"steps", Json::array()}};
-  for (const Transaction& step : group.steps) json["steps"].push_back(TransactionJson(step));
+Json StepsJson(std::span<const Transaction> steps) {
+  Json json = Json::array();
+  for (const Transaction& step : steps) json.push_back(TransactionJson(step));
   return json;
+}
+
+Json OperationJson(const StepGroup& group) {
+  return {{"reference", group.reference}, {"steps", StepsJson(group.steps)}};
+}
+
+Json OperationJson(const Payment& payment) {
+  return {
+      {"id", payment.id}, {"keep_until", payment.keep_until}, {"steps", StepsJson(payment.steps)}};
 }
 
 }  // namespace

@@ -15,7 +15,8 @@ Result<Rules> RulesArguments::Parse() const {
 }
 
 void AddRulesOptions(Command& command, RulesArguments& arguments) {
-  command.Add("--rules", arguments.number, "1 gives the ledger groups, assets, time and holds");
+  command.Add("--rules", arguments.number,
+              "1 gives groups, assets, time and holds, and 2 adds payments, credit and supply");
   command
       .Add("--registrar", arguments.registrar,
            "The public key that appoints owners, or several with commas")

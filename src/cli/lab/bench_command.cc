@@ -312,7 +312,8 @@ class Benchmark {
 Status Bench(const BenchOptions& options, const ProgramContext& context) {
   const std::map<std::string, Work> works{
       {"transfers", Work::kTransfers}, {"opens", Work::kOpens},   {"writes", Work::kWrites},
-      {"deletes", Work::kDeletes},     {"signed", Work::kSigned}, {"groups", Work::kGroups}};
+      {"deletes", Work::kDeletes},     {"signed", Work::kSigned}, {"groups", Work::kGroups},
+      {"payments", Work::kPayments}};
   bench::TrafficOptions traffic{.work = works.at(options.work),
                                 .keys = options.accounts,
                                 .names = {options.name_digits, options.name_prefix, options.ibans},
@@ -323,11 +324,11 @@ Status Bench(const BenchOptions& options, const ProgramContext& context) {
   if (options.ibans && options.name_digits != 0) {
     return Error(Code::kInvalid, "give either --ibans or --name-digits");
   }
-  if (options.name_prefix.size() > (traffic.work == Work::kSigned ? 0 : kMostPrefixBytes)) {
+  if (options.name_prefix.size() > (traffic.signs() ? 0 : kMostPrefixBytes)) {
     return Error(Code::kInvalid, "--name-prefix takes up to {} bytes, and signed work takes none",
                  kMostPrefixBytes);
   }
-  if (traffic.work == Work::kSigned) traffic.names.prefix = bench::kOwnedNames;
+  if (traffic.signs()) traffic.names.prefix = bench::kOwnedNames;
   if (traffic.uses_records()) traffic.record_bytes = options.record_bytes;
   if (traffic.block_transactions *
           (32 + 2 * (options.name_digits + options.name_prefix.size()) + traffic.record_bytes) >
@@ -370,7 +371,7 @@ void AddBenchCommand(Command program, const ProgramContext& context) {
   command.Add("--seed", options->seed, "Picks the traffic");
   command.AddFlag("--json", options->json, "Print JSON");
   command.Add("--work", options->work, "What each transaction does")
-      .OneOf({"transfers", "opens", "writes", "deletes", "signed", "groups"});
+      .OneOf({"transfers", "opens", "writes", "deletes", "signed", "groups", "payments"});
   command.AddSize("--record-bytes", options->record_bytes,
                   "A value's size, for writes and deletes");
   command.Add("--warmup", options->warmup_seconds, "Seconds of unmeasured load first")

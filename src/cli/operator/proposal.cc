@@ -209,6 +209,12 @@ std::string Proposal::Describe(const Network& network) const {
   if (next.rules.number != present.rules.number) {
     text += fmt::format("  switches on settlement rules {}, for good\n", next.rules.number);
   }
+  if (next.rules.number >= 2 && next.rules.registrar &&
+      (present.rules.number < 2 || !present.rules.registrar)) {
+    text +=
+        "  freezes the names under each prefix that has no owner, and gives the registrar every "
+        "account that has no prefix\n";
+  }
   if (next.rules.registrar != present.rules.registrar) {
     text += fmt::format("  makes any {} of these keys the registrar:\n", registrar->threshold);
     for (const OwnerKey& key : registrar->keys) text += fmt::format("    {}\n", ToHex(ViewOf(key)));

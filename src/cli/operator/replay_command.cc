@@ -187,7 +187,7 @@ Status CheckSameRules(Engine& engine, const Rules& given, RepairSource& source) 
 class FileBlocks {
  public:
   FileBlocks(std::istream& input, BlockLimit limit, const Rules& rules)
-      : reader_(input, limit.most_keys()), limit_(limit), has_rules_(rules.number > 0) {}
+      : reader_(input, limit.most_keys()), limit_(limit), rules_(rules.number) {}
 
   // Null at the end of the file.
   Result<BlockPointer> Next() {
@@ -206,7 +206,7 @@ class FileBlocks {
 
  private:
   Status Admit(const ByteList& transactions) {
-    if (!has_rules_) TF_TRY(CheckWithoutRules(transactions));
+    TF_TRY(CheckUnderRules(transactions, rules_));
     for (std::size_t i = 0; i < transactions.size(); ++i) {
       if (!IsChange(transactions[i])) continue;
       return Error(Code::kInvalid,
@@ -227,7 +227,7 @@ class FileBlocks {
 
   BlockFileReader reader_;
   const BlockLimit limit_;
-  const bool has_rules_;
+  const std::uint64_t rules_;
   LongAssets long_assets_;
   std::uint64_t asset_cost_bytes_ = 0;
   Version version_{};

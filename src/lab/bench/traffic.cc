@@ -20,6 +20,7 @@ constexpr std::uint64_t kSampleBytes = 4 << 20;
 constexpr std::size_t kPartTransactions = 1000;
 constexpr std::uint64_t kLargestAmount = 100;
 constexpr std::uint64_t kSignedBatch = 250;
+constexpr std::uint64_t kKeepMs = 86'400'000;
 
 // It is both the registrar and the one owner.
 SigningKey BankKey() { return SigningKey::Insecure("bench"); }
@@ -27,14 +28,14 @@ SigningKey BankKey() { return SigningKey::Insecure("bench"); }
 }  // namespace
 
 Rules TrafficOptions::rules() const {
-  if (work == Work::kSigned) return {1, PrefixOwner{1, {OwnerKeyOf(BankKey())}}};
+  if (signs()) return {work == Work::kSigned ? 1U : 2U, PrefixOwner{1, {OwnerKeyOf(BankKey())}}};
   return {.number = work == Work::kGroups ? 1U : 0U};
 }
 
 Traffic::Traffic(const TrafficOptions& options)
     : options_(options),
       picker_(options.keys, options.skew, options.drift_transactions),
-      turn_(options.work == Work::kSigned ? kSignedBatch : 1),
+      turn_(options.signs() ? kSignedBatch : 1),
       key_(BankKey()) {
   for (std::size_t i = 0; i < kClients; ++i)
     clients_.push_back(fmt::format("{}gate{:03}", options.names.prefix, i));
@@ -104,7 +105,7 @@ BlockPointer Traffic::NextBlock(WorkerPool& workers) {
 ByteList Traffic::Preamble() const {
   ByteList preamble;
   if (options_.rules().number > 0) preamble.Add(EncodeTransaction({Tick{Number(version_)}}));
-  if (options_.work != Work::kSigned || version_ != Version{1}) return preamble;
+  if (!options_.signs() || version_ != Version{1}) return preamble;
   ByteList appointment;
   appointment.Add(
       EncodeTransaction({SetOwner{*PrefixOfName(kOwnedNames), *options_.rules().registrar},
@@ -115,7 +116,7 @@ ByteList Traffic::Preamble() const {
 
 void Traffic::GeneratePart(std::uint64_t first, std::uint64_t end, std::mt19937_64& random,
                            Part& part) const {
-  const bool signs = options_.work == Work::kSigned;
+  const bool signs = options_.signs();
   ByteList covered;
   for (std::uint64_t number = first; number < end;) {
     Generate(number++, random, part);
@@ -147,6 +148,9 @@ void Traffic::Generate(std::uint64_t number, std::mt19937_64& random, Part& part
   std::array<std::string, 2> leg;
   if (options_.work == Work::kTransfers || options_.work == Work::kSigned) {
     add(transfer(leg));
+  } else if (options_.work == Work::kPayments) {
+    const std::string id = fmt::format("{}-{:020}", sender.client, sender.sequence);
+    add(Payment{id, Number(version_) + kKeepMs, {{transfer(leg)}}});
   } else if (options_.work == Work::kGroups) {
     std::array<std::string, 2> other_leg;
     add(StepGroup{std::to_string(number), {{transfer(leg)}, {transfer(other_leg)}}});

@@ -18,11 +18,12 @@ namespace tallyfold::bench {
 
 enum class Work : std::uint8_t {
   kTransfers,
-  kOpens,    // Each transaction creates an account.
-  kWrites,   // Each overwrites a record.
-  kDeletes,  // Each deletes a record or writes it again, at even odds.
-  kSigned,   // Transfers between owned accounts, in signed batches of 250.
-  kGroups,   // Each is a group of two transfers.
+  kOpens,     // Each transaction creates an account.
+  kWrites,    // Each overwrites a record.
+  kDeletes,   // Each deletes a record or writes it again, at even odds.
+  kSigned,    // Transfers between owned accounts, in signed batches of 250.
+  kPayments,  // As signed, under rules 2, and each is a payment with an id.
+  kGroups,    // Each is a group of two transfers.
 };
 
 // Of the accounts and clients of signed work.
@@ -39,6 +40,7 @@ struct TrafficOptions {
   std::uint64_t seed = 0;
 
   bool uses_records() const { return work == Work::kWrites || work == Work::kDeletes; }
+  bool signs() const { return work == Work::kSigned || work == Work::kPayments; }
   Rules rules() const;
 };
 

@@ -30,6 +30,11 @@ class Banks {
  private:
   template <typename Step>
   void InventStep(Dice& dice, Step& step) const;
+  template <typename Step>
+  void InventStepOfRules2(Dice& dice, Step& step) const;
+  void InventPayment(Dice& dice, v1::Payment& payment) const;
+  std::string AssetName(std::uint64_t asset) const;
+  std::string PaymentId(std::uint64_t number) const;
   std::string PickBank(Dice& dice) const;
   std::string PickAccount(Dice& dice, std::uint64_t asset) const;
 
@@ -37,6 +42,7 @@ class Banks {
   const Hash ledger_;
   const std::vector<SigningKey> keys_;  // The registrar's, and one that it appoints.
   const bool can_sign_;
+  const bool has_rules_2_;
 };
 
 }  // namespace tallyfold::chaos

@@ -15,6 +15,7 @@
 #include "merkle/sha256.h"
 #include "settlement/prefix_pass.h"
 #include "settlement/state_lines.h"
+#include "settlement/trial_balance.h"
 
 namespace tallyfold {
 namespace {
@@ -151,11 +152,14 @@ Status OpeningFile::CheckWith(const OpeningHolds::OnUnsound& on_unsound) const {
     WorkerPool workers(*runtime, "opening", threads_);
     const std::size_t length = prefix_length();
     OpeningHolds listed_holds(length, ScratchDirectory(), on_unsound);
+    TrialBalance books;
     TF_TRY(workers.TryEach(std::size_t{1} << length, [&](std::size_t index) -> Status {
       TF_ASSIGN(const EntryList entries, sorter->Read(Prefix::Nth(index, length)));
+      if (ledger_.rules.number >= 2) TF_TRY(books.Add(entries));
       return on_unsound ? listed_holds.AddFrom(entries) : Status();
     }));
-    return listed_holds.CheckAgainst(*sorter, workers);
+    TF_TRY(listed_holds.CheckAgainst(*sorter, workers));
+    return books.Check();
   };
   return check().During(Describe(path_));
 }

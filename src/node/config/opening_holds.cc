@@ -12,6 +12,7 @@ namespace tallyfold {
 namespace {
 
 constexpr std::size_t kHoldsDealtAtOnce = 256;
+constexpr char kDeclared = 'd';
 
 Status Unsound(const HoldName& hold, std::string_view why) {
   return Error(Code::kInvalid,
@@ -19,8 +20,9 @@ Status Unsound(const HoldName& hold, std::string_view why) {
                Quote(hold.id), Quote(hold.from), Quote(hold.to), why);
 }
 
-Result<std::string_view> AssetOf(std::string_view account, const HoldName& hold,
-                                 const EntryList& listed) {
+// Its first byte says whether the account is declared.
+Result<std::string> AssetOf(std::string_view account, const HoldName& hold,
+                            const EntryList& listed) {
   const Hash hash = Sha256(AccountKey(account));
   const auto found = std::ranges::lower_bound(listed.key_hashes, hash);
   if (found == listed.key_hashes.end() || *found != hash) {
@@ -28,7 +30,7 @@ Result<std::string_view> AssetOf(std::string_view account, const HoldName& hold,
   }
   TF_ASSIGN(const AccountValue value,
             DecodeAccount(listed.values[found - listed.key_hashes.begin()]));
-  return value.asset;
+  return fmt::format("{}{}", value.standing.is_declared ? kDeclared : '-', value.asset);
 }
 
 }  // namespace
@@ -38,7 +40,7 @@ Status OpeningHolds::AddFrom(const EntryList& entries) {
   for (std::size_t i = 0; i < entries.size(); ++i) {
     if (!entries.keys[i].starts_with(kHoldPrefix)) continue;
     TF_ASSIGN(const HoldName hold, DecodeHoldKey(entries.keys[i]));
-    holds.Add(Sha256(AccountKey(hold.from)), entries.keys[i], "");
+    holds.Add(Sha256(AccountKey(hold.from)), entries.keys[i], entries.values[i]);
     has_any_ = true;
   }
   return by_payer_.Add(holds);
@@ -56,10 +58,14 @@ Status OpeningHolds::CheckAgainst(const HashSorter& state, WorkerPool& workers) 
   };
   TF_TRY(for_each_prefix(by_payer_, [&](const Prefix& prefix, const EntryList& listed) {
     EntryList holds;
-    TF_TRY(by_payer_.Visit(prefix, [&](std::string_view key, std::string_view /*none*/) -> Status {
+    TF_TRY(by_payer_.Visit(prefix, [&](std::string_view key, std::string_view stored) -> Status {
       TF_ASSIGN(const HoldName hold, DecodeHoldKey(key));
-      const Result<std::string_view> asset = AssetOf(hold.from, hold, listed);
+      const Result<std::string> asset = AssetOf(hold.from, hold, listed);
       if (!asset.ok()) return on_unsound_(key, asset.status());
+      TF_ASSIGN(const HoldValue value, DecodeHold(stored));
+      if (asset->starts_with(kDeclared) && !value.is_counted) {
+        return on_unsound_(key, Unsound(hold, "is from a declared account, and is not counted"));
+      }
       holds.Add(Sha256(AccountKey(hold.to)), key, *asset);
       return holds.size() < kHoldsDealtAtOnce ? Status() : by_payee_.Add(std::exchange(holds, {}));
     }));
@@ -68,7 +74,7 @@ Status OpeningHolds::CheckAgainst(const HashSorter& state, WorkerPool& workers) 
   return for_each_prefix(by_payee_, [&](const Prefix& prefix, const EntryList& listed) {
     return by_payee_.Visit(prefix, [&](std::string_view key, std::string_view paid_in) -> Status {
       TF_ASSIGN(const HoldName hold, DecodeHoldKey(key));
-      const Result<std::string_view> asset = AssetOf(hold.to, hold, listed);
+      const Result<std::string> asset = AssetOf(hold.to, hold, listed);
       if (!asset.ok()) return on_unsound_(key, asset.status());
       return *asset == paid_in ? Status()
                                : on_unsound_(key, Unsound(hold, "is between two assets"));

@@ -38,24 +38,23 @@ Result<bool> RulesGate::Pass(const Replica& replica, const ByteList& transaction
   lock.unlock();
   const bool still_holds = last && last->validators == look.validators && last->era == look.era &&
                            last->version <= look.version;
-  if (still_holds && last->has_rules) return true;
-  // A change's own version still names the old validators, so whatever needs rules looks again.
-  const Status without_rules = CheckWithoutRules(transactions);
-  if (still_holds && without_rules.ok()) return false;
+  // A change's own version still names the old validators, so whatever needs more looks again.
+  if (still_holds && CheckUnderRules(transactions, last->rules).ok()) return last->rules > 0;
 
   const Result<Rules> rules = ReadRules(replica, look.version);
   // Nothing in them can expire, so they do without a tick.
-  if (!rules.ok() && without_rules.ok()) return false;
+  if (!rules.ok() && CheckUnderRules(transactions, 0).ok()) return false;
   TF_TRY(rules.status());
-  look.has_rules = rules->number > 0;
+  look.rules = rules->number;
   lock.lock();
   last_ = look;
-  if (!look.has_rules) TF_TRY(without_rules);
-  return look.has_rules;
+  lock.unlock();
+  TF_TRY(CheckUnderRules(transactions, look.rules));
+  return look.rules > 0;
 }
 
 Status RulesGate::CatchUp(Replica& replica, const ByteList& transactions, Duration timeout) {
-  if (CheckWithoutRules(transactions).ok() ||
+  if (CheckUnderRules(transactions, 0).ok() ||
       Pass(replica, transactions).status().code() != Code::kInvalid) {
     return {};
   }

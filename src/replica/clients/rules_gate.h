@@ -11,7 +11,7 @@ namespace tallyfold::replica {
 // not the genesis file, which may have been edited. Any thread may call it, and may read the disk.
 class RulesGate {
  public:
-  // Whether it has them. It fails if the transactions need them, and it has not.
+  // Whether it has any. It fails if the transactions need later ones than it has.
   Result<bool> Pass(const Replica& replica, const ByteList& transactions);
   // A node that is behind must not call a request invalid by rules that have changed since. So if
   // Pass would, this waits for a fresh read, and fails with kNotReady if there is none in time.
@@ -23,7 +23,7 @@ class RulesGate {
     Hash validators;
     std::uint64_t era = 0;
     Version version{};
-    bool has_rules = false;
+    std::uint64_t rules = 0;
   };
 
   std::mutex mutex_;

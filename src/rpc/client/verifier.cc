@@ -46,7 +46,9 @@ bool SameContent(const v1::Entry& a, const v1::Entry& b) {
   return a.found() == b.found() && a.content_case() == b.content_case() &&
          a.balance() == b.balance() && a.value() == b.value() && a.sequence() == b.sequence() &&
          a.asset() == b.asset() && a.time() == b.time() && same(a.hold(), b.hold()) &&
-         same(a.owner(), b.owner()) && same(a.rules(), b.rules());
+         same(a.owner(), b.owner()) && same(a.rules(), b.rules()) &&
+         same(a.standing(), b.standing()) && same(a.payment(), b.payment()) &&
+         same(a.supply(), b.supply());
 }
 
 Verifier::Verifier(Genesis genesis, std::shared_ptr<CardBook> book)

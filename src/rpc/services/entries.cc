@@ -49,8 +49,8 @@ std::size_t BytesOf(const Snapshot::WritesPage& page) {
 std::size_t BytesOf(const AccountEntries& derived) {
   std::size_t bytes = 0;
   for (const AccountEntry& entry : derived.entries) {
-    bytes += sizeof(v1::AccountEntry) + 2 * sizeof(std::string) + entry.reference.size() +
-             entry.counterparty.value_or("").size();
+    bytes += sizeof(v1::AccountEntry) + 4 * sizeof(std::string) + entry.reference.size() +
+             entry.id.size() + entry.counterparty.value_or("").size();
   }
   return bytes;
 }

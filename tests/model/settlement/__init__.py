@@ -1,1 +1,1 @@
-"""Settlement rules 1 against a model of their own. tests/model/README.md describes it."""
+"""The settlement rules against a model of their own. tests/model/README.md describes it."""

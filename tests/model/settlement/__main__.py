@@ -1,5 +1,6 @@
-"""Sends random groups, holds and signed batches to a new cluster while its members are killed, and
-then compares it with the model. Prints how often each operation had each outcome."""
+"""Sends random operations in signed batches to a new cluster while its members are killed, at first
+under rules 1 and then under rules 2. It then compares the cluster with the model, and prints how
+often each operation had each outcome."""
 
 import argparse
 import json
@@ -18,12 +19,20 @@ from ..program import Program
 from ..record import Record
 from ..verdicts import PATIENCE_SECONDS, require, wait_for
 from .audit import Audit
-from .deals import KEYS, set_up
+from .deals import KEYS, set_up, set_up_declared
 from .operators import Operators
 from .senders import Bank, Meddler
 
 SENDS_BETWEEN_KILLS = 10
 DISK_FAULTS = ("fail op=write times=3", "fail op=sync times=3", "fail error=full times=3")
+
+
+def run_set_up(cluster: Cluster, name: str, group: tf.Group) -> None:
+    with tf.Client(
+        cluster.directory, name=name, signers=[*KEYS.values()], timeout_seconds=PATIENCE_SECONDS
+    ) as registrar:
+        (receipt,) = registrar.submit([group])
+    require(receipt.ok, "rules", str(receipt))
 
 
 def send_through_kills(
@@ -53,7 +62,11 @@ def send_through_kills(
         try:
             let_all_send()
             for kill in range(kills):
-                operators.change()
+                operators.change(rules=min(kill + 1, 2))
+                if kill == 1:
+                    run_set_up(cluster, "/declared", set_up_declared())
+                    for sender in senders:
+                        sender.rules = 2
                 harmed = random.sample(cluster.members, (1, 3, len(cluster.members))[kill % 3])
                 cluster.fault(random.choice(cluster.nodes), random.choice(DISK_FAULTS))
                 let_all_send()
@@ -66,16 +79,13 @@ def send_through_kills(
 
 
 def run(cluster: Cluster, seed: int, kills: int) -> Counter[str]:
-    with tf.Client(
-        cluster.directory, name="/r", signers=[KEYS["R"]], timeout_seconds=PATIENCE_SECONDS
-    ) as registrar:
-        (receipt,) = registrar.submit([set_up()], cosigners=[KEYS[label] for label in "ABCE"])
-        require(receipt.ok, "rules", str(receipt))
-        banks = [Bank(cluster, label, Random(f"{seed}/{label}")) for label in "AB"]
-        senders: list[Bank | Meddler] = [*banks, Meddler(cluster, Random(f"{seed}/meddler"))]
-        operators = Operators(cluster, Random(f"{seed}/operators"))
-        send_through_kills(cluster, senders, operators, kills, Random(seed))
-        last = registrar.header()
+    run_set_up(cluster, "/r", set_up())
+    banks = [Bank(cluster, label, Random(f"{seed}/{label}")) for label in "AB"]
+    meddler = Meddler(cluster, Random(f"{seed}/meddler"))
+    senders: list[Bank | Meddler] = [*banks, meddler]
+    operators = Operators(cluster, Random(f"{seed}/operators"))
+    send_through_kills(cluster, senders, operators, kills, Random(seed))
+    last = meddler.client.header()
     for sender in senders:
         sender.client.close()
 
@@ -101,7 +111,7 @@ def main() -> None:
     parser.add_argument("--program", type=Path, default=Path("build/tallyfold"))
     parser.add_argument("--base-port", type=int, default=17000)
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--kills", type=int, default=3)
+    parser.add_argument("--kills", type=int, default=4)
     options = parser.parse_args()
     options.dir.mkdir(exist_ok=True)
     program = Program(options.program, Record(options.dir / "record.jsonl"), lambda _: None)

@@ -1,4 +1,4 @@
-"""The validators' operators, who reorder their list and replace the registrar's spare key."""
+"""The validators' operators, who reorder their list, raise the rules and replace a spare key."""
 
 import hashlib
 from random import Random
@@ -26,11 +26,11 @@ class Operators:
         self._last = pb.Change(validators=self.founders)
         self._named = b"".join(self.founders)
 
-    def change(self) -> None:
+    def change(self, rules: int) -> None:
         change = pb.Change(
             epoch=self._last.epoch + 1,
             validators=self._random.sample(self.founders, len(self.founders)),
-            rules=1,
+            rules=rules,
             registrar_threshold=1,
             registrar_keys=[KEYS["R"].public_key, self._random.choice(self.founders)],
             previous=self._last.validators,

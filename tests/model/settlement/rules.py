@@ -1,8 +1,9 @@
-"""Settlement rules 1, from their description alone, with no code of the node's or the client's."""
+"""The settlement rules, from their description alone, with none of the node's or client's code."""
 
 import hashlib
 from collections import ChainMap
 from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
 from typing import Any
 
 from cryptography.exceptions import InvalidSignature
@@ -11,9 +12,18 @@ from tallyfold.v1 import ledger_pb2 as pb
 
 from ..rules import LARGEST_BALANCE, account_key, client_key, record_key, stored_number
 
-KINDS = "open transfer write change tick cover group open_asset hold post void owner".split()
+KINDS = [
+    *"open transfer write change tick cover group open_asset hold post void owner".split(),
+    *"payment forget terms close declare mint burn".split(),
+]
+OUTCOMES = [
+    *"ok exists invalid missing short overflow duplicate out_of_order unsigned".split(),
+    *"unauthorized wrong_asset expired repeated id_conflict blocked not_empty".split(),
+]
+TWENTY_YEARS_MS = 7305 * 86_400_000
+DEBITS, CREDITS, DECLARED, CLOSED = 1, 2, 4, 8
 
-Ended = tuple[str, int | None]  # The outcome, and any step that failed.
+Ended = tuple[str, int | None]  # The outcome, as in "repeated short", and any step that failed.
 
 
 def encode(value: Any) -> bytes:
@@ -33,6 +43,42 @@ def encode(value: Any) -> bytes:
     if isinstance(value, pb.Transaction) and value.client:
         return bytes([kind | 128]) + encode(value.client) + encode(value.sequence) + fields
     return bytes([kind]) + fields
+
+
+def _numbers(data: bytes, most: int) -> tuple[list[int], bytes]:
+    numbers: list[int] = []
+    while data and len(numbers) < most:
+        size = next(at for at, byte in enumerate(data, 1) if byte < 128)
+        numbers.append(sum((byte & 127) << 7 * at for at, byte in enumerate(data[:size])))
+        data = data[size:]
+    return numbers, data
+
+
+@dataclass
+class Account:
+    net: int = 0  # Below zero if credit is drawn.
+    asset: bytes = b""
+    flags: int = CLOSED
+    credit: int = 0
+    held: int = 0
+    holds: int = 0
+
+    @staticmethod
+    def of(stored: bytes) -> "Account":
+        balance = int.from_bytes(stored[:8])
+        if stored[8:9] != b"\xff":
+            return Account(balance, stored[8:], 0) if stored else Account()
+        (flags, credit, drawn, held, holds), asset = _numbers(stored[9:], 5)
+        return Account(balance - drawn, asset, flags, credit, held, holds)
+
+    def stored(self) -> bytes:
+        numbers = self.flags, self.credit, max(-self.net, 0), self.held, self.holds
+        standing = b"\xff" + b"".join(map(encode, numbers)) if any(numbers) else b""
+        return stored_number(max(self.net, 0)) + standing + self.asset
+
+
+def steps_of(transaction: pb.Transaction) -> Sequence[pb.Transaction | pb.Group.Step]:
+    return [*transaction.group.steps, *transaction.payment.steps] or [transaction]
 
 
 def cover_message(ledger: bytes, cover: pb.Cover, batch: Sequence[pb.Transaction]) -> bytes:
@@ -87,10 +133,13 @@ class Ledger:
         self._view = ChainMap({}, state)
         self._signers: Sequence[bytes] = ()
         self._step: int | None = None
+        self._client, self._version, self._index = "", 0, 0
 
     def run_block(self, block: Sequence[pb.Transaction]) -> Iterator[Ended]:
         covered: dict[int, Sequence[bytes]] = {}
+        self._version += 1
         for index, transaction in enumerate(block):
+            self._client, self._index = transaction.client, index
             self._signers, self._step, self._view.maps[0] = covered.get(index, ()), None, {}
             try:
                 _fail_if(transaction.HasField("change") and len(block) > 1, "invalid")
@@ -112,9 +161,11 @@ class Ledger:
         if client := transaction.client:
             last = self._number(client_key(client))
             _fail_if(transaction.sequence <= last, "duplicate")
-            _fail_if(self._owner_of(client) and not self._signers, "unsigned")
+            _fail_if(not self._signers and not self._may_use(client), "unsigned")
             _fail_if(transaction.sequence > last + 1, "out_of_order")
             self.state[client_key(client)] = stored_number(last + 1)
+        kinds = (each.WhichOneof("operation") for each in (transaction, *steps_of(transaction)))
+        _fail_if(self._rules < 2 and {*kinds} & {*KINDS[12:]}, "invalid")
         return self._operate(transaction)
 
     def _operate(self, message: pb.Transaction | pb.Group.Step) -> None:
@@ -138,7 +189,7 @@ class Ledger:
     def _run_tick(self, tick: pb.Tick) -> None:
         self._view[b"m/time"] = stored_number(max(tick.time, self._number(b"m/time")))
 
-    def _run_group(self, group: pb.Group) -> None:
+    def _run_group(self, group: pb.Group | pb.Payment) -> None:
         for index, step in enumerate(group.steps):
             self._step = index
             self._operate(step)
@@ -147,18 +198,23 @@ class Ledger:
         self._run_open_asset(pb.OpenAsset(account=opening.account, balance=opening.balance))
 
     def _run_open_asset(self, opening: pb.OpenAsset) -> None:
-        self._need(self._owner_of(opening.account))
-        if opening.balance:
-            self._need(self._owner_of(opening.asset) or self._owner_of("/"))
+        self._need_owner(opening.account)
+        is_declared = b"s/" + opening.asset.encode() in self._view
+        if opening.balance or is_declared:
+            self._need_issuer(opening.asset)
         key = account_key(opening.account)
         _fail_if(key in self._view, "exists")
-        self._view[key] = stored_number(opening.balance) + opening.asset.encode()
+        if is_declared:
+            self._issue(opening.asset, opening.balance)
+        self._view[key] = Account(
+            opening.balance, opening.asset.encode(), DECLARED * is_declared
+        ).stored()
 
     def _run_write(self, write: pb.Write) -> None:
         values = {put.key: b"\x01" + put.value for put in write.puts}
         values |= dict.fromkeys(write.deletes, b"")
         for name, value in values.items():
-            self._need(self._owner_of(name))
+            _fail_if(not self._may_use(name), "unauthorized")
             self._view[record_key(name)] = value
         _fail_if(len(values) < len(write.puts) + len(write.deletes), "invalid")
 
@@ -168,25 +224,98 @@ class Ledger:
         self._add(target, transfer.amount)
 
     def _run_hold(self, hold: pb.Hold) -> None:
-        source, _ = self._checked_parties(hold)
+        source, target = self._checked_parties(hold)
         _fail_if(self._view.get(hold_key(hold)), "exists")
-        _fail_if(self._has_passed(hold.expires), "expired")
+        self._check_expiry(hold.expires)
         self._add(source, -hold.amount)
         self._view[hold_key(hold)] = stored_number(hold.amount) + stored_number(hold.expires)
+        if self._rules > 1:
+            self._view[hold_key(hold)] += b"\x01"
+            self._count_hold(source, target, hold.amount, 1)
 
     def _run_post(self, post: pb.Post) -> None:
         held, has_expired = self._take_hold(post)
-        self._need(self._owner_of(post.to))
+        source = parties(post)[0]
+        self._need_owner(post.to)
         _fail_if(has_expired, "expired")
         _fail_if(not 0 < post.amount <= held, "invalid")
+        _fail_if(self._account(post.to).flags & CLOSED, "missing")
+        self._check_blocks(source, post.to)
         self._add(post.to, post.amount)
-        self._add(parties(post)[0], held - post.amount)
+        self._add(source, held - post.amount)
 
     def _run_void(self, void: pb.Void) -> None:
         held, has_expired = self._take_hold(void)
         if not has_expired:
-            self._need(self._owner_of(void.to))
+            self._need_owner(void.to)
         self._add(parties(void)[0], held)
+
+    def _run_payment(self, payment: pb.Payment) -> None:
+        """What it writes to `state` itself outlasts a failure."""
+        self._need_owner(payment.id)
+        self._check_expiry(payment.keep_until)
+        key, content = b"p/" + payment.id.encode(), hashlib.sha256(encode(payment.steps)).digest()
+        if kept := self.state.get(key):
+            _fail_if(kept[8:40] != content, "id_conflict")
+            self.state[key] = stored_number(max(payment.keep_until, self._number(key))) + kept[8:]
+            outcome, *step = _numbers(kept[40:], 5)[0][3:]
+            self._step = step[0] if step else None
+            raise _Failure(f"repeated {OUTCOMES[outcome]}")
+        place = self._version, self._index, self._number(b"m/time")
+        kept = stored_number(payment.keep_until) + content + b"".join(map(encode, place))
+        try:
+            self._run_group(payment)
+        except _Failure as failure:
+            self.state[key] = kept + encode(OUTCOMES.index(str(failure))) + encode(self._step)
+            raise
+        self._view[key] = kept + encode(0)
+
+    def _run_forget(self, forget: pb.Forget) -> None:
+        key = b"p/" + forget.id.encode()
+        _fail_if(not self._view.get(key), "missing")
+        _fail_if(not self._has_passed(self._number(key)), "unauthorized")
+        self._view[key] = b""
+
+    def _run_terms(self, terms: pb.Terms) -> None:
+        account = self._account(terms.account)
+        asset = account.asset.decode()
+        _fail_if(account.flags & CLOSED, "missing")
+        _fail_if(terms.asset not in ("", asset), "wrong_asset")
+        if not terms.asset and asset.find("/") > 0:
+            _fail_if(not self._client.startswith(asset.split("/")[0] + "/"), "unauthorized")
+        self._need_issuer(asset)
+        account.credit, account.flags = terms.credit, account.flags & DECLARED | terms.block
+        self._view[account_key(terms.account)] = account.stored()
+
+    def _run_close(self, close: pb.Close) -> None:
+        self._need_owner(close.account)
+        account = self._account(close.account)
+        _fail_if(account.flags & CLOSED, "missing")
+        _fail_if(account.net or account.holds, "not_empty")
+        account.credit, account.flags = 0, account.flags | CLOSED
+        self._view[account_key(close.account)] = account.stored()
+
+    def _run_declare(self, declare: pb.Declare) -> None:
+        self._need_owner(declare.asset)
+        _fail_if(b"s/" + declare.asset.encode() in self._view, "exists")
+        self._view[b"s/" + declare.asset.encode()] = stored_number(0) + bytes([declare.scale])
+
+    def _run_mint(self, mint: pb.Mint) -> None:
+        account = self._checked_holder(mint, mint.to)
+        _fail_if(not account.flags & DECLARED, "wrong_asset")
+        _fail_if(account.flags & CREDITS, "blocked")
+        self._issue(mint.asset, mint.amount)
+        self._add(mint.to, mint.amount)
+
+    def _run_burn(self, burn: pb.Burn) -> None:
+        source = getattr(burn, "from")
+        self._need_owner(source)
+        account = self._checked_holder(burn, source)
+        _fail_if(account.flags & DEBITS, "blocked")
+        _fail_if(account.net < burn.amount, "short")
+        if account.flags & DECLARED:
+            self._issue(burn.asset, -burn.amount)
+        self._add(source, -burn.amount)
 
     def _run_owner(self, owner: pb.SetOwner) -> None:
         deciders = self._owner_of(f"{owner.prefix}/"), self._owner_of("/")
@@ -213,25 +342,70 @@ class Ledger:
 
     def _checked_parties(self, payment: pb.Transfer | pb.Hold) -> tuple[str, str]:
         source, target = parties(payment)
-        self._need(self._owner_of(source))
+        self._need_owner(source)
         _fail_if(source == target or not payment.amount, "invalid")
-        has, gets = (self._view.get(account_key(name), b"") for name in (source, target))
-        _fail_if(not has or not gets, "missing")
-        _fail_if(has[8:] != gets[8:], "wrong_asset")
+        has, gets = self._account(source), self._account(target)
+        _fail_if((has.flags | gets.flags) & CLOSED, "missing")
+        _fail_if(has.asset != gets.asset or (has.flags ^ gets.flags) & DECLARED, "wrong_asset")
+        self._check_blocks(source, target)
         return source, target
+
+    def _checked_holder(self, issue: pb.Mint | pb.Burn, name: str) -> Account:
+        self._need_owner(issue.asset)
+        _fail_if(not issue.amount, "invalid")
+        account = self._account(name)
+        _fail_if(
+            b"s/" + issue.asset.encode() not in self._view or account.flags & CLOSED, "missing"
+        )
+        _fail_if(account.asset != issue.asset.encode(), "wrong_asset")
+        return account
+
+    def _check_blocks(self, source: str, target: str) -> None:
+        _fail_if(
+            self._account(source).flags & DEBITS or self._account(target).flags & CREDITS, "blocked"
+        )
+
+    def _check_expiry(self, time: int) -> None:
+        _fail_if(self._has_passed(time), "expired")
+        _fail_if(self._rules > 1 and not self._has_passed(time - TWENTY_YEARS_MS), "invalid")
 
     def _take_hold(self, ending: pb.Post | pb.Void) -> tuple[int, bool]:
         stored = self._view.get(hold_key(ending), b"")
         _fail_if(not stored, "missing")
         self._view[hold_key(ending)] = b""
-        return int.from_bytes(stored[:8]), self._has_passed(int.from_bytes(stored[8:]))
+        if stored[16:]:
+            self._count_hold(*parties(ending), int.from_bytes(stored[:8]), -1)
+        return int.from_bytes(stored[:8]), self._has_passed(int.from_bytes(stored[8:16]))
 
-    def _add(self, account: str, amount: int) -> None:
-        key = account_key(account)
-        balance = self._number(key) + amount
-        _fail_if(balance < 0, "short")
-        _fail_if(balance > LARGEST_BALANCE, "overflow")
-        self._view[key] = stored_number(balance) + self._view[key][8:]
+    def _count_hold(self, source: str, target: str, amount: int, sign: int) -> None:
+        for name, held in (source, amount), (target, 0):
+            account = self._account(name)
+            account.held, account.holds = account.held + sign * held, account.holds + sign
+            _fail_if(account.held > LARGEST_BALANCE, "overflow")
+            self._view[account_key(name)] = account.stored()
+
+    def _account(self, name: str) -> Account:
+        return Account.of(self._view.get(account_key(name), b""))
+
+    def _add(self, name: str, amount: int) -> None:
+        account = self._account(name)
+        account.net += amount
+        _fail_if(amount < 0 and account.net < -account.credit, "short")
+        _fail_if(account.net + account.held > LARGEST_BALANCE, "overflow")
+        if amount > 0:
+            account.flags &= ~CLOSED
+        self._view[account_key(name)] = account.stored()
+
+    def _issue(self, asset: str, amount: int) -> None:
+        key = b"s/" + asset.encode()
+        supply = self._number(key) + amount
+        _fail_if(supply < 0, "short")
+        _fail_if(supply > LARGEST_BALANCE, "overflow")
+        self._view[key] = stored_number(supply) + self._view[key][8:]
+
+    @property
+    def _rules(self) -> int:
+        return self.state[b"m/rules"][0]
 
     def _number(self, key: bytes) -> int:
         return int.from_bytes(self._view.get(key, b"")[:8])
@@ -251,5 +425,13 @@ class Ledger:
             sum(owner[at : at + 32] in self._signers for at in range(2, len(owner), 32)) >= owner[0]
         )
 
-    def _need(self, owner: bytes | None) -> None:
-        _fail_if(owner and not self._has_signed(owner), "unauthorized")
+    def _may_use(self, name: str) -> bool:
+        """The model's ledger always has a registrar."""
+        owner = self._owner_of(name)
+        return self._has_signed(owner) or (owner is None and (self._rules < 2 or "/" not in name))
+
+    def _need_owner(self, name: str) -> None:
+        _fail_if(not self._may_use(name if self._rules < 2 or "/" in name else "/"), "unauthorized")
+
+    def _need_issuer(self, asset: str) -> None:
+        _fail_if(not self._has_signed(self._owner_of(asset) or self._owner_of("/")), "unauthorized")

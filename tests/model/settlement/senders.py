@@ -19,6 +19,7 @@ class Bank:
 
     def __init__(self, cluster: Cluster, label: str, random: Random) -> None:
         self._label, self._random = label, random
+        self.rules = 1
         self.client = tf.Client(
             cluster.directory, name=f"{label}/pay", signers=[KEYS[label]], timeout_seconds=2
         )
@@ -26,7 +27,7 @@ class Bank:
         self.told: list[tuple[tf.Operation, tf.Receipt] | None] = []
 
     def send(self) -> None:
-        batch, first = draw_batch(self._random), len(self.told) + 1
+        batch, first = draw_batch(self._random, self.rules), len(self.told) + 1
         receipts = self._insist(batch, self._random.choice([None, first]))
         if receipts is None:
             self.told += [None] * len(batch)
@@ -58,6 +59,7 @@ class Meddler:
 
     def __init__(self, cluster: Cluster, random: Random) -> None:
         self._cluster, self._random = cluster, random
+        self.rules = 1
         self.client = tf.Client(cluster.directory, timeout_seconds=PATIENCE_SECONDS)
         self._ledger = self.client.header().ledger
 
@@ -78,7 +80,7 @@ class Meddler:
         expires = time.time_ns() // 10**6 + random.choice([-5000, *[60_000] * 5])
         signers = draw_signers(random, "ABCER") or [KEYS["C"]]
         keys = [signer.public_key for signer in signers]
-        batch = tf.Batch(self._ledger, name, first, draw_batch(random), expires, keys)
+        batch = tf.Batch(self._ledger, name, first, draw_batch(random, self.rules), expires, keys)
         request = pb.SubmitRequest.FromString(batch.to_bytes().removeprefix(self._ledger))
         request.transactions[0].cover.signatures.extend(signer.sign(batch) for signer in signers)
         return list(request.transactions)

@@ -12,6 +12,7 @@ import (
 	"log"
 	"os"
 	"strings"
+	"sync"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
@@ -28,6 +29,7 @@ type call struct {
 	Operations                []json.RawMessage
 	First                     uint64
 	Count                     int
+	Since                     uint64
 }
 
 type driver struct {
@@ -57,6 +59,7 @@ func main() {
 	d := driver{client: client, senders: map[string]*tallyfold.Sender{}}
 	actions := map[string]func(context.Context, call) any{
 		"submit": d.submit, "settle": d.settle, "balance": d.balance, "stream": d.stream,
+		"pay": d.pay, "entries": d.entries, "read": d.read,
 	}
 	cancels := map[int]context.CancelFunc{}
 	for input := json.NewDecoder(os.Stdin); input.More(); {
@@ -78,24 +81,70 @@ func main() {
 	}
 }
 
-func (d *driver) submit(ctx context.Context, c call) any {
-	var signers []crypto.Signer
+func (c call) signers() (signers []crypto.Signer) {
 	for _, seed := range c.Seeds {
 		signers = append(signers, ed25519.NewKeyFromSeed(seed))
 	}
-	who := fmt.Sprint(c.Name, c.Seeds)
-	if d.senders[who] == nil {
-		d.senders[who] = d.client.NewSender(c.Name, signers...)
-	}
+	return signers
+}
+
+func (c call) operations() []tallyfold.Operation {
 	operations := make([]tallyfold.Operation, len(c.Operations))
 	for i, text := range c.Operations {
 		operations[i] = new(api.Transaction)
 		must(protojson.Unmarshal(text, operations[i]))
 	}
+	return operations
+}
+
+func (d *driver) submit(ctx context.Context, c call) any {
+	who, operations := fmt.Sprint(c.Name, c.Seeds), c.operations()
+	if d.senders[who] == nil {
+		d.senders[who] = d.client.NewSender(c.Name, c.signers()...)
+	}
 	if c.First != 0 {
 		return d.ending(d.senders[who].Replay(ctx, c.First, operations...))
 	}
 	return d.ending(d.senders[who].Submit(ctx, operations...))
+}
+
+// pay has a caller of its own pay each operation, whose id is the prefix and its place in the list.
+func (d *driver) pay(ctx context.Context, c call) any {
+	payer, endings := d.client.NewPayer(c.Name, c.signers()...), make([]any, len(c.Operations))
+	var callers sync.WaitGroup
+	for i, step := range c.operations() {
+		callers.Add(1)
+		go func(i int, step tallyfold.Operation) {
+			defer callers.Done()
+			receipt, err := payer.Pay(ctx, fmt.Sprint(c.Prefix, i), step)
+			if endings[i] = receipt; err != nil {
+				endings[i] = nameOf(err)
+			}
+		}(i, step)
+	}
+	callers.Wait()
+	return endings
+}
+
+func (d *driver) entries(ctx context.Context, c call) any {
+	newest, err := d.client.Read(ctx)
+	must(err)
+	entries := []tallyfold.Entry{}
+	err = d.client.Entries(ctx, c.Account, newest.Header, c.Since, func(entry tallyfold.Entry) error {
+		entries = append(entries, entry)
+		return nil
+	})
+	if err != nil {
+		return nameOf(err)
+	}
+	return entries
+}
+
+// read takes the name for that of an account, a payment and a supply.
+func (d *driver) read(ctx context.Context, c call) any {
+	snapshot, err := d.client.Read(ctx, tallyfold.AccountKey(c.Name), tallyfold.PaymentKey(c.Name), tallyfold.SupplyKey(c.Name))
+	must(err)
+	return snapshot.Values
 }
 
 func (d *driver) settle(ctx context.Context, _ call) any { return d.ending(d.doubt.Settle(ctx)) }

@@ -4,9 +4,9 @@ import hashlib
 from typing import Any
 
 from tallyfold._layouts import HAS_SENDER, Form
-from tallyfold._messages import failed_step, from_event_kind, from_outcome, layout_of
+from tallyfold._messages import failed_step, first_outcome, from_event_kind, from_outcome, layout_of
 from tallyfold.errors import VerificationError
-from tallyfold.ledger import Header
+from tallyfold.ledger import Header, Outcome
 from tallyfold.v1 import ledger_pb2 as pb
 
 HASH_BYTES = 32
@@ -44,6 +44,9 @@ class Reader:
 
     def so_far(self) -> bytes:
         return self._data[: self._at]
+
+    def rest(self) -> bytes:
+        return self.raw(len(self._data) - self._at)
 
     def byte(self) -> int:
         self._at += 1
@@ -83,9 +86,11 @@ def _name(text: str) -> bytes:
 
 def encode_field(form: Form, value: Any) -> bytes:
     match form:
-        case "name" | "reference":
+        case "name" | "optional name" | "reference":
             return _name(value)
-        case "number":
+        case "number" | "block":
+            if value < 0:
+                raise VerificationError(f"{value} is not a block")
             return varint(value)
         case "puts":
             value = [_name(put.key) + counted(put.value) for put in value]
@@ -122,11 +127,23 @@ def _encode_write(write: pb.StateWrite) -> bytes:
     return counted(write.key) + varint(len(write.value) + 1) + write.value
 
 
+def encode_verdict(outcome: Outcome, step: int | None, first: Outcome | None = None) -> bytes:
+    outcomes = [outcome.value] if first is None else [outcome.value, first.value]
+    return bytes(outcomes) + (b"" if step is None else varint(step))
+
+
+def read_verdict(reader: Reader) -> tuple[Outcome, int | None, Outcome | None]:
+    outcome = Outcome(reader.byte())
+    first = Outcome(reader.byte()) if outcome is Outcome.REPEATED else None
+    return outcome, reader.varint() if reader.has_more() else None, first
+
+
 def transaction_leaf(executed: pb.ExecutedTransaction) -> bytes:
-    step = failed_step(executed)
     parts = (
         encode_transaction(executed.transaction),
-        bytes([from_outcome(executed.outcome).value]) + (b"" if step is None else varint(step)),
+        encode_verdict(
+            from_outcome(executed.outcome), failed_step(executed), first_outcome(executed)
+        ),
         b"".join(map(_encode_event, executed.events)),
         b"".join(map(_encode_write, executed.write_set)),
     )

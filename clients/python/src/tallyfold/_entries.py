@@ -5,18 +5,22 @@ from typing import Any
 
 from tallyfold._coding import Reader
 from tallyfold._layouts import BY_KIND, HAS_SENDER, RAW_BYTES, Form
+from tallyfold._reads import as_net
 from tallyfold.errors import VerificationError
 from tallyfold.ledger import Entry, EventKind
 
-_OPENED, _DEBITED, _CREDITED, _RELEASED = 1, 2, 3, 7
+_OPENED, _DEBITED, _CREDITED, _RELEASED, _MINTED, _TERMS_SET, _CLOSED = 1, 2, 3, 7, 10, 12, 13
+_OF_AN_ACCOUNT = {_OPENED, _DEBITED, _CREDITED, _TERMS_SET, _CLOSED}
+# Each step that writes an account begins with one of these events, and has no second.
+_BEGINS_STEP = {_OPENED, _DEBITED, _RELEASED, _MINTED, _TERMS_SET, _CLOSED}
 _WITH_AMOUNT = {kind.value for kind in EventKind if kind.has_amount}
 
 
 def _read_field(form: Form, reader: Reader) -> Any:
     match form:
-        case "name" | "reference":
+        case "name" | "optional name" | "reference":
             return reader.string()
-        case "number":
+        case "number" | "block":
             return reader.varint()
         case "puts":
             return [(reader.string(), reader.string()) for _ in range(reader.varint())]
@@ -34,23 +38,29 @@ def _read_fields(transaction: Reader) -> dict[str, Any]:
         transaction.varint()
     if (layout := BY_KIND.get(kind & ~HAS_SENDER)) is None:
         raise VerificationError("an entry is of an operation that this client does not know")
-    return {name: _read_field(form, transaction) for _, name, form in layout.fields}
+    fields = {name: _read_field(form, transaction) for _, name, form in layout.fields}
+    return fields | {"kind": layout.name}
 
 
 def _movements(
     account: bytes, operation: dict[str, Any], events: Reader
-) -> Iterator[tuple[int, int, str | None]]:
-    """The kind, amount and counterparty of each of the account's events, in their order."""
-    steps = (step for step in operation.get("steps", [operation]) if "from" in step)
-    counterparty = None
+) -> Iterator[tuple[int, int, dict[str, Any]]]:
+    """The kind, amount and step of each of the account's events, in their order."""
+    steps = (
+        step
+        for step in operation.get("steps", [operation])
+        if step.keys() & {"account", "from", "to"}
+    )
+    step = None
     while events.has_more():
         kind, name = events.byte(), events.string()
         amount = events.varint() if kind in _WITH_AMOUNT else 0
-        # Each step that has two parties begins with one of these events.
-        if kind in (_DEBITED, _RELEASED) and (step := next(steps, None)):
-            counterparty = step["to" if step["from"] == account else "from"].decode()
-        if kind <= _CREDITED and name == account:
-            yield kind, amount, None if kind == _OPENED else counterparty
+        if kind in _BEGINS_STEP:
+            step = next(steps, None)
+        if kind in _OF_AN_ACCOUNT and name == account:
+            if step is None:
+                raise VerificationError("an operation with no account moved money")
+            yield kind, amount, step
 
 
 def _written_balance(account: bytes, writes: Reader) -> int | None:
@@ -58,27 +68,41 @@ def _written_balance(account: bytes, writes: Reader) -> int | None:
     while writes.has_more():
         key, value = writes.string(), writes.raw(max(writes.varint() - 1, 0))
         if key == wanted:
-            balance = int.from_bytes(value[:8], "big")
+            balance = as_net(value)
     return balance
 
 
 def entries_of(
     account: bytes, version: int, index: int, leaf: bytes
 ) -> tuple[list[Entry], int | None]:
-    """The entries, newest first, and the balance before them, which is None before an opening."""
+    """The entries, newest first, and the net balance before them: None before an opening."""
     parts = Reader(leaf[1:])
     transaction, _outcome, events = parts.string(), parts.string(), parts.string()
     operation = _read_fields(Reader(transaction))
-    reference = operation.get("reference", b"").decode()
+    payment = operation["id"] if operation["kind"] == "payment" else b""
+    reference = operation.get("reference", payment).decode()
     movements = list(_movements(account, operation, Reader(events)))
     balance = _written_balance(account, Reader(parts.string()))
     if balance is None or not movements:
         raise VerificationError(f"transaction {index} of version {version} is not the account's")
     entries = []
-    for kind, amount, counterparty in reversed(movements):
-        if counterparty is None and kind != _OPENED:
-            raise VerificationError("an operation with no counterparty moved money")
+    for kind, amount, step in reversed(movements):
+        counterparty = None
+        if "from" in step and "to" in step:
+            counterparty = step["to" if step["from"] == account else "from"].decode()
         signed = -amount if kind == _DEBITED else amount
-        entries.append(Entry(version, index, signed, counterparty, balance, None, reference))
+        named = reference, step["kind"], step.get("id", payment).decode()
+        entries.append(
+            Entry(
+                version,
+                index,
+                signed,
+                counterparty,
+                max(balance, 0),
+                None,
+                *named,
+                max(-balance, 0),
+            )
+        )
         balance -= signed
     return entries, None if movements[0][0] == _OPENED else balance

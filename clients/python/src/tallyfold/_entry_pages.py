@@ -13,7 +13,7 @@ from tallyfold._coding import header_hash, header_leaf, sha256
 from tallyfold._entries import entries_of
 from tallyfold._nodes import Node, Nodes
 from tallyfold._periods import Period
-from tallyfold._reads import TIME, Reads, as_number, state_key
+from tallyfold._reads import TIME, Reads, as_net, as_number, state_key
 from tallyfold._stream import Stream
 from tallyfold._verifier import tree_of
 from tallyfold.accumulator import verify_leaves
@@ -58,8 +58,9 @@ def _from_message(entry: pb.AccountEntry) -> Entry:
     amount = -entry.amount if entry.kind == pb.Event.KIND_DEBITED else entry.amount
     counterparty = entry.counterparty if entry.HasField("counterparty") else None
     time = entry.time or None
+    named = entry.reference, entry.operation, entry.id
     return Entry(
-        entry.version, entry.index, amount, counterparty, entry.balance, time, entry.reference
+        entry.version, entry.index, amount, counterparty, entry.balance, time, *named, entry.drawn
     )
 
 
@@ -135,7 +136,7 @@ class EntryPages:
     def _balance_at(self, version: int, node: Node, seconds: float) -> tuple[Header, int | None]:
         _, header, (stored,) = self._reads.values_with_header(node, seconds, [self._key], version)
         assert header is not None
-        return header, as_number(stored)
+        return header, as_net(stored)
 
     def _check_entries(
         self, reply: pb.GetEntriesReply, start: Position, node: Node, seconds: float
@@ -154,8 +155,8 @@ class EntryPages:
         for header, index, leaf in _proved_leaves(reply, newest):
             version = header.version
             derived, before = entries_of(account, version, index, leaf)
-            is_next = (self._since, 0) <= (version, index) < place and derived[0].balance == balance
-            _require(is_next, version)
+            after = derived[0].balance - derived[0].drawn
+            _require((self._since, 0) <= (version, index) < place and after == balance, version)
             if has_time and header != timed:
                 so_far = entries, Position((version + 1, 0), newest, balance), False
                 if entries and monotonic() >= ends_at:

@@ -6,7 +6,17 @@ from typing import Any, Literal
 from tallyfold import operations
 
 Form = Literal[
-    "name", "number", "reference", "puts", "names", "keys", "signatures", "consents", "steps"
+    "name",
+    "optional name",
+    "number",
+    "block",
+    "reference",
+    "puts",
+    "names",
+    "keys",
+    "signatures",
+    "consents",
+    "steps",
 ]
 RAW_BYTES = {"keys": 32, "signatures": 64, "consents": 96}
 HAS_SENDER = 0x80  # Added to the kind of a numbered transaction.
@@ -52,6 +62,13 @@ _LAYOUTS = (
     _layout(10, "post", operations.Post, "name", "name", "name", "number"),
     _layout(11, "void", operations.Void, "name", "name", "name"),
     _layout(12, "owner", operations.SetOwner, "name", "number", "keys"),
+    _layout(13, "payment", operations.Payment, "name", "number", "steps"),
+    _layout(14, "forget", operations.Forget, "name"),
+    _layout(15, "terms", operations.Terms, "name", "number", "block", "optional name"),
+    _layout(16, "close", operations.Close, "name"),
+    _layout(17, "declare", operations.Declare, "name", "number"),
+    _layout(18, "mint", operations.Mint, "name", "name", "number"),
+    _layout(19, "burn", operations.Burn, "name", "name", "number"),
 )
 BY_KIND = {layout.kind: layout for layout in _LAYOUTS}
 BY_NAME = {layout.name: layout for layout in _LAYOUTS}

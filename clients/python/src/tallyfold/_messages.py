@@ -16,7 +16,7 @@ from tallyfold.ledger import (
     Receipt,
     Transaction,
 )
-from tallyfold.operations import Step
+from tallyfold.operations import Blocked, Step
 from tallyfold.v1 import confirmation_pb2
 from tallyfold.v1 import ledger_pb2 as pb
 
@@ -94,6 +94,12 @@ def _to_field(form: Form, value: Any) -> Any:
             return check_name(value)
         case "number":
             check_unsigned(value)
+        case "optional name":
+            return value if value == "" else check_name(value)
+        case "block":
+            if not isinstance(value, Blocked):
+                raise InvalidError(f"a block is one of Blocked, not {value!r}")
+            return value.value
         case "reference":
             if value != "" and len(check_name(value).encode()) > _MAX_REFERENCE_BYTES:
                 raise InvalidError(f"a reference is longer than {_MAX_REFERENCE_BYTES} bytes")
@@ -165,6 +171,12 @@ def failed_step(ended: pb.Receipt | pb.ExecutedTransaction) -> int | None:
     return ended.step if ended.HasField("step") else None
 
 
+def first_outcome(ended: pb.Receipt | pb.ExecutedTransaction) -> Outcome | None:
+    if (ended.outcome == pb.OUTCOME_REPEATED) != bool(ended.first):
+        raise VerificationError("a repeated payment has a first outcome, and nothing else has")
+    return from_outcome(ended.first) if ended.first else None
+
+
 def from_event_kind(number: int) -> EventKind:
     if not 1 <= number <= len(EventKind):
         raise VerificationError(f"{number} is not a kind of event")
@@ -173,7 +185,11 @@ def from_event_kind(number: int) -> EventKind:
 
 def from_receipt(receipt: pb.Receipt) -> Receipt:
     return Receipt(
-        receipt.version, receipt.index, from_outcome(receipt.outcome), step=failed_step(receipt)
+        receipt.version,
+        receipt.index,
+        from_outcome(receipt.outcome),
+        step=failed_step(receipt),
+        first=first_outcome(receipt),
     )
 
 
@@ -185,8 +201,10 @@ def layout_of(message: pb.Transaction | pb.Group.Step) -> Layout:
 
 def _from_field(form: Form, value: Any) -> Any:
     match form:
-        case "name" | "number" | "reference":
+        case "name" | "optional name" | "number" | "reference":
             return value
+        case "block":
+            return Blocked(value)
         case "puts":
             return {put.key: put.value for put in value}
         case "steps":
@@ -217,6 +235,7 @@ def from_executed(version: int, index: int, executed: pb.ExecutedTransaction) ->
         sequence=transaction.sequence if transaction.client else None,
         outcome=from_outcome(executed.outcome),
         step=failed_step(executed),
+        first=first_outcome(executed),
         events=tuple(map(_from_event, executed.events)),
         write_set=tuple(
             (write.key, write.value if write.HasField("value") else None)

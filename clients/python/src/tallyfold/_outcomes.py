@@ -19,6 +19,10 @@ class Outcome(enum.Enum):
     UNAUTHORIZED = 9
     WRONG_ASSET = 10
     EXPIRED = 11
+    REPEATED = 12
+    ID_CONFLICT = 13
+    BLOCKED = 14
+    NOT_EMPTY = 15
 
     @property
     def uses_sequence(self) -> bool:
@@ -37,6 +41,7 @@ class Receipt:
     step: int | None = None  # The one that made a group fail, from 0.
     # A node says that another sender made this identical operation, which nothing can prove.
     contested: bool = field(default=False, compare=False)
+    first: Outcome | None = None  # With REPEATED: how the payment ended when it ran, at `step`.
 
     @property
     def ok(self) -> bool:

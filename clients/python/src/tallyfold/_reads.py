@@ -5,19 +5,36 @@ With no verifier they ask for no proof, and take the node's word.
 
 from collections.abc import Sequence
 
-from tallyfold._coding import Reader, encode_field, header_hash, varint
-from tallyfold._messages import failed_step, from_header, from_outcome, from_receipt
+from tallyfold._coding import (
+    Reader,
+    encode_field,
+    encode_verdict,
+    header_hash,
+    read_verdict,
+    varint,
+)
+from tallyfold._messages import failed_step, first_outcome, from_header, from_outcome, from_receipt
 from tallyfold._nodes import Node
 from tallyfold._verifier import Verifier, tree_of
 from tallyfold.accumulator import verify_consistency
 from tallyfold.errors import NotFoundError, NotYetCommittedError, PrunedError, VerificationError
-from tallyfold.ledger import Account, Header, Held, Owner, Receipt, Rules, VersionAt
+from tallyfold.ledger import Account, Header, Held, Owner, Paid, Receipt, Rules, Supply, VersionAt
+from tallyfold.operations import Blocked
 from tallyfold.state_proof import verify_state_proof
 from tallyfold.v1 import ledger_pb2 as pb
 from tallyfold.v1.confirmation_pb2 import Confirmation
 
-_STATE_PREFIXES = {"account": b"a/", "record": b"r/", "client": b"c/", "owner": b"o/"}
+_STATE_PREFIXES = {
+    "account": b"a/",
+    "record": b"r/",
+    "client": b"c/",
+    "owner": b"o/",
+    "payment": b"p/",
+    "supply": b"s/",
+}
 _RECORD_TAG = b"\x01"
+_STANDING_TAG = b"\xff"
+_BLOCK_FLAGS, _DECLARED_FLAG, _CLOSED_FLAG = 3, 4, 8
 ERA_SHIFT = 24
 TIME = pb.Key(time=True)
 RULES = pb.Key(rules=True)
@@ -30,14 +47,37 @@ def stored_value(key: pb.Key, entry: pb.Entry) -> bytes | None:
     if key.HasField("record"):
         return _RECORD_TAG + entry.value
     if key.HasField("account"):
-        return entry.balance.to_bytes(8, "big") + entry.asset.encode()
+        return entry.balance.to_bytes(8, "big") + _stored_standing(entry) + entry.asset.encode()
     if key.HasField("hold"):
-        return entry.hold.amount.to_bytes(8, "big") + entry.hold.expires.to_bytes(8, "big")
+        return (
+            entry.hold.amount.to_bytes(8)
+            + entry.hold.expires.to_bytes(8)
+            + b"\x01" * entry.hold.counted
+        )
+    if key.HasField("payment"):
+        paid = entry.payment
+        place = b"".join(map(varint, (paid.version, paid.index, paid.time)))
+        verdict = encode_verdict(
+            from_outcome(paid.outcome), paid.step if paid.HasField("step") else None
+        )
+        return paid.keep_until.to_bytes(8) + paid.content + place + verdict
+    if key.HasField("supply"):
+        return entry.supply.amount.to_bytes(8) + varint(entry.supply.scale)
     if key.HasField("owner"):
         return _stored_owner(entry.owner)
     if key.HasField("rules"):
         return varint(entry.rules.number) + _stored_owner(entry.rules.registrar)
     return (entry.time if key.HasField("time") else entry.sequence).to_bytes(8, "big")
+
+
+def _stored_standing(entry: pb.Entry) -> bytes:
+    if not entry.HasField("standing"):
+        return b""
+    own = entry.standing
+    flags = own.block & _BLOCK_FLAGS | own.declared * _DECLARED_FLAG | own.closed * _CLOSED_FLAG
+    return _STANDING_TAG + b"".join(
+        map(varint, (flags, own.credit, own.drawn, own.held, own.holds))
+    )
 
 
 def _stored_owner(owner: pb.Entry.Owner) -> bytes:
@@ -61,11 +101,42 @@ def as_rules(stored: bytes | None) -> Rules | None:
 
 
 def as_account(stored: bytes | None) -> Account | None:
-    return None if stored is None else Account(int.from_bytes(stored[:8]), stored[8:].decode())
+    if stored is None:
+        return None
+    balance = int.from_bytes(stored[:8])
+    if not stored.startswith(_STANDING_TAG, 8):
+        return Account(balance, stored[8:].decode())
+    reader = Reader(stored[9:])
+    flags, credit, drawn, held, holds = (reader.varint() for _ in range(5))
+    marks = Blocked(flags & _BLOCK_FLAGS), bool(flags & _DECLARED_FLAG), bool(flags & _CLOSED_FLAG)
+    return Account(balance, reader.rest().decode(), credit, drawn, held, holds, *marks)
+
+
+def as_net(stored: bytes | None) -> int | None:
+    """An account's balance, less the credit that it has drawn."""
+    account = as_account(stored)
+    return None if account is None else account.balance - account.drawn
+
+
+def as_paid(stored: bytes | None) -> Paid | None:
+    if stored is None:
+        return None
+    reader = Reader(stored[40:])
+    version, index, time = reader.varint(), reader.varint(), reader.varint()
+    outcome, step, _ = read_verdict(reader)
+    return Paid(
+        Receipt(version, index, outcome, step=step), time, int.from_bytes(stored[:8]), stored[8:40]
+    )
+
+
+def as_supply(stored: bytes | None) -> Supply | None:
+    return None if stored is None else Supply(int.from_bytes(stored[:8]), stored[8])
 
 
 def as_held(stored: bytes | None) -> Held | None:
-    return None if stored is None else Held(int.from_bytes(stored[:8]), int.from_bytes(stored[8:]))
+    return (
+        None if stored is None else Held(int.from_bytes(stored[:8]), int.from_bytes(stored[8:16]))
+    )
 
 
 def as_number(stored: bytes | None) -> int | None:
@@ -93,8 +164,8 @@ def check_receipt(
 ) -> None:
     """Checks a receipt against the proved transaction that it points at."""
     found = committed.transaction.client, committed.transaction.sequence
-    ended = from_outcome(committed.outcome), failed_step(committed)
-    if found != (client, sequence) or ended != (receipt.outcome, receipt.step):
+    ended = from_outcome(committed.outcome), failed_step(committed), first_outcome(committed)
+    if found != (client, sequence) or ended != (receipt.outcome, receipt.step, receipt.first):
         raise VerificationError("a receipt does not match the transaction that it points at")
 
 

@@ -5,9 +5,9 @@ from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 from tallyfold import errors
-from tallyfold._coding import Reader, counted, encode_transaction, varint
+from tallyfold._coding import Reader, counted, encode_transaction, read_verdict, varint
 from tallyfold._layouts import HAS_SENDER
-from tallyfold._messages import failed_step, from_outcome
+from tallyfold._messages import failed_step, first_outcome, from_outcome
 from tallyfold._nodes import Node
 from tallyfold._verifier import Verifier
 from tallyfold.ledger import Outcome
@@ -18,6 +18,7 @@ class _Recorded(NamedTuple):
     transaction: bytes
     outcome: Outcome
     step: int | None
+    first: Outcome | None
 
     def uses_number_of(self, sent: pb.Transaction) -> bool:
         sender = counted(sent.client.encode()) + varint(sent.sequence)
@@ -28,10 +29,7 @@ class _Recorded(NamedTuple):
 def _split(leaf: bytes) -> _Recorded:
     """What a proved leaf opens with."""
     parts = Reader(leaf[1:])
-    transaction, ended = parts.string(), parts.string()
-    return _Recorded(
-        transaction, Outcome(ended[0]), Reader(ended[1:]).varint() if ended[1:] else None
-    )
+    return _Recorded(parts.string(), *read_verdict(Reader(parts.string())))
 
 
 class ReplyCheck:
@@ -51,7 +49,12 @@ class ReplyCheck:
             claimed = Outcome.DUPLICATE if is_conflict else from_outcome(receipt.outcome)
             # The ledger's true record of a retry must not hide the attempt that ran.
             hides = claimed is Outcome.DUPLICATE and not is_conflict
-            if hides or recorded != (encode_transaction(sent), claimed, failed_step(receipt)):
+            if hides or recorded != (
+                encode_transaction(sent),
+                claimed,
+                failed_step(receipt),
+                first_outcome(receipt),
+            ):
                 raise errors.VerificationError(
                     "a receipt does not match the transaction that it points at"
                 )

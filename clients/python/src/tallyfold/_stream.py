@@ -39,7 +39,7 @@ def _is_wanted(transaction: pb.Transaction | pb.Group.Step, prefix: str) -> bool
     if (kind := transaction.WhichOneof("operation")) is None:
         return False
     operation = getattr(transaction, kind)
-    if kind == "group":
+    if kind in ("group", "payment"):
         return any(_is_wanted(step, prefix) for step in operation.steps)
     accounts = (getattr(operation, field, "") for field in ("account", "from", "to"))
     return kind == "tick" or any(account.startswith(prefix) for account in accounts)

@@ -3,7 +3,7 @@
 from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
 from contextlib import closing
 from dataclasses import replace
-from datetime import datetime
+from datetime import UTC, datetime, timedelta
 from functools import partial
 from typing import Self, TypeVar
 
@@ -20,8 +20,10 @@ from tallyfold._messages import (
     check_version,
     from_executed,
     names_of,
+    to_milliseconds,
 )
 from tallyfold._nodes import Existence, Node, Nodes, ask_each
+from tallyfold._payer import Payer
 from tallyfold._periods import Period, has_passed, past_time, time_range
 from tallyfold._reads import (
     RULES,
@@ -31,8 +33,10 @@ from tallyfold._reads import (
     as_held,
     as_number,
     as_owner,
+    as_paid,
     as_record,
     as_rules,
+    as_supply,
 )
 from tallyfold._statement import read_page
 from tallyfold._stream import Stream, block_of
@@ -58,20 +62,25 @@ from tallyfold.ledger import (
     Open,
     Operation,
     Owner,
+    Paid,
     Receipt,
     Rules,
     Snapshot,
+    Supply,
     Transaction,
     Transfer,
     VersionAt,
     Versioned,
     Write,
 )
+from tallyfold.operations import Payment, Step
 from tallyfold.signing import Signer
 from tallyfold.v1 import ledger_pb2 as pb
 from tallyfold.v1 import status_pb2
 
 T = TypeVar("T")
+
+_KEEP_PAYMENTS = timedelta(days=90)
 
 
 def _goes_back_only_to(version: int, error: PrunedError, index: int = 0) -> PrunedError:
@@ -125,6 +134,10 @@ class Client:
         self._reads = Reads(self._freshness.verifier if verify else None)
         self._nodes = Nodes(cards, network.identity, timeout_seconds, attempt_seconds)
         self._submitter = Submitter(self._nodes, self._reads, self._freshness, name, covers)
+        new_submitter = partial(Submitter, self._nodes, self._reads, self._freshness, covers=covers)
+        self._payer = Payer(
+            name or "python", new_submitter, self._read_paid, self._nodes.new_deadline
+        )
 
     @property
     def name(self) -> str:
@@ -141,6 +154,22 @@ class Client:
         self.close()
 
     # Writing.
+
+    def pay(
+        self,
+        id: str,
+        steps: Sequence[Step],
+        *,
+        keep_until: int | datetime | None = None,
+        cosigners: Sequence[Signer] = (),
+    ) -> Receipt:
+        """Runs the steps once for this id, all or none, and returns the receipt of that run.
+
+        After any error or crash it is safe to call again, from any process, until `keep_until`: by
+        default for 90 days. Concurrent calls share batches.
+        """
+        until = datetime.now(UTC) + _KEEP_PAYMENTS if keep_until is None else keep_until
+        return self._payer.pay(Payment(id, to_milliseconds(until), steps), cosigners)
 
     def submit(
         self,
@@ -205,6 +234,12 @@ class Client:
 
     def owner(self, prefix: str, *, version: int | None = None) -> Versioned[Owner]:
         return self._value(pb.Key(owner=check_name(prefix)), version, as_owner)
+
+    def payment(self, id: str, *, version: int | None = None) -> Versioned[Paid]:
+        return self._value(pb.Key(payment=check_name(id)), version, as_paid)
+
+    def supply(self, asset: str, *, version: int | None = None) -> Versioned[Supply]:
+        return self._value(pb.Key(supply=check_name(asset)), version, as_supply)
 
     def rules(self, *, version: int | None = None) -> Versioned[Rules]:
         return self._value(RULES, version, as_rules)
@@ -440,6 +475,9 @@ class Client:
             lambda node, seconds: self._reads.values(node, seconds, keys, version),
             lambda answer: answer[0],
         )
+
+    def _read_paid(self, ids: Sequence[str], version: int) -> list[Paid | None]:
+        return list(map(as_paid, self._values([pb.Key(payment=each) for each in ids], version)[1]))
 
     def _value(
         self, key: pb.Key, version: int | None, decode: Callable[[bytes | None], T | None]

@@ -3,7 +3,7 @@
 from collections.abc import Callable, Sequence
 from typing import Self
 
-from tallyfold._outcomes import Receipt
+from tallyfold._outcomes import Outcome, Receipt
 
 
 class TallyfoldError(Exception):
@@ -102,6 +102,18 @@ def as_refusal(cause: TallyfoldError, settle: Callable[[], list[Receipt]] | None
     if isinstance(cause, DeniedError):
         return _RefusedAsDeniedError(str(cause), settle)
     return _RefusedAsUnavailableError(str(cause), settle)
+
+
+class PaymentError(TallyfoldError):
+    """A payment did not run this time, and did not use up its id. `Client.payment` shows whether an
+    earlier copy ran."""
+
+    def __init__(self, message: str, outcome: Outcome) -> None:
+        super().__init__(message)
+        self.outcome = outcome  # ID_CONFLICT, UNAUTHORIZED, EXPIRED or INVALID.
+
+    def __reduce__(self) -> tuple[type[Self], tuple[str, Outcome]]:
+        return type(self), (str(self), self.outcome)
 
 
 class SequenceError(TallyfoldError):

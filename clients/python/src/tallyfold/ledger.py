@@ -3,13 +3,13 @@
 import enum
 import struct
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Generic, Self, TypeVar
 
 from tallyfold._outcomes import Outcome as Outcome
 from tallyfold._outcomes import Receipt as Receipt
 from tallyfold.errors import InvalidError
-from tallyfold.operations import Change, Cover, Tick
+from tallyfold.operations import Blocked, Change, Cover, Tick
 from tallyfold.operations import Open as Open
 from tallyfold.operations import Operation as Operation
 from tallyfold.operations import Transfer as Transfer
@@ -31,16 +31,23 @@ class EventKind(enum.Enum):
     RELEASED = 7
     OWNED = 8
     CHANGED = 9
+    MINTED = 10
+    BURNED = 11
+    TERMS_SET = 12
+    CLOSED = 13
+    DECLARED = 14
+    FORGOTTEN = 15
 
     @property
     def has_amount(self) -> bool:
-        return self not in (EventKind.PUT, EventKind.DELETED, EventKind.OWNED)
+        without = (EventKind.PUT, EventKind.DELETED, EventKind.OWNED)
+        return self not in without and self.value < EventKind.TERMS_SET.value
 
 
 @dataclass(frozen=True, slots=True)
 class Event:
     kind: EventKind
-    name: str  # An account, a record's key, a hold's id or a prefix.
+    name: str  # An account, a record's key, an id, a prefix or an asset.
     amount: int | None
 
 
@@ -58,6 +65,7 @@ class Transaction:
     # State keys with their stored values, or None for a deletion.
     write_set: tuple[tuple[bytes, bytes | None], ...]
     step: int | None = None  # The one that made a group fail, from 0.
+    first: Outcome | None = None  # As in a Receipt.
 
 
 @dataclass(frozen=True, slots=True)
@@ -117,21 +125,47 @@ class Versioned(Generic[T]):
 
 @dataclass(frozen=True, slots=True)
 class Entry:
-    """A debit, a credit or the opening of an account."""
+    """A debit, a credit, or an account's opening, terms or closing."""
 
     version: int
     index: int  # Of its transaction.
     amount: int  # Negative for a debit.
-    counterparty: str | None  # None for the opening.
+    counterparty: str | None  # Only transfers and holds have one.
     balance: int  # After this entry.
     time: int | None = None  # The ledger time of its version, if there is any.
-    reference: str = ""  # Its group's.
+    reference: str = ""  # Its group's, or its payment's id.
+    kind: str = field(default="", compare=False)  # Its operation, such as "transfer" or "void".
+    id: str = field(default="", compare=False)  # Its hold's, or else its payment's.
+    drawn: int = 0  # The credit that is drawn after this entry.
 
 
 @dataclass(frozen=True, slots=True)
 class Account:
     balance: int
     asset: str  # Empty for the unnamed asset.
+    credit: int = 0
+    drawn: int = 0  # The balance is zero unless this is.
+    held: int = 0  # By the holds from it that were placed under rules 2.
+    holds: int = 0  # How many such holds are from it or to it.
+    block: Blocked = Blocked.NONE
+    declared: bool = False  # It counts towards its asset's supply.
+    closed: bool = False
+
+
+@dataclass(frozen=True, slots=True)
+class Paid:
+    """A payment that has run, and so was paid or refused for good."""
+
+    receipt: Receipt
+    time: int
+    keep_until: int
+    content: bytes  # The SHA-256 of its count and steps.
+
+
+@dataclass(frozen=True, slots=True)
+class Supply:
+    amount: int
+    scale: int
 
 
 @dataclass(frozen=True, slots=True)

@@ -1,8 +1,9 @@
 """What a transaction can do. Fields are in the order of the ledger's bytes.
 
-All but the first three and the last need settlement rules 1. Times are milliseconds since 1970.
+All but the first three and the last need settlement rules. Times are milliseconds since 1970.
 """
 
+import enum
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 
@@ -72,7 +73,71 @@ class SetOwner:
     keys: Sequence[bytes]
 
 
-Step = Open | Transfer | Write | OpenAsset | Hold | Post | Void | SetOwner
+@dataclass(frozen=True, slots=True)
+class Forget:
+    """Frees a payment's id, once its `keep_until` has passed."""
+
+    id: str
+
+
+class Blocked(enum.IntEnum):
+    NONE = 0
+    DEBITS = 1
+    CREDITS = 2
+    BOTH = 3
+
+
+@dataclass(frozen=True, slots=True)
+class Terms:
+    """Replaces an account's credit limit and block. Name the asset unless its issuer sends this."""
+
+    account: str
+    credit: int
+    block: Blocked
+    asset: str = ""
+
+
+@dataclass(frozen=True, slots=True)
+class Close:
+    account: str
+
+
+@dataclass(frozen=True, slots=True)
+class Declare:
+    asset: str
+    scale: int
+
+
+@dataclass(frozen=True, slots=True)
+class Mint:
+    asset: str
+    target: str
+    amount: int
+
+
+@dataclass(frozen=True, slots=True)
+class Burn:
+    asset: str
+    source: str
+    amount: int
+
+
+Step = (
+    Open
+    | Transfer
+    | Write
+    | OpenAsset
+    | Hold
+    | Post
+    | Void
+    | SetOwner
+    | Forget
+    | Terms
+    | Close
+    | Declare
+    | Mint
+    | Burn
+)
 
 
 @dataclass(frozen=True, slots=True)
@@ -80,6 +145,15 @@ class Group:
     """All of its steps take effect, or none."""
 
     reference: str = field(default="", kw_only=True)
+    steps: Sequence[Step]
+
+
+@dataclass(frozen=True, slots=True)
+class Payment:
+    """A group that runs once for its id, even if a step fails. `Client.pay` makes these."""
+
+    id: str
+    keep_until: int
     steps: Sequence[Step]
 
 
@@ -113,4 +187,4 @@ class Change:
     consents: Sequence[bytes]  # Each is a key and its signature.
 
 
-Operation = Step | Group
+Operation = Step | Group | Payment
