@@ -140,7 +140,8 @@ def test_payments_terms_and_supplies_are_checked_through_every_fault(make_cluste
     cluster = make_cluster("--allow-faults", *SHAPE, "--rules", 2, *RULES[2:])
     run = start("run", cluster, record, "--gap", "300ms")
     cleanup.callback(run.kill)
-    await_every_operation(cluster, "Payment", "Forget", "Terms", "Close", "Declare", "Mint", "Burn")
+    # The one declaration that succeeds may be a step, but no mint can succeed without it.
+    await_every_operation(cluster, "Payment", "Forget", "Terms", "Close", "Mint", "Burn")
     await_every_fault(record)
     finish(run)
     assert check(record)["checks"]["history"] > 0

@@ -60,7 +60,7 @@ func (e *execution) hasSigned(owner []byte) bool {
 
 func (e *execution) forbids(name string) bool {
 	owner := e.ownerOf(name)
-	needsOne := e.rules() > 1 && e.ownerOf("/") != nil && strings.Contains(name, "/")
+	needsOne := strings.Contains(name, "/") && e.rules() > 1 && e.ownerOf("/") != nil
 	return (owner != nil || needsOne) && !e.hasSigned(owner)
 }
 

@@ -47,7 +47,11 @@ def draw_batch(random: Random, rules: int) -> list[tf.Operation]:
 
 def _draw_operation(random: Random, rules: int) -> tf.Operation:
     now = time.time_ns() // 10**6
-    if rules > 1 and random.random() < 0.25:
+    if rules > 1 and random.random() < 0.1:
+        payer, payee = random.sample("ABC", 2)
+        steps = [tf.Transfer(f"{payer}/chf", f"{payee}/chf", 1)]
+        return tf.Payment(f"{payer}/{payee}{random.randrange(100)}", now + 10**6, steps)
+    if rules > 1 and random.random() < 0.2:
         # Whoever draws an id within one period most often draws the same steps for it.
         id, period = _draw_id(random), now // PAYMENT_PERIOD_MS
         content = Random(f"{id} {period} {random.random() < 0.2}")
