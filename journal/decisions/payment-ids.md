@@ -47,7 +47,7 @@ Whole nodes, by `bench --accounts 4000000 --name-digits 64 --memory 256MiB --blo
 Those runs alternated, and the load moved by more than any difference. With both builds at once on the same four cores, transfers took 56.1, 56.2, 53.8 and 49.3 before, and 54.4, 58.5, 54.4 and 49.1 now: from 3% less to 4% more, and 0.5% more in all.
 **A payment with an id costs about 2.3 transfers.** Nearly all of that is its key: a read that no cache has, an insertion, and its place in history.
 
-`clients/go/internal/paybench`, with 1,000 callers that each wait for one signed payment, and four validators on that same machine, made 14,000 to 16,100 payments a second in five runs and 13,100 in a sixth. The median wait was 57 to 71 ms. Callers wait for commits, so the rate is their number over that wait.
+`clients/go/internal/paybench`, with 1,000 callers that each wait for one signed payment, and four validators on that same machine, made 13,100 to 17,800 payments a second in nine runs of four seconds, with a median of 15,000. The median wait was 54 to 71 ms. Callers wait for commits, so the rate is their number over that wait.
 Python's `pay` made 960 a second with 64 threads, and 1,330 with 500.
 
 ## Wrong guesses

@@ -33,7 +33,7 @@ void ForEachKeyOf(const Kind& operation, const Visit& visit) {
       const std::string key = HoldKey(operation);
       visit(NamedKey{kHoldPrefix, std::string_view(key).substr(kHoldPrefix.size())});
     }
-  } else if constexpr (OneOf<Kind, OpenAccount>) {
+  } else if constexpr (OneOf<Kind, OpenAccount, CloseAccount>) {
     visit(NamedKey{kAccountPrefix, operation.account, true});
   } else if constexpr (OneOf<Kind, OpenAsset>) {
     visit(NamedKey{kAccountPrefix, operation.account, true, operation.asset});
@@ -54,8 +54,6 @@ void ForEachKeyOf(const Kind& operation, const Visit& visit) {
     visit(NamedKey{kPaymentPrefix, operation.id});
   } else if constexpr (OneOf<Kind, SetTerms>) {
     visit(NamedKey{kAccountPrefix, operation.account, false, operation.asset.name});
-  } else if constexpr (OneOf<Kind, CloseAccount>) {
-    visit(NamedKey{kAccountPrefix, operation.account, true});
   } else if constexpr (OneOf<Kind, DeclareAsset, Mint, Burn>) {
     visit(NamedKey{kSupplyPrefix, operation.asset, true});
     if constexpr (OneOf<Kind, Mint>) visit(NamedKey{kAccountPrefix, operation.to});
