@@ -375,6 +375,11 @@ Status Lifecycle::KeepReserves(StoreSet& stores, bool is_pruning) {
   return dropped ? TakeReserve() : reserve_.Grow(CatalogRoom(stores));
 }
 
+void Lifecycle::WatchSealing() {
+  const std::lock_guard lock(mutex_);
+  if (session_ != nullptr && session_->keeper != nullptr) session_->keeper->WarnIfStuck();
+}
+
 Status Lifecycle::AdmitBlock() {
   if (session_->keeper != nullptr) session_->keeper->PaceCommits();
   if (HoldsReserves()) return {};
@@ -418,7 +423,10 @@ void Lifecycle::SpawnUpkeep() {
   const Room room = was_full_ || !HoldsReserves() ? SealForRoom() : Room::kEnough;
   auto upkeep = std::make_unique<Upkeep>(
       *site_, *session_->stores, *gate_, *session_->committer, scrub_counters_, read_backs_, room,
-      std::bind_front(&Lifecycle::KeepReserves, this, std::ref(*session_->stores)));
+      [this, &stores = *session_->stores](bool is_pruning) {
+        WatchSealing();
+        return KeepReserves(stores, is_pruning);
+      });
   const std::lock_guard lock(mutex_);
   session_->upkeep.swap(upkeep);
 }

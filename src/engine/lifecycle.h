@@ -81,6 +81,7 @@ class Lifecycle {
   Status BeginSession(const RecoveryRequest& request,
                       std::unique_ptr<State::Memory> kept = nullptr);
   void SpawnUpkeep();
+  void WatchSealing();
   // Ends the session, and gives this reason to every call until the next.
   void Fail(const Status& status);
   Status SealToKeep(Keeping keeping);

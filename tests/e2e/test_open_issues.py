@@ -72,25 +72,6 @@ def test_a_bad_sector_of_a_base_costs_only_its_own_keys(make_cluster):
         assert counter("peer_received_bytes") - before < shard_bytes / 2
 
 
-@known_issue("Catching up can outrun sealing and fill the disk")
-def test_a_node_that_catches_up_leaves_its_sealing_room(make_cluster):
-    cluster = make_cluster("--allow-faults", validators=1, followers=1)
-    open_accounts(cluster)
-    cluster.converge()
-    cluster.fault("f0", "partition peers=all")
-    cluster.submit([[puts(["noise"], 64 << 10)] for _ in range(200)], "--as-blocks", "--node", "v0")
-    cluster.fault("f0", "hold op=write path=.sealed")
-    cluster.fault("f0", f"quota bytes={storage_of(cluster, 'f0', 'disk_bytes') + (24 << 20)}")
-    cluster.fault("f0", "heal")
-    wait_for(lambda: cluster.nodes()["f0"]["version"] > 1, "f0 to replay")
-    filled = comes_true(lambda: "disk_full" in cluster.log("f0"), 120)
-    cluster.fault("f0", "clear")
-    cluster.fault("f0", "release")
-    cluster.converge()
-    with promised():
-        assert not filled
-
-
 @known_issue("A node that replays more slowly than the ledger commits serves nothing")
 def test_a_node_that_is_behind_answers_for_the_versions_that_it_has(make_cluster):
     cluster = make_cluster("--allow-faults", validators=1, followers=1)
@@ -124,21 +105,6 @@ def test_a_value_on_the_main_disk_needs_no_cold_volume(make_cluster, tmp_path):
     read = node.cluster.run("get", *old, "account", PAYER, code=None)
     with promised():
         assert read.returncode == 0, read.stderr
-
-
-@known_issue("A write that hangs stops sealing in silence")
-def test_a_node_tells_of_a_hung_write(make_cluster):
-    cluster = make_cluster("--allow-faults", validators=1)
-    restart_with(cluster, "v0", 'seal_interval = "200ms"')
-    cluster.fault("v0", "hold op=write path=.sealed")
-    before = len(cluster.log("v0"))
-    open_accounts(cluster)
-    told = comes_true(lambda: "sealed" in cluster.log("v0")[before:], 10)
-    assert storage_of(cluster, "v0", "sealed_version") == 0
-    cluster.fault("v0", "release")
-    wait_for(lambda: storage_of(cluster, "v0", "sealed_version") == 1, "sealing")
-    with promised():
-        assert told
 
 
 @known_issue("The free space of a store's own volume is not reported")

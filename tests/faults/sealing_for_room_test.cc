@@ -45,5 +45,22 @@ TEST(FullDisk, LogsOfSmallVersionsAreSealedWithUnderAMebibyteFree) {
   }
 }
 
+TEST(FullDisk, CommitsThatOutrunSealingWaitForItInsteadOfFillingTheDisk) {
+  CrashRig::Run({}, [](CrashRig& rig) {
+    rig.engine_options().memory_bytes = 1 << 30;
+    rig.engine_options().tuning = {.segment_bytes = 1 << 20, .seal_interval_ms = UINT32_MAX};
+    rig.engine_options().tuning.logged_versions = 2;
+    ASSERT_OK(rig.Boot());
+    ASSERT_OK(rig.disk().SetQuota({.bytes = *rig.disk().Usage()->bytes + (28 << 20)}));
+    // Sealed files pack what the logs cannot, so the disk holds all of it only once it is sealed.
+    for (int number = 0; number < 200; ++number) {
+      TestBlock block;
+      block.AddTransaction({{"key", std::string(250'000, static_cast<char>(number))}});
+      ASSERT_OK(rig.Commit(block)) << number;
+    }
+    EXPECT_GT(rig.engine().statistics().sealed.horizon, Version{100});
+  });
+}
+
 }  // namespace
 }  // namespace tallyfold

@@ -110,16 +110,39 @@ Result<bool> HistoryKeeper::SealForRoom() {
   const IoBacklog::Awaited awaited(io_backlog_);
   const std::shared_ptr<const OverallMarker> before = gate_.marker();
   const std::lock_guard lock(step_mutex_);
-  const Sealer::Demand demand(sealer_, before->version());
-  HorizonRaiser& horizons = sealer_.horizons();
-  // A later version would take room, and free no log.
-  Status status =
-      BorrowingThrough(horizons.Highest(before->version()), [this] { return ShortenLogs(); });
-  if (status.ok()) status = horizons.RaiseNow(before->version());
-  pace_.EndRest();
+  Status status = SealToFreeLogs(before->version());
   if (status.code() == Code::kIo || status.code() == Code::kOverloaded) return status;
   const std::shared_ptr<const OverallMarker> after = gate_.marker();
   return after->horizons != before->horizons || after->catalog != before->catalog;
+}
+
+void HistoryKeeper::PaceCommits() {
+  sealer_.brake().Apply();
+  if (!sealer_.brake().IsShortOfRoom()) return;
+  // The block that waits here may hold the very memory that the sealer would borrow.
+  const auto given_up = [this] {
+    const auto& should_stop = site_.options.should_stop;
+    return pace_.awaits_loan() || long_works_ > 0 || (should_stop && should_stop());
+  };
+  const auto seal = [this] {
+    const IoBacklog::Awaited awaited(io_backlog_);
+    pace_.RefuseLoans(true);
+    Status status = SealToFreeLogs(gate_.marker()->version());
+    pace_.RefuseLoans(false);
+    return status;
+  };
+  // The keeper's own thread meets any error again, and reports it.
+  std::ignore = InTurn(seal, given_up);
+}
+
+Status HistoryKeeper::SealToFreeLogs(Version committed) {
+  const Sealer::Demand demand(sealer_, committed);
+  HorizonRaiser& horizons = sealer_.horizons();
+  // A later version would take room, and free no log.
+  Status status = BorrowingThrough(horizons.Highest(committed), [this] { return ShortenLogs(); });
+  if (status.ok()) status = horizons.RaiseNow(committed);
+  pace_.EndRest();
+  return status;
 }
 
 Status HistoryKeeper::Exhaust(std::initializer_list<Status (HistoryKeeper::*)()> steps) {

@@ -42,7 +42,10 @@ class HistoryKeeper {
   void Stop() { pace_.Stop(); }
   // The same for one range, after which its own thread goes on. Says whether that got any further.
   Result<bool> SealForRoom();
-  void PaceCommits() { sealer_.PaceCommits(); }
+  // Comes before each run of blocks. It waits if they have far outrun the sealer, and seals if their
+  // logs would otherwise leave no room for that.
+  void PaceCommits();
+  void WarnIfStuck() { sealer_.WarnIfStuck(); }
 
  private:
   HistoryKeeper(StoreSet& stores, Gate& gate, Committer& committer);
@@ -71,6 +74,7 @@ class HistoryKeeper {
   // meanwhile. It also mends and drops files, so the work's inputs may be retired before it ends.
   Status BesideSealing(std::uint64_t memory_bytes, const std::function<Status()>& work);
   Status ShortenLogs();
+  Status SealToFreeLogs(Version committed);
   bool MendAndDrop();
   // For another thread's call.
   Status InTurn(const std::function<Status()>& step, const std::function<bool()>& given_up = {});
@@ -149,7 +153,7 @@ class HistoryKeeper {
                   .given_up = [this] { return IsGivenUp(); }}};
   std::atomic<bool> has_more_ = false;  // The next round need not wait.
   Time scrub_at_;
-  unsigned long_works_ = 0;        // Under way. They may be using the workers.
+  std::atomic<unsigned> long_works_ = 0;        // Under way. They may be using the workers.
   unsigned turns_of_mending_ = 0;  // Under way, each beside the long work of the last.
   std::vector<std::span<const sealed::ListedFile>> spared_;
 

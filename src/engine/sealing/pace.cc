@@ -104,7 +104,7 @@ void BackgroundPace::AwaitTurn(std::unique_lock<std::mutex>& lock) {
 Result<std::shared_ptr<Pin>> BackgroundPace::Borrow(Version version, std::uint64_t bytes) {
   std::shared_ptr<Pin> loan;
   if (site_.options.lend) {
-    if (version > at_once_through_ && !HasAged(version))
+    if (refuses_loans_ || (version > at_once_through_ && !HasAged(version)))
       return Error(Code::kNotReady, "commits may need that memory");
     awaits_loan_ = true;
     auto lent = site_.options.lend({.bytes = bytes, .given_up = [this] { return stopping(); }});

@@ -52,6 +52,8 @@ class BackgroundPace {
   Result<std::shared_ptr<Pin>> Borrow(Version version, std::uint64_t bytes);
   // Versions up to this one do not wait for that interval.
   void BorrowAtOnceThrough(CommitPoint last) { at_once_through_ = last; }
+  // Meanwhile every version is kNotReady.
+  void RefuseLoans(bool refuses) { refuses_loans_ = refuses; }
   // Whether Borrow is waiting. Any thread may call it.
   bool awaits_loan() const { return awaits_loan_; }
 
@@ -88,6 +90,7 @@ class BackgroundPace {
   // These change only while no other thread uses them.
   std::unique_ptr<WorkerPool> workers_;
   CommitPoint at_once_through_;
+  bool refuses_loans_ = false;
 };
 
 }  // namespace tallyfold

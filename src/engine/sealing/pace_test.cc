@@ -152,6 +152,8 @@ TEST(BackgroundPace, ABurstOfLargeVersionsHasTheMemoryToItselfForOneInterval) {
     EXPECT_OK(paced.pace.Borrow(Version{1}, 1).status());
     EXPECT_OK(paced.pace.Borrow(Version{2}, 1).status());
     EXPECT_EQ(paced.pace.Borrow(Version{3}, 1).status().code(), Code::kNotReady);
+    paced.pace.RefuseLoans(true);
+    EXPECT_EQ(paced.pace.Borrow(Version{2}, 1).status().code(), Code::kNotReady);
     EXPECT_EQ(loans, 2);
     EXPECT_FALSE(paced.pace.awaits_loan());
   });

@@ -10,6 +10,8 @@ namespace tallyfold {
 
 // The smallest files of a range, marks included, take this much. A range must free more.
 inline constexpr std::uint64_t kLeastRoomBytes = 384 << 10;
+// A range takes this much room for each byte of its memory.
+inline constexpr std::uint64_t kRoomPerRangeByte = 3;
 
 // Any thread may call it.
 class SealingRoom {

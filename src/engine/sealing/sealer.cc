@@ -12,13 +12,15 @@ namespace {
 using sealed::Kind;
 using sealed::ListedFile;
 
-constexpr std::uint64_t kRoomPerRangeByte = 3;
 constexpr std::uint64_t kLogBytesPerRoomByte = 4;
 constexpr std::uint64_t kMemoryPerUnsealedByte = 16;
 // The sealer is pressed while it has much to seal this many times in one interval. Marks then wait
 // for several ranges.
 constexpr std::int64_t kPressingTimes = 4;
 constexpr std::uint64_t kRecordsBytesPerMarks = 40 << 20;
+// A large version may wait for three.
+constexpr std::int64_t kStuckIntervals = 5;
+constexpr Duration kLeastStuckTime = std::chrono::seconds(5);
 constexpr std::size_t kLargestNotedCertificateBytes = 4 << 10;
 
 // Whether no file that a range may have holds this version or a later one.
@@ -224,6 +226,22 @@ Status Sealer::TakeFromPipeline() {
   const bool is_usual = code == Code::kOverloaded || code == Code::kPruned ||
                         code == Code::kNotReady || code == Code::kMismatch;
   return is_usual ? publisher_.Settle() : obstacle;
+}
+
+void Sealer::WarnIfStuck() {
+  const std::shared_ptr<const OverallMarker> marker = gate_.marker();
+  const Version unsealed = sealed::FirstGap(*stores_.sealed().catalog().Pin(), marker->log_floor()).first;
+  const Time now = site_.runtime.Now();
+  if (unsealed > marker->version() || unsealed != watched_.version) {
+    watched_ = {unsealed, now, std::max(kLeastStuckTime, kStuckIntervals * interval_)};
+  }
+  if (now - watched_.since < watched_.patience) return;
+  watched_.patience *= 2;
+  site_.runtime.Log(
+      Severity::kWarning,
+      fmt::format("version {} has waited {} s to be sealed, and the logs grow meanwhile. If no "
+                  "error says why, a read or a write may have hung: check the disk",
+                  Number(unsealed), (now - watched_.since) / std::chrono::seconds(1)));
 }
 
 Status Sealer::RaiseHorizons() {

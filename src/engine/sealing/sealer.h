@@ -16,7 +16,7 @@
 
 namespace tallyfold {
 
-// For the keeper's thread, or one that has its turn. Any thread may call PaceCommits.
+// For the keeper's thread, or one that has its turn. Any thread may use the brake.
 class Sealer {
  public:
   struct Host {
@@ -49,8 +49,9 @@ class Sealer {
   };
   void TakeWorkersAtOnce() { alone_until_ = {}; }
 
-  // Comes before each run of blocks, and waits if they have far outrun the sealer.
-  void PaceCommits() { brake_.Apply(); }
+  CommitBrake& brake() { return brake_; }
+  // For one other thread, every second or so, since this one may be what has hung.
+  void WarnIfStuck();
 
   bool is_pipelined() const { return pipeline_ != nullptr; }
   // Whether another range is about to be sealed.
@@ -88,7 +89,7 @@ class Sealer {
   IoBacklog& io_backlog_;
   const Host host_;
   const Duration interval_;
-  CommitBrake brake_{stores_, gate_, pace_, io_backlog_};
+  CommitBrake brake_{stores_, gate_, pace_, room_, io_backlog_};
   MarksSealer marks_{gate_, workshop_, pace_};
   HorizonRaiser horizons_;
 
@@ -101,6 +102,11 @@ class Sealer {
   Version hurried_through_ = stores_.opened_at().log_floor();
   Version unpiped_through_{};  // Something up to here has stopped the pipeline.
   bool is_demanded_ = false;
+  struct Watched {
+    Version version{};  // The first that is not sealed.
+    Time since{};
+    Duration patience{};
+  } watched_;  // For WarnIfStuck alone.
   std::unique_ptr<RangePipeline> pipeline_;
 };
 
