@@ -10,6 +10,6 @@
 
 **A failed attempt.** The sealer first watched its own backlog, between ranges. On a crowded machine one range took two minutes.
 
-**Test.** `BackgroundPace.WorkThatLosesGroundRestsOnlyForUrgentCommits`, `SealingBacklog.CommitsSlowDownToTheSealersRate`.
+**Test.** `BackgroundPace.PressedWorkRestsOnlyForUrgentCommits`, `SealingBacklog.CommitsSlowDownToTheSealersRateAndStayThere`. [A smooth brake](../decisions/sealing-pipeline.md) has since replaced this one.
 
 **Cost.** A run of blocks may wait 0.2 s. That bound keeps the wait from passing for a stall, so the largest blocks may still outrun a starved sealer. Neither that nor the effect on the peak rate was measured.

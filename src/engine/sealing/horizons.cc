@@ -57,13 +57,15 @@ Status HorizonRaiser::RaiseIfDue(bool lacks_room) {
   if (!are_long && !has_waited) return {};
   const Version wanted = are_long ? replaced : std::min(replaced, waiting_->version);
 
-  // A busy state takes checkpoints more often than this by itself.
+  // A busy state takes checkpoints more often than this by itself. What is asked for stays the same
+  // until every shard has it, or the first would take one for each range and the last none.
   const bool asks = has_waited || logs.written_bytes - written_when_checkpointed_ >= kLongLogsBytes;
-  TF_ASSIGN(const Version checkpointed, stores_.state().PrepareHorizon(asks ? wanted : Version{0}));
-  if (checkpointed >= wanted) {
-    waiting_.reset();
+  if (asks && !asked_) asked_ = wanted;
+  TF_ASSIGN(const Version checkpointed, stores_.state().PrepareHorizon(asked_.value_or(Version{0})));
+  if (checkpointed >= asked_) asked_.reset();
+  if (checkpointed >= std::min(wanted, waiting_->version)) waiting_.reset();
+  if (std::exchange(checkpointed_, checkpointed) < checkpointed)
     written_when_checkpointed_ = logs.written_bytes;
-  }
   const Status raised = RaiseTo(std::min(wanted, checkpointed));
   // Pruning has overtaken it, or commits need the memory.
   return raised.code() == Code::kPruned || raised.code() == Code::kNotReady ? Status() : raised;

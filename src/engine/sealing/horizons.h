@@ -66,6 +66,8 @@ class HorizonRaiser {
   Publisher& publisher_;
   MarksSealer& marks_;
   std::optional<Waiting> waiting_;
+  std::optional<Version> asked_;  // Of the checkpoints.
+  Version checkpointed_{};
   std::uint64_t written_when_checkpointed_;
 };
 

@@ -18,6 +18,9 @@ constexpr std::uint64_t kMemoryPerUnsealedByte = 16;
 // for several ranges.
 constexpr std::int64_t kPressingTimes = 4;
 constexpr std::uint64_t kRecordsBytesPerMarks = 40 << 20;
+// About 70,000 transfers a second.
+constexpr std::uint64_t kRaceBytes = 32 << 20;
+constexpr Duration kRaceTime = std::chrono::seconds(1);
 // A large version may wait for three.
 constexpr std::int64_t kStuckIntervals = 5;
 constexpr Duration kLeastStuckTime = std::chrono::seconds(5);
@@ -83,6 +86,15 @@ bool Sealer::HasLongLogs() const {
   return stores_.MeasureLogs().written_bytes - written_when_sealed_ >= kLongLogsBytes;
 }
 
+// The pipeline will soon be needed, and all that it has to catch up on costs reads.
+bool Sealer::AreLogsRacing() {
+  const Look now{site_.runtime.Now(), stores_.MeasureLogs().written_bytes};
+  if (now.at - looked_.at < kRaceTime) return false;
+  const Look before = std::exchange(looked_, now);
+  const std::uint64_t spans = (now.at - before.at) / kRaceTime;
+  return now.written_bytes - before.written_bytes >= spans * kRaceBytes && CanPipeline(site_.options);
+}
+
 void Sealer::NoteSealing(bool was_much) {
   const Time now = site_.runtime.Now();
   if (was_much && now < seal_at_ - interval_ + interval_ / kPressingTimes)
@@ -95,7 +107,7 @@ void Sealer::NoteSealing(bool was_much) {
 // One thread costs commits the least, so it works alone for as long as that keeps up.
 bool Sealer::SetGoal(const OverallMarker& marker) {
   const Time now = site_.runtime.Now();
-  const bool is_much = HasLongLogs() || LoggedBytes() - logged_when_sealed_ >=
+  const bool is_much = AreLogsRacing() || HasLongLogs() || LoggedBytes() - logged_when_sealed_ >=
                                             site_.options.memory_bytes / kMemoryPerUnsealedByte;
   const bool is_due = is_much || now >= seal_at_;
   if (is_much && !goal_) alone_until_ = now + interval_ / kPressingTimes;

@@ -68,6 +68,7 @@ class Sealer {
   }
   std::uint64_t LoggedBytes() const;
   bool HasLongLogs() const;
+  bool AreLogsRacing();
   // Starts the next interval. The sealer is pressed if there was much, and the last was short.
   void NoteSealing(bool was_much);
   // Sets the goal, if sealing is due. Says whether there is so much that it should not work alone.
@@ -97,6 +98,10 @@ class Sealer {
   Time alone_until_{};  // Unless it is pressed, it takes no workers before then.
   std::uint64_t logged_when_sealed_ = LoggedBytes();
   std::uint64_t written_when_sealed_ = 0;
+  struct Look {
+    Time at{};
+    std::uint64_t written_bytes = 0;
+  } looked_{site_.runtime.Now(), stores_.MeasureLogs().written_bytes};
   std::optional<Version> goal_;  // Set while it works through what was committed by then.
   std::optional<Version> unsealable_;
   Version hurried_through_ = stores_.opened_at().log_floor();
