@@ -19,6 +19,7 @@ each design decision, with the options that lost and their figures. Both record 
 - [Rebuilding the tree and the cache](decisions/rebuilt-tree.md)
 - [Following the large case to the disk's limit](decisions/disk-limit.md)
 - [Sealing at the main rate](decisions/sealing-at-the-main-rate.md)
+- [Sealing in a pipeline, from memory](decisions/sealing-pipeline.md)
 - [A yardstick for the main job](decisions/yardstick.md)
 - [Where the time goes on one node](decisions/where-the-time-goes.md)
 - [A scheduler for background I/O, and buffers in huge pages](decisions/io-scheduler.md)

@@ -421,12 +421,12 @@ void Lifecycle::SpawnUpkeep() {
     session_->keeper.swap(keeper);
   }
   const Room room = was_full_ || !HoldsReserves() ? SealForRoom() : Room::kEnough;
-  auto upkeep = std::make_unique<Upkeep>(
-      *site_, *session_->stores, *gate_, *session_->committer, scrub_counters_, read_backs_, room,
-      [this, &stores = *session_->stores](bool is_pruning) {
-        WatchSealing();
-        return KeepReserves(stores, is_pruning);
-      });
+  auto upkeep = std::make_unique<Upkeep>(*site_, *session_->stores, *gate_, *session_->committer,
+                                         scrub_counters_, read_backs_, room,
+                                         [this, &stores = *session_->stores](bool is_pruning) {
+                                           WatchSealing();
+                                           return KeepReserves(stores, is_pruning);
+                                         });
   const std::lock_guard lock(mutex_);
   session_->upkeep.swap(upkeep);
 }

@@ -144,6 +144,23 @@ TEST(SealingPipeline, HoldsTwoRangesAtMostWhileFinishingHangs) {
   });
 }
 
+TEST(SealingPipeline, LeavesSealingToOneThreadWhileCommitsAreUrgent) {
+  CrashRig::Run({}, [](CrashRig& rig) {
+    const auto are_urgent = std::make_shared<bool>(false);
+    rig.engine_options().commits_are_urgent = [are_urgent] { return *are_urgent; };
+    Boot(rig, kManyRangesBytes);
+    CommitSteadily(rig, 70);
+    *are_urgent = true;
+    CommitSteadily(rig, 60);
+    Inject(rig, "hold op=sync path=.sealed");
+    CommitSteadily(rig, 120);
+    EXPECT_EQ(DraftRanges(rig), 1);
+    EXPECT_EQ(rig.disk().tally().held, 1);
+    rig.disk().Release();
+    ExpectWhollySealed(rig);
+  });
+}
+
 TEST(SealingPipeline, GivesWayToWhateverIsUnusual) {
   const std::vector<std::function<void(CrashRig&)>> troubles = {
       [](CrashRig& rig) { ASSERT_OK(rig.engine().Compact()); },

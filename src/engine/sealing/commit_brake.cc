@@ -19,7 +19,8 @@ constexpr std::uint64_t kLeastAmpleRoomBytes = 32 << 20;
 
 }  // namespace
 
-CommitBrake::CommitBrake(StoreSet& stores, Gate& gate, BackgroundPace& pace, const SealingRoom& room, IoBacklog& io_backlog)
+CommitBrake::CommitBrake(StoreSet& stores, Gate& gate, BackgroundPace& pace,
+                         const SealingRoom& room, IoBacklog& io_backlog)
     : site_(stores.site()),
       stores_(stores),
       gate_(gate),
@@ -50,8 +51,7 @@ Duration CommitBrake::Measure() {
   const Duration delay = backlog_.Delay(now);
   if (backlog_.growth() >= kPressingGrowth) pace_.PressUntil(now.at + delay + kPressTime);
   // The sealer is then slow because it has been told to be.
-  const auto& are_urgent = site_.options.commits_are_urgent;
-  if (delay == Duration::zero() || (are_urgent && are_urgent())) return {};
+  if (delay == Duration::zero() || AreCommitsUrgent(site_.options)) return {};
   if (now.at >= warn_at_) {
     warn_at_ = now.at + kWarningInterval;
     site_.runtime.Log(Severity::kWarning, "sealing cannot keep up, so commits are slowed");

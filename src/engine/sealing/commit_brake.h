@@ -18,7 +18,8 @@ namespace tallyfold {
 // Any thread may call it.
 class CommitBrake {
  public:
-  CommitBrake(StoreSet& stores, Gate& gate, BackgroundPace& pace, const SealingRoom& room, IoBacklog& io_backlog);
+  CommitBrake(StoreSet& stores, Gate& gate, BackgroundPace& pace, const SealingRoom& room,
+              IoBacklog& io_backlog);
 
   // Every version before this one has been taken into a range.
   void NoteProgress(Version next);

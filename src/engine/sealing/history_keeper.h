@@ -42,8 +42,8 @@ class HistoryKeeper {
   void Stop() { pace_.Stop(); }
   // The same for one range, after which its own thread goes on. Says whether that got any further.
   Result<bool> SealForRoom();
-  // Comes before each run of blocks. It waits if they have far outrun the sealer, and seals if their
-  // logs would otherwise leave no room for that.
+  // Comes before each run of blocks. It waits if they have far outrun the sealer, and seals if
+  // their logs would otherwise leave no room for that.
   void PaceCommits();
   void WarnIfStuck() { sealer_.WarnIfStuck(); }
 
@@ -153,8 +153,8 @@ class HistoryKeeper {
                   .given_up = [this] { return IsGivenUp(); }}};
   std::atomic<bool> has_more_ = false;  // The next round need not wait.
   Time scrub_at_;
-  std::atomic<unsigned> long_works_ = 0;        // Under way. They may be using the workers.
-  unsigned turns_of_mending_ = 0;  // Under way, each beside the long work of the last.
+  std::atomic<unsigned> long_works_ = 0;  // Under way. They may be using the workers.
+  unsigned turns_of_mending_ = 0;         // Under way, each beside the long work of the last.
   std::vector<std::span<const sealed::ListedFile>> spared_;
 
   std::unique_ptr<Thread> thread_;

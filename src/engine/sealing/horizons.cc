@@ -61,7 +61,8 @@ Status HorizonRaiser::RaiseIfDue(bool lacks_room) {
   // until every shard has it, or the first would take one for each range and the last none.
   const bool asks = has_waited || logs.written_bytes - written_when_checkpointed_ >= kLongLogsBytes;
   if (asks && !asked_) asked_ = wanted;
-  TF_ASSIGN(const Version checkpointed, stores_.state().PrepareHorizon(asked_.value_or(Version{0})));
+  TF_ASSIGN(const Version checkpointed,
+            stores_.state().PrepareHorizon(asked_.value_or(Version{0})));
   if (checkpointed >= asked_) asked_.reset();
   if (checkpointed >= std::min(wanted, waiting_->version)) waiting_.reset();
   if (std::exchange(checkpointed_, checkpointed) < checkpointed)

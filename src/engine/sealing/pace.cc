@@ -58,7 +58,7 @@ bool BackgroundPace::GivesWay(Time now) const {
 void BackgroundPace::WatchCommits(Time now) {
   if (now - watched_at_ < kWatch) return;
   const Duration busy = busy_time_();
-  commits_are_urgent_ = site_.options.commits_are_urgent && site_.options.commits_are_urgent();
+  commits_are_urgent_ = AreCommitsUrgent(site_.options);
   commits_are_busy_ = 100 * (busy - busy_when_watched_) > kBusyPercent * (now - watched_at_);
   busy_when_watched_ = busy;
   watched_at_ = now;

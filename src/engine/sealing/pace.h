@@ -13,6 +13,9 @@ namespace tallyfold {
 inline Duration SealingInterval(const EngineOptions& options) {
   return std::chrono::milliseconds(std::max(options.tuning.seal_interval_ms, 1U));
 }
+inline bool AreCommitsUrgent(const EngineOptions& options) {
+  return options.commits_are_urgent && options.commits_are_urgent();
+}
 // Each takes about a MiB, from the quarter of the sealer's memory that a range leaves.
 inline std::size_t SealerThreads(const EngineOptions& options) {
   return std::min<std::size_t>(8, SealerBytes(options) / (4 << 20));

@@ -95,7 +95,7 @@ void RangePipeline::FillRanges() {
     const Time began = site_.runtime.Now();
     const Result<bool> has_more = Fill(draft);
     filled.error = has_more.status();
-    filled.is_hurried = site_.runtime.Now() - began < kSlowFill;
+    filled.is_hurried = site_.runtime.Now() - began < kSlowFill && !AreCommitsUrgent(site_.options);
     goes_on = has_more.ok() && *has_more && draft.obstacle().ok();
     plan.first = draft.next();
     plan.roots_before = draft.end_roots();
@@ -125,7 +125,7 @@ Result<bool> RangePipeline::Fill(RangeDraft& draft) {
     // The last quarter is for reading ahead, and for the workers.
     const std::uint64_t memory_bytes = host_.memory_bytes();
     is_full = progress.held_bytes >= memory_bytes / 2;
-    if (is_full) return std::nullopt;
+    if (is_full || AreCommitsUrgent(site_.options)) return std::nullopt;
     std::unique_lock lock(mutex_);
     changed_->Wait(lock, [&] {
       return is_ending_ || progress.held_bytes + finishing_bytes_ < memory_bytes / 4 * 3;

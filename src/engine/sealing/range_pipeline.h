@@ -11,7 +11,7 @@
 // and a crash loses only those. journal/decisions/sealing-pipeline.md has the measurements.
 //
 // It ends when commits pause or are too few to fill a range in an interval of sealing, and at
-// whatever is unusual: an error, a large version, or a disk with little room.
+// whatever is unusual: an error, a large version, urgent commits, or a disk with little room.
 
 #include <functional>
 #include <memory>

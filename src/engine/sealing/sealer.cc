@@ -92,7 +92,8 @@ bool Sealer::AreLogsRacing() {
   if (now.at - looked_.at < kRaceTime) return false;
   const Look before = std::exchange(looked_, now);
   const std::uint64_t spans = (now.at - before.at) / kRaceTime;
-  return now.written_bytes - before.written_bytes >= spans * kRaceBytes && CanPipeline(site_.options);
+  return now.written_bytes - before.written_bytes >= spans * kRaceBytes &&
+         CanPipeline(site_.options);
 }
 
 void Sealer::NoteSealing(bool was_much) {
@@ -107,8 +108,9 @@ void Sealer::NoteSealing(bool was_much) {
 // One thread costs commits the least, so it works alone for as long as that keeps up.
 bool Sealer::SetGoal(const OverallMarker& marker) {
   const Time now = site_.runtime.Now();
-  const bool is_much = AreLogsRacing() || HasLongLogs() || LoggedBytes() - logged_when_sealed_ >=
-                                            site_.options.memory_bytes / kMemoryPerUnsealedByte;
+  const bool is_much =
+      AreLogsRacing() || HasLongLogs() ||
+      LoggedBytes() - logged_when_sealed_ >= site_.options.memory_bytes / kMemoryPerUnsealedByte;
   const bool is_due = is_much || now >= seal_at_;
   if (is_much && !goal_) alone_until_ = now + interval_ / kPressingTimes;
   // A duplicate that is set aside keeps its space until its versions are sealed again.
@@ -190,8 +192,8 @@ bool Sealer::StartPipeline(const sealed::Catalog& catalog, Version first,
     const std::uint64_t tuned_bytes = site_.options.tuning.pipeline_bytes;
     return tuned_bytes > 0 ? tuned_bytes : host_.memory_bytes();
   };
-  if (is_demanded_ || first <= unpiped_through_ || !EndsBefore(catalog, first) ||
-      !RangePipeline::HasRoom(room_bytes, memory_bytes())) {
+  if (is_demanded_ || AreCommitsUrgent(site_.options) || first <= unpiped_through_ ||
+      !EndsBefore(catalog, first) || !RangePipeline::HasRoom(room_bytes, memory_bytes())) {
     return false;
   }
   pipeline_ = std::make_unique<RangePipeline>(
@@ -242,7 +244,8 @@ Status Sealer::TakeFromPipeline() {
 
 void Sealer::WarnIfStuck() {
   const std::shared_ptr<const OverallMarker> marker = gate_.marker();
-  const Version unsealed = sealed::FirstGap(*stores_.sealed().catalog().Pin(), marker->log_floor()).first;
+  const Version unsealed =
+      sealed::FirstGap(*stores_.sealed().catalog().Pin(), marker->log_floor()).first;
   const Time now = site_.runtime.Now();
   if (unsealed > marker->version() || unsealed != watched_.version) {
     watched_ = {unsealed, now, std::max(kLeastStuckTime, kStuckIntervals * interval_)};

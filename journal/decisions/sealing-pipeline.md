@@ -1,0 +1,44 @@
+# Sealing in a pipeline, from memory
+
+## The problem
+
+Flat out, [the main job](where-the-time-goes-on-one-node.md) commits 164,000 transfers a second, and sealing lost 700 to 1,000 versions in 50 s. It read 1,341 B a transfer,
+over half of what commits read, from a device that was 98% busy. One thread read a range, finished it, published it, wrote its marks, published those and raised the horizons, each after the last.
+When commits were busy it dropped its workers and rested: on a memory disk it published nothing in the 15 s of one run.
+
+## The roofline
+
+Sealing must write 180 B a transfer, and read them back once. All else that it read had been in memory a moment before. At 300,000 a second a transfer has 3.3 µs of elapsed time
+in each stage, so with about 10 µs of processor time no stage may be serial with another, and none may wait for a publication or a merge.
+
+## The design
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| How commits hand versions over | They do not. The ledger's cache and each shard's log already keep their newest versions, so the sealer keeps within 100 ms of the commits, and reads through the usual readers | A queue of its own. It would take memory for pointers to the same bytes, add work to each commit, and need a second path to be kept equal to the first |
+| Who publishes | The thread that already does, for all finished ranges at once. A range that waits holds no memory | The finishing thread, which would need a lock around every step that reads the catalog |
+| Marks | Taken from the reading that checks the writes, proved by the roots in memory, and published with their range | A later step, which read the shards' logs twice more, and the records for their roots |
+| Workers | Four to fill and up to eight to finish, in two pools. A range that took over 5 s to fill is finished by one thread | One pool, whose workers all join the oldest loop, and so would leave filling alone |
+| Whatever is unusual | The pipeline ends, and one thread meets the same error, gap, large version or full disk, with the same two steps | Teaching the pipeline each case |
+| Pace | No rests while pressed. The [disk's scheduler](io-scheduler.md) alone holds it back | Deleting all rests. They still spread a minute's sealing on small nodes, and filling in history has no end to keep up with |
+| Beyond its rate | Past 768 MiB of growth, the time that a byte of log must take rises evenly with the backlog | The former brake, which decided once a minute, after three, between no limit and nine tenths |
+
+A node with under 32 MiB for sealing gets no pipeline, since two ranges would each be too short. `Tuning::pipeline_bytes` lets the sweeps and a third of the simulation's nodes use it with a few versions.
+
+## The measurements
+
+FIGURES
+
+## What went wrong
+
+- **After a start, a backlog of 1 GiB waited 13 s for its first range,** which one resting thread sealed before the pipeline was allowed. Long logs now count as much to seal.
+- **The pipeline first began only after 290 MB of logs,** all of which it then read from the disk. It now begins within a second of logs that grow by 32 MiB in one.
+- **A pipeline that rested for urgent commits still took nine threads,** since its pace knew of one. It now ends instead.
+- **A guess that showed nothing.** A sealer that is close behind the commits could have forced a checkpoint for each 384 MiB of logs. It now asks only if none has come by itself,
+  and a transfer's checkpoints wrote 265 B before and 273 after.
+
+## What is left
+
+- A sealer that has fallen behind reads more than before, about 1,400 to 1,500 B a transfer. Each range's marks end with a whole level, which is found by reading on in the log, and ranges are shorter than marks were.
+- Filling runs in steps that wait for their slowest worker. With five times as much work as cores it sealed 60,000 a second, about as fast as commits went.
+- A version over an eighth of the sealer's memory ends the pipeline. One near the network's limit [still takes turns with commits](../bugs/sealing-held-up-a-burst-of-large-blocks.md), until it can be read and checked in parts.
