@@ -2,7 +2,7 @@
 
 ## The problem
 
-Flat out, [the main job](where-the-time-goes-on-one-node.md) commits 164,000 transfers a second, and sealing lost 700 to 1,000 versions in 50 s. It read 1,341 B a transfer,
+Flat out, [the main job](where-the-time-goes.md) commits 164,000 transfers a second, and sealing lost 700 to 1,000 versions in 50 s. It read 1,341 B a transfer,
 over half of what commits read, from a device that was 98% busy. One thread read a range, finished it, published it, wrote its marks, published those and raised the horizons, each after the last.
 When commits were busy it dropped its workers and rested: on a memory disk it published nothing in the 15 s of one run.
 

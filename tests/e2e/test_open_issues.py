@@ -8,7 +8,6 @@ import time
 from harness import wait_for
 from known_issues import known_issue, promised
 from test_cold_tier import ColdNode
-from test_filling_in import puts
 from test_mending import segments
 from test_sealing import PAYER
 from test_sync import data_of, floor_of, open_accounts, pay_bob, status_of

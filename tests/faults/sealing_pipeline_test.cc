@@ -153,7 +153,8 @@ TEST(SealingPipeline, LeavesSealingToOneThreadWhileCommitsAreUrgent) {
     *are_urgent = true;
     CommitSteadily(rig, 60);
     Inject(rig, "hold op=sync path=.sealed");
-    CommitSteadily(rig, 120);
+    while (rig.disk().tally().held == 0) CommitSteadily(rig, 1);
+    CommitSteadily(rig, 60);
     EXPECT_EQ(DraftRanges(rig), 1);
     EXPECT_EQ(rig.disk().tally().held, 1);
     rig.disk().Release();
