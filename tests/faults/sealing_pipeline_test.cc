@@ -150,8 +150,12 @@ TEST(SealingPipeline, LeavesSealingToOneThreadWhileCommitsAreUrgent) {
     rig.engine_options().commits_are_urgent = [are_urgent] { return *are_urgent; };
     Boot(rig, kManyRangesBytes);
     CommitSteadily(rig, 70);
+    ASSERT_GT(DraftRanges(rig), 0);
     *are_urgent = true;
-    CommitSteadily(rig, 60);
+    const Version urgent_from = rig.model().tip();
+    CommitSteadily(rig, 50);
+    EXPECT_LE(rig.engine().statistics().sealed.point, Next(urgent_from));
+    rig.Settle();
     Inject(rig, "hold op=sync path=.sealed");
     while (rig.disk().tally().held == 0) CommitSteadily(rig, 1);
     CommitSteadily(rig, 60);
