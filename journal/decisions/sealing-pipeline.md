@@ -27,7 +27,12 @@ A node with under 32 MiB for sealing gets no pipeline, since two ranges would ea
 
 ## The measurements
 
-FIGURES
+They are of `tallyfold bench` on 25 million accounts of 64 digits in 1 GiB, on a memory disk. **The machine had two to six times as much work as cores,** so only the counts are firm.
+
+| A transfer's sealing | Read, B | Written, B |
+|---|---|---|
+| Before, in the study of the main job | 1,341 | 194 |
+| The pipeline alone, following 70,000 a second, with two read-backs | 501 | 182 |
 
 ## What went wrong
 

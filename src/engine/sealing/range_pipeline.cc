@@ -164,8 +164,9 @@ void RangePipeline::FinishRanges() {
     is_finishing_ = false;
     finishing_bytes_ = 0;
     changed_->NotifyAll();
-    if (range.ok()) output_.ranges.push_back({*std::move(range), std::move(filled.drafts)});
-    if (!range.ok() || filled.is_last) return End(range.status());
+    if (!range.ok()) return End(range.status());
+    output_.ranges.push_back({*std::move(range), std::move(filled.drafts)});
+    if (filled.is_last) return End({});
   }
 }
 
