@@ -104,7 +104,8 @@ Result<Log::Scrubbed> Log::Scrub(std::uint64_t position, std::uint64_t length) c
     TF_ASSIGN(const std::optional<Sector> sector, reader.Checked(number, end - number));
     bool whole = sector.has_value();
     if (logs::Parity* parity = segments.parity(); parity != nullptr && whole) {
-      parity->Add(number, {sector->body.data(), kSectorBytes});
+      TF_ASSIGN(const char* const bytes, reader.Raw(number));
+      parity->Add(number, {bytes, kSectorBytes});
     }
     if (whole && number == segments.StartOf(index)) {
       TF_ASSIGN(whole, HasWholeLabel(segments, index));

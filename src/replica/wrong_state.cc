@@ -103,6 +103,12 @@ class MisreadingState final : public State {
   Result<ScrubStep> Scrub(std::uint64_t budget_bytes) override {
     return real_->Scrub(budget_bytes);
   }
+  Result<ScrubStep> ScrubOldLogs(std::uint64_t budget_bytes) override {
+    return real_->ScrubOldLogs(budget_bytes);
+  }
+  Result<bool> Mend(const Location& damage, const LiveMending& mending) override {
+    return real_->Mend(damage, mending);
+  }
   Result<StateRepaired> Repair(const StateRepair& repair) override { return real_->Repair(repair); }
   std::uint64_t replayed_versions(std::string_view store_name) const override {
     return real_->replayed_versions(store_name);
