@@ -198,7 +198,9 @@ def bad_sector(cluster: Cluster) -> Figures:
         quiet = subprocess.DEVNULL
         with subprocess.Popen(cluster.request("export"), stdout=quiet, stderr=quiet) as export:
             try:
-                status = cluster.serving(past=("repairs", count(before, "repairs")))
+                log = cluster.directory / "v0/node.log"
+                cluster.wait("parity to mend it", lambda: "was mended" in log.read_text())
+                status = cluster.serving()
             finally:
                 export.kill()
     read_bytes = count(status, "disk_read_bytes") - count(before, "disk_read_bytes")

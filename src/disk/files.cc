@@ -250,11 +250,14 @@ Status OverwriteCheckedFile(File& file, std::string_view contents) {
   return file.Sync();
 }
 
-Status WriteCheckedFile(Disk& disk, const std::string& path, std::string_view contents) {
+namespace {
+
+Status ReplaceThroughDraft(Disk& disk, const std::string& path, const Parts& bytes) {
   const std::string temporary = DraftOf(path);
   TF_ASSIGN(const auto file, disk.Open(temporary, OpenMode::kCreate));
-  TF_TRY(OverwriteCheckedFile(*file, contents));
-  const Result<bool> stored = Holds(disk, temporary, {SealOf(contents), contents});
+  TF_TRY(Replace(*file, bytes));
+  TF_TRY(file->Sync());
+  const Result<bool> stored = Holds(disk, temporary, bytes);
   if (stored.status().code() != Code::kCorrupt) TF_TRY(stored.status());
   if (!stored.ok() || !*stored) {
     // Written again, the same draft would lie on the same sectors.
@@ -264,6 +267,16 @@ Status WriteCheckedFile(Disk& disk, const std::string& path, std::string_view co
   }
   TF_TRY(disk.Rename(temporary, path));
   return disk.SyncDirectory(ParentOf(path));
+}
+
+}  // namespace
+
+Status ReplaceFile(Disk& disk, const std::string& path, std::string_view bytes) {
+  return ReplaceThroughDraft(disk, path, {.body = bytes});
+}
+
+Status WriteCheckedFile(Disk& disk, const std::string& path, std::string_view contents) {
+  return ReplaceThroughDraft(disk, path, {SealOf(contents), contents});
 }
 
 Result<std::string> ReadCheckedFile(Disk& disk, const std::string& path) {

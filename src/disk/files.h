@@ -66,8 +66,10 @@ Status WriteRawFile(Disk& disk, const std::string& path, std::string_view bytes)
 std::string DraftOf(std::string_view path);
 std::string_view WithoutDraftSuffix(std::string_view path);
 
-// Durably replaces a small file with `contents` and a checksum, by way of a draft that it reads
-// back first (H6). A crash or an error leaves the old contents or the new. It needs free space.
+// Durably replaces a small file, by way of a draft that it reads back first (H6). A crash or an
+// error leaves the old bytes or the new. It needs free space.
+Status ReplaceFile(Disk& disk, const std::string& path, std::string_view bytes);
+// The same with `contents` and a checksum.
 Status WriteCheckedFile(Disk& disk, const std::string& path, std::string_view contents);
 // Writes and syncs the same bytes in place, which needs no free space if the file is long enough.
 // A crash or an error may leave it damaged.

@@ -162,6 +162,23 @@ bool Run::Extract(Extent part, std::string_view located, std::string& out) const
   return true;
 }
 
+Extent Run::LocateExactly(Extent part) const {
+  const std::uint64_t last = part.offset + part.length - 1;
+  const std::uint64_t begin = OffsetOf(FirstSectorOf(part)) + part.offset % kSectorPayloadBytes;
+  return {begin, OffsetOf(last / kSectorPayloadBytes) + last % kSectorPayloadBytes + 1 - begin};
+}
+
+std::string Run::ExtractUnchecked(Extent part, std::string_view located) const {
+  const std::uint64_t begin = LocateExactly(part).offset;
+  std::string bytes;
+  bytes.reserve(part.length);
+  for (std::uint64_t sector = FirstSectorOf(part); bytes.size() < part.length; ++sector) {
+    const std::uint64_t from = std::max(OffsetOf(sector), begin);
+    bytes += located.substr(from - begin, OffsetOf(sector) + kSectorPayloadBytes - from);
+  }
+  return bytes;
+}
+
 Result<std::size_t> Run::ReadSectors(std::uint64_t first, std::span<char> out) const {
   const Status all = ReadExactly(*file_, OffsetOf(first), out);
   if (!MayBeDamage(all)) TF_TRY(all);

@@ -84,6 +84,9 @@ class Run {
   // those bytes. If a sector is bad, that appends nothing and gives false.
   Extent Locate(Extent part) const;
   bool Extract(Extent part, std::string_view located, std::string& out) const;
+  // The same from the part's first byte to its last, for one that has a checksum of its own.
+  Extent LocateExactly(Extent part) const;
+  std::string ExtractUnchecked(Extent part, std::string_view located) const;
 
   // A group's part of the stream, from one read. It is empty if any sector is bad, parity included.
   Result<std::string> ReadIfWhole(std::uint64_t group) const;

@@ -36,7 +36,7 @@ namespace tallyfold {
 // The marker's format stands for every file in the directory, a node's vote log included, since it
 // is all that an earlier release looks at before it writes. So a release that changes any of those
 // files must raise it, or set a feature bit. A release refuses any bit that it does not know.
-inline constexpr std::uint32_t kDataFormat = 4;
+inline constexpr std::uint32_t kDataFormat = 5;
 // The state may name settlement rules, which change what an open, a transfer or a write does.
 inline constexpr std::uint64_t kRulesFeature = 4;
 inline constexpr std::uint64_t kMembersFeature = 8;  // The validators may have changed.

@@ -28,6 +28,7 @@ constexpr std::uint64_t kBytesBeforeFirstPass = 16 << 20;
 constexpr std::uint64_t kLeastBytesPerPass = 256 << 20;
 constexpr std::uint64_t kLongestStepBytes = 4 << 20;
 constexpr Duration kLongPass = std::chrono::minutes(1);
+constexpr std::size_t kMostBaseFiles = 65 * kShardCount;
 // The stages of a pass over one set of stores.
 enum ScrubStage : std::uint8_t { kLedgerStage, kStateStage, kSealedStage, kScrubStages };
 
@@ -114,8 +115,9 @@ void Upkeep::FollowHorizons() {
   if (!is_awaited && (site_.runtime.Now() < drop_again_at_ || !committer_.error().ok())) return;
   Status status = DropBelowHorizons();
   if (is_awaited && stores_.sealed().is_compacting()) {
-    // A step replaces one base at most. It may have to wait for a version that is not committed.
-    for (std::size_t step = 0; step <= kShardCount && status.ok(); ++step) {
+    // A step replaces one file of a base at most. It may have to wait for a version that is not
+    // committed.
+    for (std::size_t step = 0; step <= kMostBaseFiles && status.ok(); ++step) {
       if (!AnyBaseHoldsLogsBack(stores_, gate_.marker()->floor)) break;
       status = DropFiles();
     }
@@ -214,7 +216,8 @@ Time Upkeep::Prune() {
   const bool due = wanted > marker->oldest_kept();
   if (began >= look_at_bases_at_) {
     look_at_bases_at_ = began + std::chrono::milliseconds(site_.options.tuning.seal_interval_ms);
-    files_to_drop_ = files_to_drop_ || AnyBaseHoldsLogsBack(stores_, marker->floor);
+    files_to_drop_ = files_to_drop_ || AnyBaseHoldsLogsBack(stores_, marker->floor) ||
+                     AnyBaseHasEarlierFormat(stores_);
   }
   if (!due && !files_to_drop_) return kNever;
 
@@ -231,7 +234,7 @@ Time Upkeep::Prune() {
   }
   pruning_obstacle_.clear();
   // Short steps take at most a quarter of the time, which leaves the disk to commits. A long one
-  // has either written a large base, which the state does seldom, or waited for a sick disk.
+  // has either written a large file of a base, or waited for a sick disk.
   rest_until_ = ended;
   if (!in_a_hurry_ && !freeing_space_) rest_until_ += std::min(3 * (ended - began), kLongestRest);
   if (files_to_drop_) return rest_until_;

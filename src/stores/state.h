@@ -36,8 +36,11 @@ struct LoggedWrite {
 // Is given the index of a write that is sought, and says whether this is its key and value.
 using ValueOffer = std::function<bool(std::size_t, std::string_view key, std::string_view value)>;
 
+// The files of a base may be of different versions. With the writes after `version` laid over them,
+// they give the shard at `newest` or later, and at no earlier version.
 struct BaseScan {
   Version version{};
+  Version newest{};
   std::uint64_t base_bytes = 0;
   // Gives the next entries in order, and none at the end. It keeps this base, even if pruning
   // replaces it.
@@ -52,15 +55,17 @@ using SealedVisitor =
 
 using KeyTaker = std::function<void(std::size_t index, std::string_view key)>;
 
-// What sealed files hold of one shard, for a new base at one version.
+// What sealed files hold of one shard, for new files of its base at one version.
 struct SealedShard {
   std::uint64_t replaced_bytes = 0;  // Of the files that the base would let go.
   std::uint64_t log_position = 0;    // The version's frame starts no earlier.
   bool holds_logs_back = false;      // No horizon can rise until there is such a base.
-  // Visits the entries in order of hash, and returns the root that they must give. It is null if
-  // the files do not lead up to the version, and trouble with them is kUnavailable.
-  using Visitor = std::function<Status(const Hash&, std::string_view key, std::string_view value)>;
-  std::function<Result<Subtree>(const Visitor&)> read;
+  // These are null if the files do not lead up to the version, and trouble with them is
+  // kUnavailable. The first visits the entries under a prefix in order of hash, until it is told
+  // false. The second proves the hash of their subtree.
+  using Visitor = std::function<bool(const Hash&, std::string_view key, std::string_view value)>;
+  std::function<Status(const Prefix&, const Visitor&)> read;
+  std::function<Result<Hash>(const Prefix&)> node;
 };
 
 class CacheLender;
@@ -155,9 +160,11 @@ class ShardHistory {
  public:
   virtual ~ShardHistory() = default;
 
-  // The base holds the shard's keys at one version, which is at or below the floor.
+  // The oldest of its base's files. They are all at or below the floor.
   virtual Version base_version() const = 0;
-  // About the disk space that a checkpoint and a new base would take.
+  // Whether DropBelow has yet to copy a base of formats 1 to 4.
+  virtual bool has_earlier_format() const = 0;
+  // About the disk space that a checkpoint and renewing the base would take.
   struct PruningBytes {
     std::uint64_t base = 0;
     std::uint64_t checkpoint = 0;
@@ -167,7 +174,8 @@ class ShardHistory {
   // Each call reads some more pages, until it has measured them all. One thread at a time may.
   virtual PruningBytes MeasurePruning() const = 0;
   struct BaseValues {
-    Version version{};
+    Version version{};  // These two are as in BaseScan.
+    Version newest{};
     std::vector<Value> values;
   };
   // The hashes ascend.

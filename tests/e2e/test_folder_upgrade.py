@@ -56,7 +56,7 @@ def test_a_network_goes_on_and_only_its_crashed_node_adopts(saved, make_cluster)
     network.down()
     for data, volume in places:
         assert "versions 0 to 76" in tallyfold("verify", "--data", data).stdout
-        assert formats_of(data) == [4, 4]
+        assert formats_of(data) == [5, 5]
         for folder in volume.iterdir():
             assert not (folder / "claim").exists()
             # 0.3.1 and 0.3.2 refuse this, even from a copy that still has their format.

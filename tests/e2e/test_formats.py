@@ -56,7 +56,7 @@ def test_a_validators_vote_log_and_checkpoints_open(saved, data_format):
     assert formats_of(data) == [data_format] * 2
     command = ("bench", "--data", data, "--accounts", 70000, "--block", 10, "--seconds", 0.1)
     assert json.loads(tallyfold(*command, "--json").stdout)["version"] > before > 0
-    assert formats_of(data) == [4, 4]
+    assert formats_of(data) == [5, 5]
     tallyfold("verify", "--data", data)
 
 

@@ -26,6 +26,11 @@ def flip_middle(path):
     path.write_bytes(content)
 
 
+def spoil_beyond_parity(base):
+    with base.open("r+b") as file:
+        file.write(b"not what was here" * 700)
+
+
 def segments(cluster, name, store):
     return sorted((data_of(cluster, name) / store).glob("*.log"))
 
@@ -34,7 +39,8 @@ def test_the_only_node_mends_its_opening_state_from_the_genesis(make_cluster):
     cluster = make_cluster("--records", 4000, validators=1)
     open_accounts(cluster)
     cluster.stop("v0")
-    flip_middle(data_of(cluster, "v0") / "state_03/base_000000")
+    [base] = data_of(cluster, "v0").glob("state_03/base_000000-*")
+    spoil_beyond_parity(base)
     cluster.start("v0")
     wait_for(lambda: "was checked and mended" in cluster.log("v0"), "the repair")
     cluster.wait_until_serving()

@@ -8,7 +8,7 @@ import time
 from harness import wait_for
 from known_issues import known_issue, promised
 from test_cold_tier import ColdNode
-from test_mending import segments
+from test_mending import segments, spoil_beyond_parity
 from test_sealing import PAYER
 from test_sync import data_of, floor_of, open_accounts, pay_bob, status_of
 from test_volumes import add_below, mount  # noqa: F401
@@ -48,8 +48,7 @@ def test_a_node_answers_while_it_makes_a_lost_log_again(make_cluster):
         assert read.returncode == 0
 
 
-@known_issue("One bad sector can make a node that prunes fetch a whole shard")
-def test_a_bad_sector_of_a_base_costs_only_its_own_keys(make_cluster):
+def test_bad_sectors_of_a_base_cost_only_their_own_keys(make_cluster):
     cluster = make_cluster("--records", 60_000, validators=1, followers=1)
     restart_with(cluster, "f0", 'seal_interval = "1s"\nretain_versions = 50')
     open_accounts(cluster)
@@ -61,14 +60,11 @@ def test_a_bad_sector_of_a_base_costs_only_its_own_keys(make_cluster):
 
     base = max(data_of(cluster, "f0").glob("state_00/base_0*"))
     shard_bytes, before = base.stat().st_size, counter("peer_received_bytes")
-    with base.open("r+b") as file:
-        file.seek(8192)
-        file.write(bytes(512))
+    spoil_beyond_parity(base)
     cluster.run("export", "--node", "f0", "--timeout", "1s", code=None)
     wait_for(lambda: counter("repairs") > 0, "the repair")
     cluster.converge()
-    with promised():
-        assert counter("peer_received_bytes") - before < shard_bytes / 2
+    assert counter("peer_received_bytes") - before < shard_bytes / 2
 
 
 @known_issue("A node that replays more slowly than the ledger commits serves nothing")

@@ -111,4 +111,4 @@ def test_release_0_4_0_is_fenced_off_from_the_outside_stores(saved, make_cluster
     for folder in folders:
         configure(network, "f0", "[storage.paths]", f'{folder.name} = "{folder.parent}"')
     tallyfold("adopt", *folders, "--data", data, "--yes")
-    assert formats() == [2] * 4
+    assert formats() == [3] * 4

@@ -49,11 +49,15 @@ def test_an_unfinished_restore_is_refused_and_then_goes_on_unasked(saved, networ
             install(saved / "restoring", network, name)
         tallyfold("node", "--config", network.directory / name / "node.toml", code=NOT_READY)
 
-    [base] = (network.directory / "v0/data").glob("state_00/base_0*")
-    written = base.stat().st_mtime_ns
+    # It could not start again without these.
+    chunks = list(saved.glob("backup/*/chunk-*"))
+    assert chunks
+    for chunk in chunks:
+        chunk.write_bytes(b"")
     network.run("restore", "--from", saved / "backup", "--node", "v0", "--accept-unproved-opening")
-    assert base.stat().st_mtime_ns == written
-    assert "versions 60 to 70" in tallyfold("verify", "--data", base.parents[1]).stdout
+    assert (
+        "versions 60 to 70" in tallyfold("verify", "--data", network.directory / "v0/data").stdout
+    )
 
 
 def test_a_network_starts_on_each_and_finishes_what_was_under_way(saved, ledger, network):

@@ -180,6 +180,9 @@ def test_a_corrupted_store_is_repaired_from_peers_without_a_resync(ledger, patte
     with open(min(data.glob(pattern)), "r+b") as file:
         file.seek(9000)
         file.write(b"not what was here")
+        if "base" in pattern:  # Parity would mend that alone.
+            file.seek(9000 - 8192)
+            file.write(b"not what was here")
     assert tallyfold("verify", "--data", data, code=None).returncode != 0
 
     ledger.start("v3")

@@ -20,7 +20,7 @@ from saved_data import formats_of, inspect, install, network_of, unpack
 MEMBERS = {"v0": "validator", "f0": "archived", "f1": "pruned", "f2": "draft"}
 
 # The marker formats that a release up to 0.3.2 takes for its own. Each refuses any other unwritten.
-OPENED_BY_EARLIER_RELEASES = {1, 2, 3, 3001, 3002}
+OPENED_BY_EARLIER_RELEASES = {1, 2, 3, 4, 3001, 3002}
 
 
 @pytest.fixture(params=["format-2-by-0.3.0", "format-3"])

@@ -5,12 +5,13 @@
 
 #include "base/check.h"
 #include "base/coding.h"
+#include "disk/files.h"
 #include "disk/memory_disk.h"
 #include "stores/paged/checkpoint/checkpoints.h"
 #include "stores/paged/format/crown.h"
 #include "stores/paged/format/delta.h"
 #include "stores/paged/format/record.h"
-#include "stores/paged/history/base_file.h"
+#include "stores/paged/history/base_writer.h"
 #include "stores/paged/tree/bucket.h"
 
 namespace tallyfold::paged {
@@ -45,17 +46,26 @@ void FuzzCheckpoint(const FileFamily& files, std::string_view bytes) {
   (void)Checkpoints(files, tree, {}).Restore();
 }
 
-void FuzzBase(const BaseFiles& files, std::string_view bytes) {
-  EntryList entries;
-  (void)DecodeBaseBlock(bytes, entries);
-  TF_CHECK(files.index.WriteWhole(0, std::string(bytes)).ok());
-  TF_CHECK(WritePadded(**files.data.disk().Open(files.data.PathOf(0), OpenMode::kCreate), 0, bytes)
-               .ok());
-  if (const auto opened = Base::Open(files); opened.ok()) {
-    std::size_t next_block = 0;
-    (void)opened->base->Read(next_block, 1 << 20);
+// The bytes are the index of either format, and the stream of a chunk.
+void FuzzBase(const BaseFolder& folder, std::string_view bytes) {
+  using Kind = BaseFolder::Kind;
+  std::string index;
+  PutBytes(index, bytes);
+  const BaseName name{.serial = 1};
+  for (const auto& [kind, stream] :
+       {std::pair(Kind::kIndex, index), {Kind::kData, std::string(bytes) + '.'}}) {
+    const AlignedBuffer run = parity::EncodeRun(folder.IdentityOf(kind, name, 0), stream);
+    TF_CHECK(WriteRawFile(folder.disk(), folder.PathOf(kind, name), run.view()).ok());
   }
-  TF_CHECK(BaseWriter::Open(files, Version{0}).ok());
+  TF_CHECK(folder.EarlierFamily(Kind::kIndex).WriteWhole(0, std::string(bytes)).ok());
+  TF_CHECK(WriteRawFile(folder.disk(), folder.PathOf(Kind::kData, {}), bytes).ok());
+  for (const BaseName& one : {BaseName{}, name}) {
+    if (const auto file = BaseFile::Open(folder, one); file.ok()) {
+      BlockList::Range blocks{0, (*file)->blocks().size()};
+      (void)(*file)->Read(blocks, 1 << 20);
+    }
+  }
+  TF_CHECK(BaseWriter::Open(folder, name).ok());
 }
 
 }  // namespace
@@ -77,7 +87,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
       FuzzCheckpoint({*disk, "/", "tree_", ""}, reader.rest());
       break;
     case 3:
-      FuzzBase({{*disk, "/", "base_", ""}, {*disk, "/", "index_", ""}}, reader.rest());
+      FuzzBase(BaseFolder({.disk = disk.get(), .directory = "/"}), reader.rest());
       break;
     default:
       (void)Crown::Decode(reader.rest());

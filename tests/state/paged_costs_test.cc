@@ -114,7 +114,7 @@ TEST_F(PagedCosts, UpdatesToAFixedSetOfKeysGrowOnlyTheHistory) {
 }
 
 TEST_F(PagedCosts, PruningFreesDeletedKeysAndTheirHistory) {
-  const std::uint64_t loaded_bytes = BytesIn("/base_");
+  const std::uint64_t loaded_bytes = BytesIn("/base_0");
   std::vector<std::string> most(kAccounts - 100);
   for (std::size_t i = 0; i < most.size(); ++i) most[i] = Account(i);
   ASSERT_NO_FATAL_FAILURE(Commit(most, std::nullopt));
@@ -122,7 +122,7 @@ TEST_F(PagedCosts, PruningFreesDeletedKeysAndTheirHistory) {
   // A checkpoint that is slow to come only puts the work off.
   while (BytesIn("/base_000000") > 0) ASSERT_OK(driver_.Prune(driver_.tip()));
   EXPECT_EQ(driver_.state().key_count(), 101);
-  EXPECT_LT(BytesIn("/base_") + BytesIn(".log"), loaded_bytes / 2);
+  EXPECT_LT(BytesIn("/base_0") + BytesIn(".log"), loaded_bytes / 2);
   EXPECT_EQ(*driver_.state().Verify(driver_.tip()), root_);
 }
 

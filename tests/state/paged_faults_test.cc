@@ -102,8 +102,8 @@ TEST_P(PagedSweep, Gap32_PruningLeavesWholeVersionsAndLeaksNoSpace) {
         EXPECT_TRUE(HasCode(rig.driver.state().Get(Version{11}, {}), Code::kPruned));
         ASSERT_OK(rig.driver.Prune(Version{12}));
         EXPECT_THAT(rig.Files("state_00/base_"),
-                    testing::ElementsAre("/state/state_00/base_000012",
-                                         "/state/state_00/base_index_000012"));
+                    testing::ElementsAre(testing::HasSubstr("base_000012-1-"),
+                                         testing::HasSubstr("base_index_000012-1-")));
       });
 }
 
@@ -260,7 +260,7 @@ TEST(PagedRepair, ABadBlockOfTheBaseFetchesOnlyItsKeys) {
     ASSERT_OK(rig.driver.Load(genesis));
     rig.driver.Close();
     PagedRig::Image image = rig.Save("state_00/base_0");
-    image.begin()->second[100'000] ^= 1;
+    for (const std::size_t sector : {2, 4}) image.begin()->second[sector * kPageBytes] ^= 1;
     rig.Restore(image, "state_00/base_0");
 
     EXPECT_TRUE(HasCode(rig.driver.Repair(rig.model, /*with_peers=*/false), Code::kUnavailable));
@@ -358,7 +358,10 @@ TEST(PagedScrub, APassFindsDamageThatNoReadHasMet) {
       ASSERT_OK(pass());
       const std::string path = rig.Files(part).front();
       std::string bytes = rig.Read(path);
-      bytes[bytes.find_last_not_of('\0')] ^= 1;
+      // Parity mends no more than one of the last sector and the last but two.
+      const std::size_t last = bytes.find_last_not_of('\0');
+      bytes[last] ^= 1;
+      if (path.find("base_") != path.npos) bytes[last - 2 * kPageBytes] ^= 1;
       rig.Write(path, bytes);
       EXPECT_TRUE(HasCode(pass(), Code::kCorrupt));
     });

@@ -232,7 +232,7 @@ TEST(Shrinking, AMergeThatFillsTheDiskStopsNoStart) {
     ASSERT_OK(pair.subject.Prune(pair.subject.tip()));
     const std::size_t nodes = pair.NodeCount();
     const std::size_t bytes = pair.PageBytes();
-    for (const char* path : {"state_00/pages_", "state_00/base_index_", "tree_00"}) {
+    for (const char* path : {"state_00/pages_", "tree_00"}) {
       SCOPED_TRACE(path);
       pair.disk->ClearFaults();
       pair.disk->Inject(FullDiskAt(path));

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/check.h"
+#include "disk/files.h"
 #include "sync/chunk_plan.h"
 #include "sync/sweep.h"
 
@@ -266,6 +267,13 @@ TEST(SnapshotCrash, Gap30_AChunkDamagedOnDiskIsFetchedAgain) {
       const Result<std::string> flipped = node.disk().FlipStoredBit("/state_");
       ASSERT_OK(flipped);
       SCOPED_TRACE(*flipped);
+      // Parity mends one bit, so some runs lose all of the file but its first bytes.
+      if (seed % 4 < 2) {
+        const std::string path = flipped->substr(flipped->find('/'));
+        std::string bytes = *ReadRawFile(node.disk(), path);
+        std::fill(bytes.begin() + 64, bytes.end(), 'x');
+        ASSERT_OK(WriteRawFile(node.disk(), path, bytes));
+      }
       if (seed % 2 == 0) {
         ASSERT_OK(node.PowerCycle());
       }
@@ -277,6 +285,11 @@ TEST(SnapshotCrash, Gap30_AChunkDamagedOnDiskIsFetchedAgain) {
         ASSERT_OK(node.Recover());
         ASSERT_OK(SyncUpTo(node, ledger.Peers(1), ledger.newest()));
       }
+      // A load reads no parity that it does not need, and leaves that to the scrub.
+      node.options().scrub_bytes_per_second = 64 << 20;
+      ASSERT_OK(node.PowerCycle());
+      runtime.Sleep(minutes(1));
+      EXPECT_TRUE(node.engine().statistics().damage.empty());
       EXPECT_TRUE(HoldsFrom(node, ledger.model(), ledger.model().tip()));
     });
   }

@@ -343,7 +343,8 @@ TEST(Spans, DamagedBasesCostAPeerOnlyTheVersionsBeforeEveryShardHasASnapshot) {
       if (path.find("3/base_") == std::string::npos || path.find("index") != std::string::npos)
         continue;
       std::string bytes = *ReadRawFile(keeper.disk(), path);
-      bytes[100] ^= 1;
+      // Parity mends either alone.
+      for (const std::size_t sector : {0, 2}) bytes[sector * kPageBytes + 100] ^= 1;
       ASSERT_OK(WriteRawFile(keeper.disk(), path, bytes));
     }
 

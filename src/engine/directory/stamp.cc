@@ -10,9 +10,10 @@
 namespace tallyfold {
 namespace {
 
-// Release 0.4.0 wrote format 1, which has no layout. It would admit a copy of the directory from
-// before files were sealed, so it must refuse every folder that this release has held.
-constexpr std::uint32_t kStampFormat = 2;
+// Release 0.4.0 wrote format 1, which has no layout, and 0.4.1 format 2. On an old copy of the
+// directory they would take today's files for damage, so they must refuse every folder that this
+// release has held.
+constexpr std::uint32_t kStampFormat = 3;
 constexpr std::uint32_t kEarlierOwnerFormat = 1;
 constexpr std::uint32_t kFenceFormat = 2;
 

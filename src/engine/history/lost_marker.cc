@@ -46,7 +46,7 @@ Result<Traces> ReadTraces(const Site& site) {
     const Result<BaseScan> base = history->ScanStoredBase();
     if (IsSealedDamage(base.status())) continue;
     TF_TRY(base.status());
-    traces.bases[shard] = base->version;
+    traces.bases[shard] = base->newest;
   }
   return traces;
 }

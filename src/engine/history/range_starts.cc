@@ -10,7 +10,7 @@
 #include "engine/repair/remake.h"
 #include "engine/sealing/sealed_ledger.h"
 #include "engine/store_set.h"
-#include "sealed/state/subtree_hasher.h"
+#include "merkle/subtree_hasher.h"
 
 namespace tallyfold {
 namespace {
@@ -94,7 +94,7 @@ Status ProveShard(const sealed::Workshop& workshop, std::size_t shard,
                   files, std::bind_front(&sealed::Workshop::Open<sealed::Table>, &workshop)));
   }
   const Prefix prefix = Prefix::Nth(shard, kShardBits);
-  sealed::SubtreeHasher hasher(prefix);
+  SubtreeHasher hasher(prefix);
   const auto add = [&](const sealed::Entry& entry) {
     hasher.Add(entry.position.key_hash, *entry.value);
     return true;
@@ -131,7 +131,7 @@ Result<std::vector<ListedFile>> SalvageStarts(const Site& site, const sealed::Ca
     const Result<BaseScan> base = history->ScanStoredBase();
     if (IsSealedDamage(base.status())) continue;
     TF_TRY(base.status());
-    first = std::max(first, base->version);
+    first = std::max(first, base->newest);
     bases[shard] = std::move(history);
   }
   StoppableDisk disk(site.disk,

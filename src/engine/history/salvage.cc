@@ -47,7 +47,7 @@ class Salvage {
       if (history == nullptr) return std::nullopt;
       // A lost marker took the floor with it, which lay at or above every base.
       const Result<BaseScan> base = history->ScanStoredBase();
-      if (base.ok()) span.first = std::max(span.first, base->version);
+      if (base.ok()) span.first = std::max(span.first, base->newest);
     }
     for (std::size_t index = 0; index < kStoreCount; ++index) {
       Store* const store = stores_.stores()[index];

@@ -39,7 +39,10 @@ class HardRepair : public testing::Test {
   std::string BaseOf(const std::string& shard) const { return FilesOf(shard, "base_0").back(); }
 
   void DamageBase(const std::string& shard) const {
-    ledger.FlipByte(BaseOf(shard), ReadRawFile(*ledger.disk, BaseOf(shard))->find("vvvv"));
+    // Parity mends either alone.
+    const std::size_t offset = ReadRawFile(*ledger.disk, BaseOf(shard))->find("vvvv");
+    for (const std::size_t sector : {0, 2})
+      ledger.FlipByte(BaseOf(shard), offset + sector * kPageBytes);
   }
 
   void DamageFrames(const std::string& store, std::uint64_t first, std::uint64_t count = 1) const {
@@ -154,10 +157,12 @@ TEST_F(HardRepair, AShardOutlastsPeersThatGoWhileItIsFetchedAndDoesNotStopPrunin
   DamageBase("state_03");
   ASSERT_NO_FATAL_FAILURE(PruneTo(50, [&] { return !ledger.disk->Stat(sound).ok(); }));
   ASSERT_NO_FATAL_FAILURE(ScrubUntilItNames("state_03"));
+  const std::vector<std::string> files = FilesOf("state_03", "base_0");
+  ASSERT_THAT(files, testing::Contains(damaged));
   peer->parts_until_gone = 2;
   EXPECT_TRUE(HasCode(ledger.engine->Repair(&*peer), Code::kUnavailable));
   EXPECT_EQ(ledger.engine->phase(), Phase::kLive);
-  EXPECT_THAT(FilesOf("state_03", "base_0"), testing::ElementsAre(damaged));
+  EXPECT_EQ(FilesOf("state_03", "base_0"), files);
 
   peer->parts_until_gone = 1000;
   ASSERT_OK(ledger.engine->Repair(&*peer));

@@ -182,7 +182,7 @@ Status Merger::TakeSnapshotIn(const Part& part) {
   }
   const std::optional<sealed::StackFiles> stack = sealed::NextSnapshot(
       catalog, shard, {base.version, base.base_bytes, site_.options.tuning.stack_bytes});
-  if (!stack) return {};
+  if (!stack || stack->tables.back().description.last < base.newest) return {};
   const std::uint64_t last_bytes =
       stack->snapshot != nullptr ? stack->snapshot->file_bytes : base.base_bytes;
   TF_ASSIGN(const bool has_room, room_.Has(last_bytes + sealed::BytesOf(stack->tables)));

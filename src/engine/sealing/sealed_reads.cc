@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "base/check.h"
+#include "engine/sealing/sealed_shard.h"
 #include "merkle/sha256.h"
 #include "sealed/policy.h"
 
@@ -103,17 +104,7 @@ Status SealedReads::ReadStack(const sealed::StackFiles& stack_files,
 }
 
 Result<std::vector<Hash>> SealedReads::MarksOf(std::size_t shard) {
-  const sealed::ListedFile* file = catalog().Find(sealed::Kind::kMarks, shard, version_);
-  if (file == nullptr) file = catalog().Find(sealed::Kind::kMarks, shard, Next(version_));
-  if (file == nullptr) return std::vector<Hash>();
-  const auto opened = stores_.sealed().Open<sealed::Marks>(*file);
-  Result<std::vector<Hash>> marks = opened.ok() ? (*opened)->At(version_) : opened.status();
-  const bool is_damaged = IsSealedDamage(marks.status());
-  if (is_damaged || (marks.ok() && (*opened)->sectors().mended_count() > 0)) {
-    stores_.sealed().Suspect(file->identity);
-  }
-  // Marks only save time.
-  return is_damaged ? std::vector<Hash>() : marks;
+  return SealedMarksAt(stores_.sealed(), catalog(), shard, version_);
 }
 
 Status SealedReads::Scan(const Prefix& prefix, const sealed::Stack::Visitor& visit) {
@@ -125,9 +116,10 @@ Status SealedReads::Scan(const Prefix& prefix, const sealed::Stack::Visitor& vis
     if (!part_.is_live()) return Trouble();
     base = stores_.state().HistoryOf(shard)->ScanBase(prefix);
     read_base = [&] { return stores_.Watch(base.next()); };
+    if (base.newest > version_) return Trouble();
     if (base.version == version_)
       return sealed::ScanShard(nullptr, read_base, prefix, version_, visit);
-    if (base.version > version_ || !files.Reaches(base.version)) return Trouble();
+    if (!files.Reaches(base.version)) return Trouble();
   }
   return ReadStack(files, [&](const sealed::Stack& stack) {
     return sealed::ScanShard(&stack, read_base, prefix, version_, visit);
@@ -140,7 +132,7 @@ std::optional<std::vector<Value>> SealedReads::FromBase(std::span<const Hash> ke
   auto base =
       stores_.Watch(stores_.state().HistoryOf(ShardOf(key_hashes[0]))->ReadBase(key_hashes));
   if (!base.ok()) trouble_ = base.status();
-  if (!base.ok() || Next(base->version) < first || base->version > last) return std::nullopt;
+  if (!base.ok() || Next(base->version) < first || base->newest > last) return std::nullopt;
   return std::move(base->values);
 }
 

@@ -19,12 +19,18 @@ struct Piece {
   std::string code;
 };
 
+// The bytes of a piece that a read asks for.
+struct Wanted {
+  std::size_t begin = 0;
+  std::size_t end = 0;
+};
+
 struct Codec {
   bool (*is_for)(std::string_view file_name);
   // The pieces cover the bytes, in order.
   Result<std::vector<Piece>> (*encode)(std::string_view bytes, Cursor& cursor);
-  // Gives the start of a piece. The rest of it is zeros.
-  Result<std::string> (*decode)(std::string_view code, Cursor& cursor);
+  // Gives the start of a piece. The rest of it is zeros. Only what is wanted must be right.
+  Result<std::string> (*decode)(std::string_view code, Wanted wanted, Cursor& cursor);
 };
 
 extern const Codec kBaseCodec;

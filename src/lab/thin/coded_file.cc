@@ -145,8 +145,9 @@ class CodedFile final : public ForwardingFile {
       next += reader.ReadVarint();
       const std::string_view code = reader.ReadBytes();
       if (next <= extent.begin) continue;
-      TF_ASSIGN(const std::string made, codec_.decode(code, cursor));
       const std::uint64_t from = std::max(begin, extent.begin);
+      const Wanted wanted{from - begin, std::min(next, extent.end) - begin};
+      TF_ASSIGN(const std::string made, codec_.decode(code, wanted, cursor));
       if (from - begin >= made.size()) continue;
       made.copy(out + (from - extent.begin), extent.end - from, from - begin);
     }

@@ -93,7 +93,7 @@ Result<std::vector<Piece>> Encode(std::string_view bytes, Cursor& cursor) {
   return pieces;
 }
 
-Result<std::string> Decode(std::string_view code, Cursor& cursor) {
+Result<std::string> Decode(std::string_view code, Wanted /*wanted*/, Cursor& cursor) {
   Reader reader(code);
   if (reader.ReadByte() == kLiteralTag) return std::string(reader.rest());
   const std::string_view seal = reader.ReadRaw(paged::FileFamily::kSealBytes);

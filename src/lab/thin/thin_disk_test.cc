@@ -15,7 +15,7 @@
 #include "stores/paged/checkpoint/page_files.h"
 #include "stores/paged/format/entry.h"
 #include "stores/paged/format/packing.h"
-#include "stores/paged/history/base_file.h"
+#include "stores/paged/history/base_writer.h"
 #include "support/expect.h"
 
 namespace tallyfold::thin {
@@ -120,8 +120,11 @@ class ThinFile : public Thin, public testing::WithParamInterface<std::string_vie
     const std::unique_ptr<Disk> disk = NewMemoryDisk(kSector);
     const paged::FileFamily family(*disk, "/", std::string(GetParam()), "owner");
     if (GetParam() == paged::kBaseStem) {
-      const auto writer = Must(paged::BaseWriter::Open({family, family}, Version{0}));
-      TF_CHECK(writer->Append(Prefix(), entries, /*sync=*/true).ok());
+      // Its place is all the hashes.
+      const paged::BaseFolder folder({.disk = disk.get(), .directory = "/"});
+      const std::shared_ptr file = Must(disk->Open(family.PathOf(0), OpenMode::kCreate));
+      paged::BaseWriter writer(folder, {.place = {0, 0}}, file);
+      TF_CHECK(writer.Append(Prefix(), entries, /*sync=*/false).ok());
     } else {
       std::vector<std::string> bodies(entries.size() / 40 + 1);
       for (std::size_t i = 0; i < entries.size(); ++i) {

@@ -1,7 +1,7 @@
 #include "sealed/state/shard_state.h"
 
 #include "base/check.h"
-#include "sealed/state/subtree_hasher.h"
+#include "merkle/subtree_hasher.h"
 
 namespace tallyfold::sealed {
 namespace {

@@ -2,9 +2,9 @@
 
 #include <set>
 
+#include "merkle/subtree_hasher.h"
 #include "sealed/logged_writes.h"
 #include "sealed/state/state_tree.h"
-#include "sealed/state/subtree_hasher.h"
 #include "sealed/test_rig.h"
 
 namespace tallyfold::sealed {

@@ -4,8 +4,8 @@
 #include <bit>
 
 #include "base/check.h"
+#include "merkle/subtree_hasher.h"
 #include "merkle/verify.h"
-#include "sealed/state/subtree_hasher.h"
 
 namespace tallyfold::sealed {
 namespace {
@@ -172,6 +172,14 @@ Result<std::vector<Value>> StateTree::Get(std::span<const Hash> key_hashes) {
     while (next < key_hashes.size() && path.end.Contains(key_hashes[next])) ++next;
   }
   return values;
+}
+
+Result<Hash> StateTree::NodeAt(const Prefix& prefix) {
+  TF_ASSIGN(const Path path, Descend(prefix));
+  if (path.end.length == prefix.length || path.node.empty()) return path.node.hash;
+  // One leaf stands for a wider place.
+  TF_ASSIGN(const LeafProof leaf, LeafAt(path));
+  return prefix.Contains(Sha256(leaf.key)) ? path.node.hash : Hash{};
 }
 
 Result<StateProof> StateTree::Prove(const Hash& key_hash) {

@@ -44,6 +44,8 @@ class StateTree {
   Result<std::optional<Chunk>> Export(const Prefix& prefix, std::size_t limit_bytes);
   // The keys ascend, and those under one mark share one scan.
   Result<std::vector<Value>> Get(std::span<const Hash> key_hashes);
+  // The hash of the subtree of the entries under a prefix of one shard.
+  Result<Hash> NodeAt(const Prefix& prefix);
 
  private:
   struct Path {

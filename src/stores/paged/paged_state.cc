@@ -373,7 +373,8 @@ class PagedState final : public State {
 
   void OnFloorRaised(Version floor) override { floor_ = std::max(floor_.load(), floor); }
 
-  // The shards take turns, and a call writes one new base at most.
+  // The shards take turns, and a call writes one file of a base at most. A turn lasts while the
+  // next file is due, but no longer than to the shard's end.
   Result<bool> DropBelow(Version floor) override {
     OnFloorRaised(floor);
     TF_ASSIGN(const FrameInfo frame,
@@ -383,14 +384,16 @@ class PagedState final : public State {
       shards_to_prune_ = kShardCount;
     }
     for (bool worked = false; !worked && shards_to_prune_ > 0;) {
-      const Result<bool> pruned = Prune(next_to_prune_);
+      const Result<Pruned> pruned = Prune(next_to_prune_);
       const Status status = shards_[next_to_prune_]->Blame(pruned.status());
       // Damage or an absent volume may be there to stay, so its shard loses its turn.
       if (status.code() != Code::kCorrupt && status.code() != Code::kUnavailable) TF_TRY(status);
+      if (pruned.ok() && *pruned == Pruned::kPart) return false;
       next_to_prune_ = (next_to_prune_ + 1) % kShardCount;
       --shards_to_prune_;
+      if (pruned.ok() && *pruned == Pruned::kToItsEnd) shards_to_prune_ = kShardCount;
       TF_TRY(status);
-      worked = *pruned;
+      worked = *pruned != Pruned::kNothing;
     }
     return shards_to_prune_ == 0;
   }
@@ -647,9 +650,15 @@ class PagedState final : public State {
     return cached.second;
   }
 
-  // Says whether there was anything worth doing.
-  Result<bool> Prune(std::size_t index) {
-    TF_ASSIGN(const bool rebased, Rebase(index));
+  enum class Pruned : std::uint8_t {
+    kNothing,   // Nothing was worth doing.
+    kAll,       // All that it can for now.
+    kPart,      // One file, and the next may be due.
+    kToItsEnd,  // Its last file, and the first may be due.
+  };
+
+  Result<Pruned> Prune(std::size_t index) {
+    TF_ASSIGN(const Pruned rebased, Rebase(index));
     bool swept = false;
     const auto checkpoint = [&]() -> Result<bool> {
       swept = true;
@@ -659,26 +668,38 @@ class PagedState final : public State {
       return made;
     };
     TF_TRY(shards_[index]->ForgetDeletedKeys(checkpoint, interrupted_));
-    return rebased || swept;
+    return rebased == Pruned::kNothing && swept ? Pruned::kAll : rebased;
   }
 
-  Result<bool> Rebase(std::size_t index) {
+  Result<Pruned> Rebase(std::size_t index) {
     Shard& shard = *shards_[index];
     TF_TRY(shard.DropBelowBase());
-    TF_ASSIGN(bool worth, shard.WorthRebasing(floor_));
-    if (!worth) return false;
+    TF_ASSIGN(const bool worth, shard.WorthRebasing(floor_));
+    Result<Pruned> pruned = worth ? RebaseNextFile(index) : Upgrade(shard);
+    // With no room for a new file the log stays for now, and the half-written file goes.
+    if (pruned.status().code() == Code::kDiskFull) pruned = Pruned::kAll;
+    TF_TRY(pruned.status());
+    TF_TRY(shard.DropBelowBase());
+    return pruned;
+  }
+
+  Result<Pruned> Upgrade(Shard& shard) {
+    TF_ASSIGN(const bool copied, shard.UpgradeBase(interrupted_));
+    return copied ? Pruned::kPart : Pruned::kNothing;
+  }
+
+  Result<Pruned> RebaseNextFile(std::size_t index) {
+    Shard& shard = *shards_[index];
     // Replay must still find the log that follows the checkpoint.
     const Status requested = checkpointer_->Request(index, floor_);
-    // A base short of the floor would stay for long, so only a full disk is worth that.
+    // A file short of the floor would stay for long, so only a full disk is worth that.
     if (requested.code() != Code::kDiskFull) TF_TRY(requested);
     const Version version = std::min(floor_.load(), shard.checkpoints().durable().version);
-    TF_ASSIGN(worth, shard.WorthRebasing(version));
-    if (!worth) return true;
-    const Status rebased = shard.Rebase(version, interrupted_);
-    // With no room for a new base the log stays for now, and the half-written base goes.
-    if (rebased.code() != Code::kDiskFull) TF_TRY(rebased);
-    TF_TRY(shard.DropBelowBase());
-    return true;
+    TF_ASSIGN(const bool worth, shard.WorthRebasing(version));
+    if (!worth) return Pruned::kAll;
+    TF_ASSIGN(const Place place, shard.Rebase(version, interrupted_));
+    if (place.last() < shard.place().last()) return Pruned::kPart;
+    return shard.base()->version() < version ? Pruned::kToItsEnd : Pruned::kAll;
   }
 
   const StateOptions options_;

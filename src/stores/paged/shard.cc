@@ -16,6 +16,8 @@ constexpr double kChangedShareOfCache = 0.5;
 constexpr double kDirtyShareOfCache = 0.25;
 // A change record and its share of tier records, without the key and value.
 constexpr std::size_t kLogBytesPerUpdate = 96;
+constexpr std::uint64_t kBaseFilesPerSegment = 8;
+constexpr std::uint64_t kLeastBaseFileBytes = 32 << 10;
 
 // The rest covers the logs' frames, buffers for I/O, and the buckets that are being read, changed
 // or written.
@@ -32,6 +34,22 @@ FileFamily FamilyOf(const StateOptions& options, std::size_t index, std::string_
           std::string(options.ledger.view()) + NameOf(index)};
 }
 
+BaseFolder BaseFolderOf(const StateOptions& options, std::size_t index) {
+  BaseFolder::Options folder{
+      .disk = options.disk,
+      .directory = options.directory_of(NameOf(index)),
+      .owner = std::string(options.ledger.view()) + NameOf(index),
+      .shard = Place::OfShard(index),
+      .file_bytes =
+          std::max(options.tuning.segment_bytes / kBaseFilesPerSegment, kLeastBaseFileBytes)};
+  if (!options.read_only) {
+    folder.on_mended = [runtime = options.runtime](const std::string& path) {
+      runtime->Log(Severity::kWarning, fmt::format("a bad sector of {} was mended", path));
+    };
+  }
+  return BaseFolder(std::move(folder));
+}
+
 }  // namespace
 
 Shard::Memory::Memory(const Place& place, FileFamily page_family, FileFamily checkpoint_family,
@@ -45,8 +63,7 @@ Shard::Shard(const StateOptions& options, std::size_t index)
       options_(options),
       place_(Place::OfShard(index)),
       memory_bytes_(TreeBytesOf(options.memory_bytes)),
-      base_files_{FamilyOf(options, index, name(), kBaseStem),
-                  FamilyOf(options, index, name(), kBaseIndexStem)},
+      base_folder_(BaseFolderOf(options, index)),
       checkpoint_files_(FamilyOf(options, index, kMerkleStore, CheckpointStem(index))),
       memory_(std::make_unique<Memory>(place_, FamilyOf(options, index, name(), kPagesStem),
                                        checkpoint_files_, memory_bytes_, options.tuning)),
@@ -57,14 +74,13 @@ Status Shard::Cut(const std::optional<Progress>& keep) {
   if (keep) return {};
   loader_.reset();
   TF_TRY(DiscardCheckpoint());
-  TF_TRY(base_files_.index.RemoveAll());
-  return base_files_.data.RemoveAll();
+  return base_folder_.RemoveAll();
 }
 
 std::uint64_t Shard::disk_bytes() const {
   const std::shared_ptr<const Base> current = base();
   return LogStore::disk_bytes() + page_files().total_bytes() + checkpoints().disk_bytes() +
-         checkpoints().hot_files().disk_bytes() + (current == nullptr ? 0 : current->data_bytes());
+         checkpoints().hot_files().disk_bytes() + (current == nullptr ? 0 : current->disk_bytes());
 }
 
 std::shared_ptr<const Base> Shard::base() const {

@@ -2,7 +2,7 @@
 
 // One of the 16 shards, which share nothing:
 //
-//   base         the keys and values at one version
+//   base         the keys and values, at or below the floor
 //   change log   every change since then, and the only thing that a commit writes
 //   pages        the buckets as of the last checkpoint
 //   checkpoint   the tree above the pages, kept in the Merkle store's directory
@@ -29,12 +29,14 @@
 #include "stores/paged/checkpoint/page_files.h"
 #include "stores/paged/format/log_store.h"
 #include "stores/paged/format/record.h"
-#include "stores/paged/history/base_file.h"
+#include "stores/paged/history/base_writer.h"
 #include "stores/paged/history/bucket_roots.h"
 #include "stores/paged/tree/tree.h"
 #include "stores/state.h"
 
 namespace tallyfold::paged {
+
+struct Replacement;
 
 class Shard final : public LogStore {
  public:
@@ -65,7 +67,7 @@ class Shard final : public LogStore {
   const StateOptions& options() const { return options_; }
   const Place& place() const { return place_; }
   Disk& disk() const { return *options_.disk; }
-  const BaseFiles& base_files() const { return base_files_; }
+  const BaseFolder& base_folder() const { return base_folder_; }
   Tree& tree() const { return memory_->tree; }
   Checkpoints& checkpoints() const { return memory_->checkpoints; }
   std::shared_ptr<const Base> base() const;
@@ -86,8 +88,8 @@ class Shard final : public LogStore {
     kTrust,  // Until each is read.
     kMend,   // Reads them all, and writes those that are damaged again.
   };
-  // Where a replay with no checkpoint starts: at the frame of the base's version, or of the log's
-  // horizon if that is later.
+  // Where a rebuild starts to read the log: at the frame of the base's oldest version, or of the
+  // log's horizon if that is later.
   Tip OriginOver(const Base& base) const;
   // Rebuilds the tree at `version` from the checkpoint, or else the origin, and the log.
   Status Resume(Version version, Pages pages = Pages::kTrust);
@@ -125,12 +127,25 @@ class Shard final : public LogStore {
   // Pruning, in history/pruning.cc, on one thread.
 
   ShardHistory::PruningBytes MeasurePruning();
-  // Whether the log that a base at `version` would free is worth writing that base for.
+  // Whether what the floor has passed, up to `version`, pays for the base's next file.
   Result<bool> WorthRebasing(Version version) const;
-  // The version is committed, and no later than the floor or the durable checkpoint.
-  Status Rebase(Version version, const std::atomic<bool>& interrupted);
-  // Removes older bases, and the log before this one.
+  // Replaces the base's oldest file, and returns the new one's place. The version is committed, and
+  // no later than the floor or the durable checkpoint.
+  Result<Place> Rebase(Version version, const std::atomic<bool>& interrupted);
+  // Removes the files that the base does not use, and the log before it.
   Status DropBelowBase();
+
+  // Copying a base's files, in history/base_copying.cc.
+
+  // For the pruning thread. Writes one more file in place of a base of formats 1 to 4, unless there
+  // is none or no room for all of it, and says whether it did.
+  Result<bool> UpgradeBase(const std::atomic<bool>& interrupted);
+  // Any thread may call it. Durably replaces the files that have lost these keys. `fetch` gives at
+  // least those of a range, proved, at a version from those of the ranges up to the floor.
+  using RangeFetcher = std::function<Result<EntryList>(TopRange)>;
+  Status ReplaceInBase(std::span<const LostRange> lost, Version version, const RangeFetcher& fetch);
+  // Lets a repair do that before the shard has resumed.
+  Status OpenBase();
 
   // Shrinking after a mass delete, in checkpoint/shrinking.cc. Each does nothing unless that pays.
 
@@ -146,14 +161,19 @@ class Shard final : public LogStore {
   void SetBase(std::shared_ptr<const Base> base);
   // The next few buckets from `first`, which it moves past them, or clears after the shard's last.
   std::vector<BucketHandle> NextBuckets(std::optional<std::uint64_t>& first) const;
-  // Visits the origin's entries under a place, with their positions as for BucketCutter::Add.
+  // These two need replace_mutex_.
+  Result<Place> Replace(const Replacement& wanted, const std::atomic<bool>& interrupted);
+  Status RemoveUnusedFiles();
+  // In history/origin.cc. The oldest whole state from which the log leads on: that at the origin,
+  // unless the base has later files.
+  Result<Tip> FirstStateOver(const Base& base) const;
+  // Visits that state's entries under a place, with their positions as for BucketCutter::Add.
   using OriginVisitor = std::function<Status(const EntryList&, std::span<const std::uint64_t>)>;
-  Status ScanOrigin(const std::shared_ptr<const Base>& source, const Tip& origin,
-                    const Place& place, const OriginVisitor& visit);
-  // Plants the origin's entries, in buckets that follow `outline`. If that is empty they make it,
-  // to suit the log up to `version`.
-  Status Build(std::string& outline, Version version);
-  Result<HashedBucket> BucketAtOrigin(const std::shared_ptr<const Base>& source, const Tip& origin,
+  Status ScanFirstState(const std::shared_ptr<const Base>& source, const Place& place,
+                        const OriginVisitor& visit);
+  // Plants that state's entries, in buckets that suit the log up to `version`.
+  Status Build(Version version);
+  Result<HashedBucket> BucketAtOrigin(const std::shared_ptr<const Base>& source,
                                       const Place& place);
   // What one step of a replay may hold in memory.
   std::size_t ReplayBatchBytes() const;
@@ -186,14 +206,13 @@ class Shard final : public LogStore {
   const StateOptions& options_;
   const Place place_;
   const std::size_t memory_bytes_;
-  const BaseFiles base_files_;
+  const BaseFolder base_folder_;
   const FileFamily checkpoint_files_;
   std::unique_ptr<Memory> memory_;
   bool inherited_ = false;
   LastBucketRoots last_bucket_roots_;
   std::uint64_t replayed_versions_ = 0;
   std::uint64_t most_dirty_bytes_ = UINT64_MAX;
-  bool dropped_below_base_ = false;
   std::uint64_t sampled_for_ = 0;  // The position of the base, when HasMuchToForget last looked.
 
   // How the bytes of the keys and values have grown since the shard was opened, now and at the
@@ -209,8 +228,11 @@ class Shard final : public LogStore {
   BlockingMutex mend_mutex_{*options_.runtime};
   std::size_t live_mends_ = 0;  // Guarded by mend_mutex_.
   CommitPoint mended_at_;       // The same. The tip after the last of them.
+  BlockingMutex replace_mutex_{*options_.runtime};
+  bool has_unused_files_ = true;     // Guarded by replace_mutex_. It may have.
+  std::uint64_t dropped_below_ = 0;  // Guarded by replace_mutex_.
   BlockingMutex load_mutex_;
-  std::unique_ptr<BaseWriter> loader_;  // Guarded by load_mutex_.
+  std::optional<BaseLoader> loader_;  // Guarded by load_mutex_.
 };
 
 using Shards = std::span<const std::unique_ptr<Shard>>;

@@ -10,7 +10,6 @@
 #include "stores/paged/checkpoint/replay_batch.h"
 #include "stores/paged/format/packing.h"
 #include "stores/paged/format/record.h"
-#include "stores/paged/history/shard_history.h"
 #include "stores/paged/shard.h"
 #include "stores/paged/tree/rewrite.h"
 
@@ -19,7 +18,6 @@ namespace {
 
 // Building from a base this small takes about as long as reading a checkpoint would.
 constexpr std::uint64_t kSmallBaseBytes = 64 << 10;
-constexpr std::size_t kBuildBatchBytes = 256 << 10;
 // Decoded and sorted, a batch of frames takes several times its size.
 constexpr std::size_t kMemoryPerReplayedByte = 32;
 // A batch rewrites buckets of about 2 KB each, and the new ones may take a quarter of the cache.
@@ -41,30 +39,30 @@ Result<std::vector<Prefix>> Shard::BeginLoad(Version version) {
   // Undoes a FinishLoad that no overall marker followed.
   TF_TRY(LogStore::Cut(std::nullopt));
   TF_TRY(DiscardCheckpoint());
-  TF_TRY(base_files_.index.RemoveAll());
-  TF_TRY(base_files_.data.RemoveIf([&](std::uint64_t other) { return other != Number(version); }));
+  TF_TRY(base_folder_.RemoveIndexes());
   const std::lock_guard lock(load_mutex_);
-  TF_ASSIGN(loader_, BaseWriter::Open(base_files_, version));
-  return loader_->chunks();
+  loader_.reset();
+  TF_ASSIGN(BaseLoader loader, BaseLoader::Open(base_folder_, version));
+  TF_TRY(base_folder_.RemoveAllBut(std::bind_front(&BaseLoader::Owns, &loader)));
+  return loader_.emplace(std::move(loader)).chunks();
 }
 
 Status Shard::LoadChunk(const Prefix& prefix, const EntryList& entries) {
   const std::lock_guard lock(load_mutex_);
-  if (loader_ == nullptr) return Error(Code::kInvalid, "no load is under way");
-  return loader_->Covers(prefix) ? Status() : loader_->Append(prefix, entries, /*sync=*/true);
+  if (!loader_) return Error(Code::kInvalid, "no load is under way");
+  return loader_->Append(prefix, entries);
 }
 
 Status Shard::FinishLoad() {
   const std::lock_guard lock(load_mutex_);
-  if (loader_ == nullptr) return Error(Code::kInvalid, "no load is under way");
-  TF_ASSIGN(const std::shared_ptr<const Base> loaded, std::exchange(loader_, {})->Finish(0));
+  if (!loader_) return Error(Code::kInvalid, "no load is under way");
+  TF_ASSIGN(const std::shared_ptr<const Base> loaded, std::exchange(loader_, {})->Finish());
   SetBase(loaded);
-  std::string outline;
-  const Status built = Build(outline, loaded->version());
+  const Status built = Build(loaded->version());
   // The next BeginLoad then asks for this shard's chunks again.
-  if (built.code() == Code::kCorrupt) TF_TRY(base_files_.data.RemoveAll());
+  if (built.code() == Code::kCorrupt) TF_TRY(base_folder_.RemoveAll());
   TF_TRY(built);
-  TF_TRY(loaded->Publish(outline));
+  TF_TRY(Publish(*loaded));
   StageOriginFrame();
   return {};
 }
@@ -73,50 +71,6 @@ void Shard::StageOriginFrame() {
   const Tree::Summary built = tree().summary();
   log().StartWith(built.tip.version);
   log().Stage(built.tip.version, FrameWriter(built.tip.version, 0, 0).Finish(built.root));
-}
-
-Tip Shard::OriginOver(const Base& base) const {
-  // A log that has been cut to nothing will start at the horizon that it was opened with.
-  const Horizon horizon =
-      std::ranges::max(log().horizon(), log().options().horizon, {}, &Horizon::version);
-  if (horizon.version > base.version()) return {horizon.version, horizon.position};
-  return {base.version(), std::max(base.log_position(), horizon.position)};
-}
-
-Status Shard::ScanOrigin(const std::shared_ptr<const Base>& source, const Tip& origin,
-                         const Place& place, const OriginVisitor& visit) {
-  const std::size_t batch_bytes = std::min(kBuildBatchBytes, memory_bytes_ / 4 + 1);
-  if (origin.version == source->version()) {
-    if (place != place_) {
-      TF_ASSIGN(const EntryList entries, source->ReadRange(place.bits, place.last()));
-      return visit(entries, {});
-    }
-    for (std::size_t next_block = 0; next_block < source->blocks().size();) {
-      TF_ASSIGN(const EntryList entries, source->Read(next_block, batch_bytes));
-      TF_TRY(visit(entries, {}));
-    }
-    return {};
-  }
-
-  EntryList entries;
-  std::vector<std::uint64_t> positions;
-  Status visited;
-  const auto add = [&](const Hash& key_hash, std::string_view key, std::string_view value,
-                       std::optional<std::uint64_t> position) {
-    entries.Add(key_hash, key, value);
-    // Only a position between the base and the horizon leads to the sealed files.
-    positions.push_back(position ? std::min(std::max(*position, source->log_position() + 1),
-                                            origin.log_position - 1)
-                                 : 0);
-    if (entries.keys.bytes().size() + entries.values.bytes().size() >= batch_bytes) {
-      visited = visit(std::exchange(entries, {}), std::exchange(positions, {}));
-    }
-    return visited.ok();
-  };
-  const Prefix prefix = place.ToPrefix();
-  TF_TRY(options_.scan_sealed(ScanBase(*this, source, prefix), prefix, origin.version, add));
-  TF_TRY(visited);
-  return visit(entries, positions);
 }
 
 Status Shard::Memory::Plant(std::span<const BucketBody> bodies, bool write_pages) {
@@ -139,18 +93,15 @@ Status Shard::Memory::Plant(std::span<const BucketBody> bodies, bool write_pages
   return {};
 }
 
-Status Shard::Build(std::string& outline, Version version) {
+Status Shard::Build(Version version) {
   const std::shared_ptr<const Base> source = base();
-  const Tip origin = OriginOver(*source);
+  TF_ASSIGN(const Tip origin, FirstStateOver(*source));
   const bool is_small = origin.version == source->version() &&
                         source->data_bytes() <=
                             std::min(kSmallBaseBytes, options_.tuning.segment_bytes / kShardCount);
   const bool write_pages = !options_.read_only && !is_small;
-  std::vector<Place> places;
   LoggedShape shape;
-  if (!outline.empty() && origin.version == source->version()) {
-    TF_ASSIGN(places, PlacesOf(place_, outline));
-  } else if (version > origin.version) {
+  if (version > origin.version) {
     const auto learn = [&](std::span<const Frame> frames) -> Status {
       for (const Frame& frame : frames) {
         TF_TRY(DecodeFrame(frame, std::bind_front(&LoggedShape::Add, &shape)).status());
@@ -161,23 +112,21 @@ Status Shard::Build(std::string& outline, Version version) {
                       options_.most_replayed_bytes));
     shape.Finish();
   }
-  outline.clear();
 
   const auto plant = [&](std::span<const BucketBody> bodies) -> Status {
-    for (const BucketBody& body : bodies) PutByte(outline, body.place.depth);
     return memory_->Plant(bodies, write_pages);
   };
-  BucketCutter cutter(place_, std::move(places), options_.tuning.bucket_keys, std::move(shape));
+  BucketCutter cutter(place_, {}, options_.tuning.bucket_keys, std::move(shape));
   std::uint64_t key_count = 0;
-  TF_TRY(ScanOrigin(source, origin, place_,
-                    [&](const EntryList& entries, std::span<const std::uint64_t> positions) {
-                      // A batch waits for the next, so that the last is written with the buckets
-                      // that end the shard.
-                      if (key_count > 0) TF_TRY(plant(cutter.Cut(/*no_more_entries=*/false)));
-                      key_count += entries.size();
-                      cutter.Add(entries, positions);
-                      return Status();
-                    }));
+  TF_TRY(ScanFirstState(source, place_,
+                        [&](const EntryList& entries, std::span<const std::uint64_t> positions) {
+                          // A batch waits for the next, so that the last is written with the
+                          // buckets that end the shard.
+                          if (key_count > 0) TF_TRY(plant(cutter.Cut(/*no_more_entries=*/false)));
+                          key_count += entries.size();
+                          cutter.Add(entries, positions);
+                          return Status();
+                        }));
   TF_TRY(plant(cutter.Cut(/*no_more_entries=*/true)));
   TF_TRY(tree().Seal(origin, key_count));
   checkpoints().StartAt(origin);
@@ -185,37 +134,40 @@ Status Shard::Build(std::string& outline, Version version) {
 }
 
 Result<HashedBucket> Shard::BucketAtOrigin(const std::shared_ptr<const Base>& source,
-                                           const Tip& origin, const Place& place) {
+                                           const Place& place) {
   BucketCutter cutter(place, {place}, options_.tuning.bucket_keys);
-  TF_TRY(ScanOrigin(source, origin, place,
-                    [&](const EntryList& entries, std::span<const std::uint64_t> positions) {
-                      cutter.Add(entries, positions);
-                      return Status();
-                    }));
+  TF_TRY(ScanFirstState(source, place,
+                        [&](const EntryList& entries, std::span<const std::uint64_t> positions) {
+                          cutter.Add(entries, positions);
+                          return Status();
+                        }));
   TF_ASSIGN(std::vector<HashedBucket> buckets, MakeBuckets(cutter.Cut(/*no_more_entries=*/true)));
   return std::move(buckets.front());
 }
 
+Status Shard::OpenBase() {
+  TF_ASSIGN(std::shared_ptr<const Base> opened, Base::Open(base_folder_));
+  // New chains will forget what lies before this base, so its names must not be only in cache.
+  if (opened->log_position() > 0 && !options_.read_only) TF_TRY(base_folder_.SyncNames());
+  SetBase(std::move(opened));
+  return {};
+}
+
 Status Shard::Resume(Version version, Pages pages) {
   if (inherited_) return {};
-  TF_ASSIGN(Base::Opened opened, Base::Open(base_files_));
-  // New chains will forget what lies before this base, so its name must not be only in cache.
-  if (opened.base->log_position() > 0 && !options_.read_only) {
-    TF_TRY(base_files_.index.SyncNames());
-  }
-  SetBase(opened.base);
+  TF_TRY(OpenBase());
   TF_TRY(page_files().Open());
   TF_ASSIGN(const bool restored, checkpoints().Restore());
   if (!options_.read_only) TF_TRY(checkpoints().RemoveLeftovers());
-  if (!restored) TF_TRY(Build(opened.outline, version));
+  if (!restored) TF_TRY(Build(version));
 
   const Tip start = checkpoints().durable();
-  const Version oldest = OriginOver(*opened.base).version;
+  const Version oldest = OriginOver(*base()).version;
   if (start.version > version || start.version < oldest) {
     return Error(Code::kCorrupt, "its checkpoint is of version {}, outside {} to {}",
                  Number(start.version), Number(oldest), Number(version));
   }
-  if (log().begin_position() > std::max(opened.base->log_position(), log().horizon().position)) {
+  if (log().begin_position() > std::max(base()->log_position(), log().horizon().position)) {
     return Error(Code::kCorrupt, "its log does not reach back to its base");
   }
   if (restored && pages == Pages::kMend) TF_TRY(MendPages());

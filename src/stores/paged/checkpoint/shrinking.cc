@@ -186,8 +186,6 @@ Result<Checkpoints::Draft> Shard::WriteMerged(std::uint64_t logged_from, Memory&
     return Error(Code::kCorrupt, "its merged buckets give another root");
   }
   merged.tree.CopyHistory(tree());
-  // Later frames will not fit the old outline.
-  TF_TRY(base()->Publish(/*outline=*/{}));
   return merged.checkpoints.Write();
 }
 

@@ -9,6 +9,7 @@
 #include "base/check.h"
 #include "base/coding.h"
 #include "disk/files.h"
+#include "stores/paged/history/base_folder.h"
 #include "stores/paged/paged_state.h"
 
 namespace tallyfold::paged {
@@ -199,8 +200,7 @@ bool IsPagedStateFileName(std::string_view name) {
     const std::string stem = paged::CheckpointStem(shard);
     if (paged::NumberIn(name, stem) || paged::NumberIn(name, paged::HotStemOf(stem))) return true;
   }
-  return paged::NumberIn(name, paged::kBaseStem) || paged::NumberIn(name, paged::kBaseIndexStem) ||
-         paged::NumberIn(name, paged::kPagesStem);
+  return paged::IsBaseFileName(name) || paged::NumberIn(name, paged::kPagesStem);
 }
 
 }  // namespace tallyfold

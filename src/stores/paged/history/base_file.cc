@@ -1,35 +1,62 @@
 #include "stores/paged/history/base_file.h"
 
 #include <algorithm>
+#include <optional>
+#include <tuple>
 #include <utility>
 
 #include "base/check.h"
 #include "base/coding.h"
+#include "disk/files.h"
 #include "merkle/sha256_lanes.h"
 
 namespace tallyfold::paged {
 namespace {
 
+using Kind = BaseFolder::Kind;
+
 constexpr std::size_t kFindBytes = 1 << 20;
+constexpr std::size_t kLostRangeBytes = 1 << 20;
 // Reading across a gap this small costs less than a second request.
 constexpr std::size_t kBridgedBytes = 8 << 10;
 constexpr std::size_t kUsualBlockEntries = 64;
 
-template <typename Visit>
-Status VisitEntries(std::string_view block, const Visit& visit) {
-  Reader reader(block);
-  while (!reader.done()) {
-    const std::string_view key = reader.ReadBytes();
-    visit(key, reader.ReadBytes());
-  }
-  return reader.Finish("a block of the base");
+Status BadSectorIn(const std::string& path, std::uint64_t offset, std::uint64_t length) {
+  return Error(Code::kCorrupt, "a sector of {} fails its checksum, and parity can mend it", path)
+      .At({.file = path, .offset = offset, .length = length});
 }
+
+// An index file, which is one run.
+struct StoredIndex {
+  static Result<StoredIndex> Open(const BaseFolder& folder, const BaseName& name,
+                                  const std::string& path) {
+    Result<std::unique_ptr<File>> file = folder.disk().Open(path, OpenMode::kRead);
+    TF_TRY(MissingIsCorrupt(file.status()));
+    TF_ASSIGN(const std::uint64_t size, (*file)->Size());
+    const std::optional<std::uint64_t> sectors = parity::DataSectorsOf(size);
+    if (!sectors) return Error(Code::kCorrupt, "{} is cut short", path).At({.file = path});
+    const parity::Run run(folder.disk(), **file, folder.IdentityOf(Kind::kIndex, name, 0), 0,
+                          *sectors);
+    return StoredIndex{*std::move(file), run};
+  }
+
+  Result<bool> HasBadSector() const {
+    for (std::uint64_t group = 0; group < run.group_count(); ++group) {
+      TF_ASSIGN(const bool is_bad, run.Scrub(group));
+      if (is_bad) return true;
+    }
+    return false;
+  }
+
+  std::unique_ptr<File> file;
+  parity::Run run;
+};
 
 }  // namespace
 
-// The entries of some blocks, where they were read to.
-struct Base::Run {
-  AlignedBuffer buffer;
+// Of some blocks. The views point into the bytes.
+struct BaseFile::Entries {
+  std::unique_ptr<const std::string> bytes;
   std::vector<Hash> key_hashes;
   std::vector<std::string_view> keys;
   std::vector<std::string_view> values;
@@ -37,155 +64,248 @@ struct Base::Run {
   std::size_t value_bytes = 0;
 };
 
-void AppendRange(const EntryList& from, std::uint64_t first, std::uint64_t last, EntryList& to) {
+void AppendRange(const EntryList& from, TopRange range, EntryList& to) {
   for (std::size_t i = 0; i < from.size(); ++i) {
-    const std::uint64_t top = from.key_hashes[i].top();
-    if (first <= top && top <= last) to.Add(from.key_hashes[i], from.keys[i], from.values[i]);
+    if (range.Contains(from.key_hashes[i].top()))
+      to.Add(from.key_hashes[i], from.keys[i], from.values[i]);
   }
 }
 
-Status DecodeBaseBlock(std::string_view bytes, EntryList& entries) {
-  return VisitEntries(bytes, [&](std::string_view key, std::string_view value) {
-    entries.keys.Add(key);
-    entries.values.Add(value);
-  });
+void PutBlocks(std::string& out, const BlockList& blocks) {
+  PutVarint(out, blocks.size());
+  for (std::size_t i = 0; i < blocks.size(); ++i) {
+    const BaseBlock block = blocks[i];
+    PutFixed64(out, block.first_top);
+    PutVarint(out, block.offset);
+    PutVarint(out, block.length);
+  }
 }
 
-Result<Base::Opened> Base::Open(const BaseFiles& files) {
-  TF_ASSIGN(const std::vector<std::uint64_t> versions, files.index.List());
-  if (versions.empty()) {
-    return Error(Code::kCorrupt, "there is no file like {}", files.index.PathOf(0));
-  }
-  TF_ASSIGN(const std::string index, files.index.ReadWhole(versions.back()));
-  Reader reader(index);
-  const std::uint64_t log_position = reader.ReadVarint();
-  std::string outline(reader.ReadBytes());
+std::vector<BaseBlock> ReadBlockList(Reader& reader) {
   std::vector<BaseBlock> blocks(reader.ReadCount(sizeof(std::uint64_t)));
   for (BaseBlock& block : blocks) {
     block.first_top = reader.ReadFixed64();
     block.offset = reader.ReadVarint();
     block.length = reader.ReadVarint();
   }
-  TF_TRY(reader.Finish(files.index.PathOf(versions.back())));
+  if (!std::ranges::is_sorted(blocks, {}, &BaseBlock::first_top)) reader.Fail();
+  return blocks;
+}
 
-  auto file = files.data.disk().Open(files.data.PathOf(versions.back()), OpenMode::kRead);
+Result<std::shared_ptr<File>> OpenBaseData(const BaseFolder& folder, const BaseName& name,
+                                           std::uint64_t least_bytes) {
+  const std::string path = folder.PathOf(Kind::kData, name);
+  Result<std::unique_ptr<File>> file = folder.disk().Open(path, OpenMode::kRead);
   TF_TRY(MissingIsCorrupt(file.status()));
-  TF_ASSIGN(const std::uint64_t file_bytes, (*file)->Size());
+  TF_ASSIGN(const std::uint64_t size, (*file)->Size());
+  if (size < least_bytes) return Error(Code::kCorrupt, "{} is short", path).At({.file = path});
+  return std::shared_ptr<File>(*std::move(file));
+}
+
+Result<std::shared_ptr<const BaseFile>> BaseFile::Open(const BaseFolder& folder,
+                                                       const BaseName& name) {
+  if (name.is_of_earlier_format()) return OpenEarlier(folder, name);
+  const std::string path = folder.PathOf(Kind::kIndex, name);
+  TF_ASSIGN(const StoredIndex index, StoredIndex::Open(folder, name, path));
+  std::string stream;
+  TF_TRY(index.run.Read({0, index.run.stream_bytes()}, stream).status());
+  Reader reader(Reader(stream).ReadBytes());
+  const Age age{Version{reader.ReadVarint()}, reader.ReadVarint()};
+  std::vector<StoredChunk> chunks(reader.ReadCount(2));
+  std::uint64_t end = 0;
+  for (StoredChunk& chunk : chunks) {
+    chunk = {reader.ReadVarint(), reader.ReadVarint()};
+    if (chunk.offset < end || chunk.offset % kPageBytes != 0 || chunk.data_sectors == 0 ||
+        std::max(chunk.offset, chunk.data_sectors) > kLargestBaseFileBytes) {
+      reader.Fail();
+    }
+    end = chunk.end();
+  }
+  const std::vector<BaseBlock> blocks = ReadBlockList(reader);
   for (const BaseBlock& block : blocks) {
-    if (std::uint64_t{block.offset} + block.length > file_bytes) {
-      return Error(Code::kCorrupt, "{} is short", (*file)->path());
+    const auto after =
+        std::ranges::upper_bound(chunks, std::uint64_t{block.offset}, {}, &StoredChunk::offset);
+    if (after == chunks.begin() || block.length < kBlockSealBytes ||
+        parity::SectorsFor(block.offset - after[-1].offset + block.length) >
+            after[-1].data_sectors) {
+      reader.Fail();
     }
   }
-  return Opened{std::make_shared<Base>(files, Version{versions.back()}, log_position,
-                                       *std::move(file), BlockList(blocks)),
-                std::move(outline)};
+  TF_TRY(reader.Finish(path).At({.file = path}));
+  TF_ASSIGN(std::shared_ptr<File> file, OpenBaseData(folder, name, end));
+  return std::make_shared<const BaseFile>(folder, name, age, std::move(file), std::move(chunks),
+                                          BlockList(blocks));
 }
 
-Base::Base(BaseFiles files, Version version, std::uint64_t log_position, std::shared_ptr<File> file,
-           BlockList blocks)
-    : files_(std::move(files)),
-      version_(version),
-      log_position_(log_position),
+BaseFile::BaseFile(BaseFolder folder, const BaseName& name, const Age& age,
+                   std::shared_ptr<File> file, std::vector<StoredChunk> chunks, BlockList blocks)
+    : folder_(std::move(folder)),
+      name_(name),
+      age_(age),
+      seed_(folder_.IdentityOf(Kind::kData, name, 0)[0]),
       file_(std::move(file)),
+      chunks_(std::move(chunks)),
       blocks_(std::move(blocks)) {}
 
-Status Base::Publish(std::string_view outline) const {
+std::uint64_t BaseFile::file_bytes() const {
+  return chunks_.empty() ? blocks_.data_bytes() : chunks_.back().end();
+}
+
+Status BaseFile::Publish() const { return WriteIndex(age_.log_position); }
+Status BaseFile::PublishAtLogStart() const { return WriteIndex(0); }
+
+Status BaseFile::WriteIndex(std::uint64_t log_position) const {
+  if (name_.is_of_earlier_format()) return WriteEarlierIndex(log_position);
   std::string index;
-  PutVarint(index, log_position_);
-  PutBytes(index, outline);
-  PutVarint(index, blocks_.size());
-  for (std::size_t i = 0; i < blocks_.size(); ++i) {
-    const BaseBlock block = blocks_[i];
-    PutFixed64(index, block.first_top);
-    PutVarint(index, block.offset);
-    PutVarint(index, block.length);
+  PutVarint(index, Number(age_.newest));
+  PutVarint(index, log_position);
+  PutVarint(index, chunks_.size());
+  for (const StoredChunk& chunk : chunks_) {
+    PutVarint(index, chunk.offset);
+    PutVarint(index, chunk.data_sectors);
   }
-  return files_.index.WriteWhole(Number(version_), std::move(index));
+  PutBlocks(index, blocks_);
+  std::string stream;
+  PutBytes(stream, index);
+  const AlignedBuffer run = parity::EncodeRun(folder_.IdentityOf(Kind::kIndex, name_, 0), stream);
+  return ReplaceFile(folder_.disk(), index_path(), run.view());
 }
 
-Result<Base::Run> Base::ReadBlocks(std::span<const std::size_t> indexes) const {
-  std::vector<Extent> extents;
-  extents.reserve(indexes.size());
-  for (const std::size_t index : indexes) {
+const BaseFile::StoredChunk& BaseFile::ChunkAt(std::uint64_t offset) const {
+  return std::ranges::upper_bound(chunks_, offset, {}, &StoredChunk::offset)[-1];
+}
+
+parity::Run BaseFile::RunOf(const StoredChunk& chunk) const {
+  return {folder_.disk(), *file_, {seed_, chunk.offset}, chunk.offset, chunk.data_sectors};
+}
+
+// Some blocks that follow one another in a chunk.
+struct BaseFile::Stretch {
+  const StoredChunk* chunk = nullptr;
+  parity::Extent in_stream;
+  std::span<const std::size_t> indexes;
+};
+
+std::vector<BaseFile::Stretch> BaseFile::StretchesOf(std::span<const std::size_t> indexes) const {
+  std::vector<Stretch> all;
+  for (const std::size_t& index : indexes) {
     const BaseBlock block = blocks_[index];
-    extents.push_back({file_.get(), block.offset, block.length});
+    const StoredChunk& chunk = ChunkAt(block.offset);
+    const std::uint64_t start = block.offset - chunk.offset;
+    if (all.empty() || all.back().chunk != &chunk ||
+        all.back().in_stream.offset + all.back().in_stream.length != start) {
+      all.push_back({&chunk, {start, 0}, {&index, 0}});
+    }
+    all.back().in_stream.length += block.length;
+    all.back().indexes = {all.back().indexes.data(), &index + 1};
   }
-  Run run;
-  TF_ASSIGN(run.buffer, ReadExtents(files_.data.disk(), extents, kBridgedBytes));
-  run.keys.reserve(indexes.size() * kUsualBlockEntries);
-  run.values.reserve(indexes.size() * kUsualBlockEntries);
-  for (const Extent& extent : extents) {
-    TF_ASSIGN(const std::string_view block,
-              files_.data.Unseal(extent.bytes, BaseLabel(version_, extent.offset), file_->path(),
-                                 extent.offset));
-    TF_TRY(VisitEntries(block, [&](std::string_view key, std::string_view value) {
-      run.keys.push_back(key);
-      run.values.push_back(value);
-      run.key_bytes += key.size();
-      run.value_bytes += value.size();
-    }));
-  }
-  run.key_hashes.resize(run.keys.size());
-  Sha256Many(run.keys, run.key_hashes);
-  return run;
+  return all;
 }
 
-Result<EntryList> Base::Read(std::size_t& next_block, std::size_t limit_bytes) const {
-  std::vector<std::size_t> indexes;
-  for (std::size_t bytes = 0; next_block < blocks_.size() && bytes < limit_bytes; ++next_block) {
-    indexes.push_back(next_block);
-    bytes += blocks_[next_block].length;
+bool BaseFile::Unseal(const Stretch& stretch, std::string_view sealed, std::string& out) const {
+  const std::size_t old_size = out.size();
+  for (const std::size_t index : stretch.indexes) {
+    const BaseBlock block = blocks_[index];
+    const std::string_view bytes = sealed.substr(0, block.length - kBlockSealBytes);
+    if (Reader(sealed.substr(bytes.size())).ReadFixed64() !=
+        Checksum(bytes, seed_ + block.offset)) {
+      out.resize(old_size);
+      return false;
+    }
+    out += bytes;
+    sealed.remove_prefix(block.length);
   }
-  TF_ASSIGN(Run run, ReadBlocks(indexes));
-  EntryList entries{.key_hashes = std::move(run.key_hashes)};
-  entries.keys.Reserve(entries.size(), run.key_bytes);
-  entries.values.Reserve(entries.size(), run.value_bytes);
-  for (const std::string_view key : run.keys) entries.keys.Add(key);
-  for (const std::string_view value : run.values) entries.values.Add(value);
-  return entries;
+  return true;
 }
 
-Result<EntryList> Base::ReadRange(std::uint64_t first, std::uint64_t last) const {
-  EntryList entries;
-  for (auto [next, end] = blocks_.Covering(first, last); next < end;) {
-    TF_ASSIGN(const EntryList block, Read(next, 1));
-    AppendRange(block, first, last, entries);
+Status BaseFile::ReadThroughParity(const Stretch& stretch, std::string& out) const {
+  const auto [offset, length] = stretch.in_stream;
+  const parity::Run run = RunOf(*stretch.chunk);
+  std::string sealed;
+  TF_ASSIGN(const std::size_t mended, run.Read(stretch.in_stream, sealed));
+  if (!Unseal(stretch, sealed, out)) {
+    const parity::Extent located = run.Locate(stretch.in_stream);
+    return Error(Code::kCorrupt, "part of {} fails its checksum", path())
+        .At({.file = path(), .offset = located.offset, .length = located.length});
   }
-  return entries;
+  if (mended == 0 || !folder_.options().on_mended) return {};
+  // The read has its answer, and the scrub will meet whatever is left.
+  for (std::uint64_t group = offset / parity::kGroupPayloadBytes;
+       group * parity::kGroupPayloadBytes < offset + length; ++group) {
+    std::ignore = ScrubGroup(run, group, stretch.chunk->offset);
+  }
+  return {};
 }
 
-Status Base::RewriteBlock(std::size_t index, const EntryList& entries) const {
-  const BaseBlock block = blocks_[index];
+// A block's own seal spares a small read the rest of its sectors.
+Result<std::string> BaseFile::ReadRuns(std::span<const std::size_t> indexes,
+                                       BadSectors bad_sectors) const {
+  const bool is_strict = bad_sectors == BadSectors::kRefused;
+  const std::vector<Stretch> stretches = StretchesOf(indexes);
+  std::vector<Extent> extents;
+  extents.reserve(stretches.size());
+  std::size_t total_bytes = 0;
+  for (const Stretch& stretch : stretches) {
+    const parity::Run run = RunOf(*stretch.chunk);
+    const parity::Extent located =
+        is_strict ? run.Locate(stretch.in_stream) : run.LocateExactly(stretch.in_stream);
+    extents.push_back({file_.get(), located.offset, located.length});
+    total_bytes += stretch.in_stream.length;
+  }
+  const Result<AlignedBuffer> buffer = ReadExtents(folder_.disk(), extents, kBridgedBytes);
+  if (buffer.status().code() != Code::kCorrupt) TF_TRY(buffer.status());
+
   std::string bytes;
-  for (std::size_t i = 0; i < entries.size(); ++i) {
-    PutBytes(bytes, entries.keys[i]);
-    PutBytes(bytes, entries.values[i]);
+  bytes.reserve(total_bytes);
+  for (std::size_t i = 0; i < stretches.size(); ++i) {
+    const Stretch& stretch = stretches[i];
+    const parity::Run run = RunOf(*stretch.chunk);
+    std::string sealed;
+    if (buffer.ok() && is_strict) run.Extract(stretch.in_stream, extents[i].bytes, sealed);
+    if (buffer.ok() && !is_strict)
+      sealed = run.ExtractUnchecked(stretch.in_stream, extents[i].bytes);
+    if (!sealed.empty() && Unseal(stretch, sealed, bytes)) continue;
+    TF_TRY(is_strict ? BadSectorIn(path(), extents[i].offset, extents[i].length)
+                     : ReadThroughParity(stretch, bytes));
   }
-  files_.data.Seal(bytes, 0, BaseLabel(version_, block.offset));
-  if (bytes.size() != block.length) {
-    return Error(Code::kCorrupt, "fetched keys do not fit their block of {}", file_->path());
-  }
-  TF_ASSIGN(const std::unique_ptr<File> file,
-            files_.data.disk().Open(file_->path(), OpenMode::kWrite));
-  Extent extent{file.get(), block.offset, block.length};
-  TF_ASSIGN(const AlignedBuffer sectors, ReadExtents(files_.data.disk(), {&extent, 1}, 0));
-  const std::size_t lead_bytes = extent.bytes.data() - sectors.data();
-  std::ranges::copy(bytes, sectors.data() + lead_bytes);
-  TF_TRY(file->Write(block.offset - lead_bytes, sectors.span()));
-  return file->Sync();
+  return bytes;
 }
 
-Status Base::Find(std::span<const Hash> key_hashes, const Found& found) const {
-  std::size_t count = 0;
-  TF_TRY(FindAny(key_hashes, [&](std::size_t index, std::string_view key, std::string_view value) {
-    ++count;
-    return found(index, key, value);
-  }));
-  if (count == key_hashes.size()) return {};
-  return Error(Code::kCorrupt, "{} lacks a key that it should hold", file_->path());
+Result<BaseFile::Entries> BaseFile::ReadBlocks(std::span<const std::size_t> indexes,
+                                               BadSectors bad_sectors) const {
+  TF_ASSIGN(std::string bytes,
+            name_.is_of_earlier_format() ? ReadEarlier(indexes) : ReadRuns(indexes, bad_sectors));
+  Entries entries{std::make_unique<const std::string>(std::move(bytes))};
+  entries.keys.reserve(indexes.size() * kUsualBlockEntries);
+  entries.values.reserve(indexes.size() * kUsualBlockEntries);
+  Reader reader(*entries.bytes);
+  while (!reader.done()) {
+    entries.key_bytes += entries.keys.emplace_back(reader.ReadBytes()).size();
+    entries.value_bytes += entries.values.emplace_back(reader.ReadBytes()).size();
+  }
+  TF_TRY(reader.Finish("a block of the base"));
+  entries.key_hashes.resize(entries.keys.size());
+  Sha256Many(entries.keys, entries.key_hashes);
+  return entries;
 }
 
-Status Base::FindAny(std::span<const Hash> key_hashes, const Found& found) const {
+Result<EntryList> BaseFile::Read(BlockList::Range& blocks, std::size_t limit_bytes,
+                                 BadSectors bad_sectors) const {
+  std::vector<std::size_t> indexes;
+  for (std::size_t bytes = 0; blocks.begin < blocks.end && bytes < limit_bytes; ++blocks.begin) {
+    indexes.push_back(blocks.begin);
+    bytes += blocks_[blocks.begin].length;
+  }
+  TF_ASSIGN(Entries read, ReadBlocks(indexes, bad_sectors));
+  EntryList entries{.key_hashes = std::move(read.key_hashes)};
+  entries.keys.Reserve(entries.size(), read.key_bytes);
+  entries.values.Reserve(entries.size(), read.value_bytes);
+  for (const std::string_view key : read.keys) entries.keys.Add(key);
+  for (const std::string_view value : read.values) entries.values.Add(value);
+  return entries;
+}
+
+Status BaseFile::FindAny(std::span<const Hash> key_hashes, const Found& found) const {
   for (std::size_t begin = 0, end = 0; begin < key_hashes.size(); begin = end) {
     std::vector<std::size_t> indexes;
     for (std::size_t bytes = 0; end < key_hashes.size() && bytes < kFindBytes; ++end) {
@@ -197,14 +317,99 @@ Status Base::FindAny(std::span<const Hash> key_hashes, const Found& found) const
         bytes += blocks_[index].length;
       }
     }
-    TF_ASSIGN(const Run run, ReadBlocks(indexes));
+    TF_ASSIGN(const Entries read, ReadBlocks(indexes, BadSectors::kMended));
     for (std::size_t i = begin, at = 0; i < end; ++i) {
-      while (at < run.keys.size() && run.key_hashes[at] < key_hashes[i]) ++at;
-      if (at == run.keys.size() || run.key_hashes[at] != key_hashes[i]) continue;
-      TF_TRY(found(i, run.keys[at], run.values[at]));
+      while (at < read.keys.size() && read.key_hashes[at] < key_hashes[i]) ++at;
+      if (at == read.keys.size() || read.key_hashes[at] != key_hashes[i]) continue;
+      TF_TRY(found(i, read.keys[at], read.values[at]));
     }
   }
   return {};
+}
+
+// All that an index says is in memory, so it needs no parity to be mended.
+Status BaseFile::CheckIndex() const {
+  const std::string path = index_path();
+  Status checked = [&]() -> Status {
+    if (name_.is_of_earlier_format())
+      return folder_.EarlierFamily(Kind::kIndex).ReadWhole(Number(name_.version)).status();
+    TF_ASSIGN(const StoredIndex index, StoredIndex::Open(folder_, name_, path));
+    TF_ASSIGN(const bool is_bad, index.HasBadSector());
+    return is_bad ? BadSectorIn(path, 0, 0) : Status();
+  }();
+  if (checked.code() != Code::kCorrupt || !folder_.options().on_mended) return checked;
+  if (!CheckStillAtPath(folder_.disk(), file_->path(), file_->id()).ok()) return checked;
+  TF_TRY(Publish());
+  folder_.options().on_mended(path);
+  return {};
+}
+
+Status BaseFile::ScrubGroup(const parity::Run& run, std::uint64_t group,
+                            std::uint64_t offset) const {
+  TF_ASSIGN(const bool is_bad, run.Scrub(group));
+  if (!is_bad) return {};
+  if (!folder_.options().on_mended)
+    return BadSectorIn(path(), offset + group * parity::kGroupBytes, parity::kGroupBytes);
+  Result<std::unique_ptr<File>> writable = folder_.disk().Open(path(), OpenMode::kWrite);
+  TF_TRY(MissingIsCorrupt(writable.status()));
+  TF_TRY(run.Scrub(group, writable->get()).status());
+  folder_.options().on_mended(path());
+  return {};
+}
+
+Result<std::uint64_t> BaseFile::Scrub(std::uint64_t& cursor, std::uint64_t budget_bytes,
+                                      TopRange used) const {
+  std::uint64_t checked_bytes = 0;
+  if (name_.is_of_earlier_format()) {
+    const BlockList::Range blocks = blocks_.Covering(used.first, used.last);
+    std::vector<std::size_t> indexes;
+    for (cursor = std::max(cursor, blocks.begin);
+         cursor < blocks.end && checked_bytes < budget_bytes; ++cursor) {
+      checked_bytes += blocks_[indexes.emplace_back(cursor)].length;
+    }
+    TF_TRY(ReadEarlier(indexes).status());
+    return checked_bytes;
+  }
+  while (checked_bytes < budget_bytes) {
+    const auto chunk = std::ranges::upper_bound(chunks_, cursor, {}, &StoredChunk::end);
+    if (chunk == chunks_.end()) break;
+    const std::uint64_t group =
+        (std::max(cursor, chunk->offset) - chunk->offset) / parity::kGroupBytes;
+    const std::uint64_t begin = chunk->offset + group * parity::kGroupBytes;
+    cursor = std::min(begin + parity::kGroupBytes, chunk->end());
+    checked_bytes += cursor - begin;
+    TF_TRY(ScrubGroup(RunOf(*chunk), group, chunk->offset));
+  }
+  return checked_bytes;
+}
+
+Result<std::vector<TopRange>> BaseFile::FindLost(TopRange used) const {
+  std::vector<TopRange> lost;
+  std::size_t lost_bytes = 0;  // Of the last of them.
+  for (BlockList::Range rest = blocks_.Covering(used.first, used.last); rest.begin < rest.end;) {
+    std::size_t index = rest.begin;
+    const Status together = Read(rest, kFindBytes).status();
+    if (together.code() != Code::kCorrupt) TF_TRY(together);
+    for (; !together.ok() && index < rest.begin; ++index) {
+      const Status alone = ReadBlocks({&index, 1}, BadSectors::kMended).status();
+      if (alone.code() != Code::kCorrupt) {
+        TF_TRY(alone);
+        continue;
+      }
+      // Keys that share all 64 bits may lie on both sides of a block's end.
+      const TopRange range{std::max(used.first, blocks_[index].first_top),
+                           index + 1 < blocks_.size()
+                               ? std::min(used.last, blocks_[index + 1].first_top)
+                               : used.last};
+      if (lost.empty() || lost.back().last < range.first || lost_bytes >= kLostRangeBytes) {
+        lost.push_back(range);
+        lost_bytes = 0;
+      }
+      lost.back().last = range.last;
+      lost_bytes += blocks_[index].length;
+    }
+  }
+  return lost;
 }
 
 }  // namespace tallyfold::paged

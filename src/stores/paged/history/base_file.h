@@ -1,134 +1,136 @@
 #pragma once
 
-// A shard's base: its keys and values at one version, written by a load or by pruning. The change
-// log starts where the base leaves off, and the pages and the tree can be rebuilt from the two.
+// One file of a shard's base: the keys and values under one place.
 //
-// The data file holds chunks in the order that they arrived, each made of checksummed blocks. The
-// index file lists the blocks in hash order, and its name makes the base exist.
+// The data file holds chunks in the order that they arrived, each a run of sectors with parity
+// that is made of sealed blocks. The index file lists the blocks in hash order, and its name makes
+// the file count. The files of formats 1 to 4 have no parity, and are only read.
 
 #include <cstddef>
 #include <cstdint>
 #include <functional>
-#include <map>
 #include <memory>
 #include <span>
 #include <string>
 #include <string_view>
 #include <vector>
 
-#include "stores/paged/format/files.h"
+#include "base/coding.h"
+#include "stores/paged/history/base_folder.h"
 #include "stores/paged/history/block_list.h"
-#include "stores/state.h"
 #include "tallyfold/types.h"
 
 namespace tallyfold::paged {
 
-struct BaseFiles {
-  FileFamily data;
-  FileFamily index;
+static_assert(kLargestEntryBytes < 1 << 24, "A block's length must be able to describe an entry.");
+inline constexpr std::size_t kBlockSealBytes = sizeof(std::uint64_t);
+inline constexpr std::uint64_t kLargestBaseFileBytes = std::uint64_t{1} << 40;
+
+// The tops from `first` to `last`.
+struct TopRange {
+  std::uint64_t first = 0;
+  std::uint64_t last = 0;
+
+  static TopRange Of(const Place& place) { return {place.bits, place.last()}; }
+  bool Contains(std::uint64_t top) const { return first <= top && top <= last; }
 };
 
-static_assert(kLargestEntryBytes < 1 << 24, "A block's length must be able to describe an entry.");
-
 // Immutable. Any thread may call it.
-class Base {
+class BaseFile {
  public:
-  struct Opened {
-    std::shared_ptr<const Base> base;
-    std::string outline;  // The shape of the tree at the base's version.
+  // A block's offset is its chunk's, plus where it starts in that chunk's stream.
+  struct StoredChunk {
+    std::uint64_t offset = 0;
+    std::uint64_t data_sectors = 0;
+
+    std::uint64_t end() const { return offset + parity::RunBytes(data_sectors); }
   };
-  // Opens the newest. kCorrupt if there is none.
-  static Result<Opened> Open(const BaseFiles& files);
+  // What an index says beside where things are.
+  struct Age {
+    // A repair may have put in some keys as they were at a later version than the file's own.
+    Version newest{};
+    // The start of the frame of the file's version in the change log, or less if that had gone.
+    std::uint64_t log_position = 0;
+  };
 
-  Base(BaseFiles files, Version version, std::uint64_t log_position, std::shared_ptr<File> file,
-       BlockList blocks);
+  static Result<std::shared_ptr<const BaseFile>> Open(const BaseFolder& folder,
+                                                      const BaseName& name);
+  // The chunks are in the order of the file.
+  BaseFile(BaseFolder folder, const BaseName& name, const Age& age, std::shared_ptr<File> file,
+           std::vector<StoredChunk> chunks, BlockList blocks);
 
-  // Writes the index, and so makes this the base that Open finds.
-  Status Publish(std::string_view outline) const;
+  // Durably writes the index, and so makes the file one that Base::Open finds.
+  Status Publish() const;
+  // The same, for a log that starts again with the file's version.
+  Status PublishAtLogStart() const;
 
-  Version version() const { return version_; }
-  // The start of this version's frame in the change log. Nothing before it is needed.
-  std::uint64_t log_position() const { return log_position_; }
+  const BaseName& name() const { return name_; }
+  const Age& age() const { return age_; }
+  const std::string& path() const { return file_->path(); }
+  std::string index_path() const { return folder_.PathOf(BaseFolder::Kind::kIndex, name_); }
   const BlockList& blocks() const { return blocks_; }
-  std::uint64_t data_bytes() const { return blocks_.data_bytes(); }
-  std::size_t memory_bytes() const { return blocks_.memory_bytes(); }
+  std::uint64_t file_bytes() const;
+  std::size_t memory_bytes() const {
+    return blocks_.memory_bytes() + chunks_.capacity() * sizeof(StoredChunk);
+  }
 
-  // Calls `found` with the index of each hash, which must all be in the base, and in order.
+  // Calls `found` with the index of each hash that the file has. They are in order.
   using Found = std::function<Status(std::size_t, std::string_view key, std::string_view value)>;
-  Status Find(std::span<const Hash> key_hashes, const Found& found) const;
-  // The same for hashes that need not be in the base. It passes over those.
   Status FindAny(std::span<const Hash> key_hashes, const Found& found) const;
 
-  // Reads about `limit_bytes` of blocks from `next_block`, and moves that past them.
-  Result<EntryList> Read(std::size_t& next_block, std::size_t limit_bytes) const;
+  enum class BadSectors : std::uint8_t { kMended, kRefused };
+  // Reads about `limit_bytes` from the start of some blocks, and moves that past them.
+  Result<EntryList> Read(BlockList::Range& blocks, std::size_t limit_bytes,
+                         BadSectors bad_sectors = BadSectors::kMended) const;
 
-  // For repair.
+  // These two write back what they can mend if the folder allows that, and otherwise report it.
 
-  // The entries whose tops are from `first` to `last`.
-  Result<EntryList> ReadRange(std::uint64_t first, std::uint64_t last) const;
-  // The same base, for a log that starts again with its version.
-  Base AtLogStart() const { return {files_, version_, 0, file_, blocks_}; }
-  // Durably puts a damaged block back. kCorrupt if the entries do not fill it exactly.
-  Status RewriteBlock(std::size_t index, const EntryList& entries) const;
+  Status CheckIndex() const;
+  // Checks about `budget_bytes` from `cursor`, which starts at 0, and moves that past them even if
+  // they are damaged. It returns their size, or 0 at the end. Without parity it keeps to `used`.
+  Result<std::uint64_t> Scrub(std::uint64_t& cursor, std::uint64_t budget_bytes,
+                              TopRange used) const;
+  // The keys of those blocks under `used` that do not read, a megabyte or so at a time. They
+  // ascend, and each may start with the top at which the one before it ends.
+  Result<std::vector<TopRange>> FindLost(TopRange used) const;
 
  private:
-  struct Run;
-  Result<Run> ReadBlocks(std::span<const std::size_t> indexes) const;
+  struct Entries;
+  struct Stretch;
+  Result<Entries> ReadBlocks(std::span<const std::size_t> indexes, BadSectors bad_sectors) const;
+  Result<std::string> ReadRuns(std::span<const std::size_t> indexes, BadSectors bad_sectors) const;
+  std::vector<Stretch> StretchesOf(std::span<const std::size_t> indexes) const;
+  // These two append the blocks without their seals, or nothing.
+  bool Unseal(const Stretch& stretch, std::string_view sealed, std::string& out) const;
+  Status ReadThroughParity(const Stretch& stretch, std::string& out) const;
+  const StoredChunk& ChunkAt(std::uint64_t offset) const;
+  parity::Run RunOf(const StoredChunk& chunk) const;
+  Status ScrubGroup(const parity::Run& run, std::uint64_t group, std::uint64_t offset) const;
+  Status WriteIndex(std::uint64_t log_position) const;
 
-  const BaseFiles files_;
-  const Version version_;
-  const std::uint64_t log_position_;
+  // In earlier_base.cc.
+  static Result<std::shared_ptr<const BaseFile>> OpenEarlier(const BaseFolder& folder,
+                                                             const BaseName& name);
+  Result<std::string> ReadEarlier(std::span<const std::size_t> indexes) const;
+  Status WriteEarlierIndex(std::uint64_t log_position) const;
+
+  const BaseFolder folder_;
+  const BaseName name_;
+  const Age age_;
+  const std::uint64_t seed_;
   const std::shared_ptr<File> file_;
+  const std::vector<StoredChunk> chunks_;
   const BlockList blocks_;
 };
 
-// Appends chunks to a data file. For one thread at a time.
-class BaseWriter {
- public:
-  // Keeps the whole chunks that an earlier try left, if it synced each before starting the next.
-  static Result<std::unique_ptr<BaseWriter>> Open(const BaseFiles& files, Version version);
+// These are for the files of both formats.
+void PutBlocks(std::string& out, const BlockList& blocks);
+std::vector<BaseBlock> ReadBlockList(Reader& reader);
+// kCorrupt if the file is missing, or ends before `least_bytes`.
+Result<std::shared_ptr<File>> OpenBaseData(const BaseFolder& folder, const BaseName& name,
+                                           std::uint64_t least_bytes);
 
-  BaseWriter(BaseFiles files, Version version, std::shared_ptr<File> file);
-
-  std::vector<Prefix> chunks() const;
-  bool Covers(const Prefix& prefix) const;
-  // Replaces any chunks under `prefix`. After an error the chunk is not recorded, and the next one
-  // is written over it.
-  Status Append(const Prefix& prefix, const EntryList& entries, bool sync);
-  Result<std::shared_ptr<const Base>> Finish(std::uint64_t log_position);
-
- private:
-  struct StoredChunk {
-    Prefix prefix;
-    std::vector<BaseBlock> blocks;
-    std::uint64_t end = 0;
-  };
-
-  Status Recover();
-  Result<StoredChunk> ReadHeader(std::uint64_t offset, std::uint64_t file_bytes) const;
-  Status Secure(const StoredChunk& chunk, bool is_durable);
-  Status MarkDurable(std::uint64_t end);
-  Status DropUnrecorded();
-  void Record(StoredChunk chunk);
-
-  const BaseFiles files_;
-  const Version version_;
-  const std::shared_ptr<File> file_;
-  std::map<Prefix, std::vector<BaseBlock>> chunks_;
-  std::uint64_t end_ = 0;
-  bool unsynced_ = false;
-  bool has_failed_ = false;  // The last Append may have left bytes behind.
-};
-
-// Appends those of `from` whose tops are from `first` to `last`.
-void AppendRange(const EntryList& from, std::uint64_t first, std::uint64_t last, EntryList& to);
-
-// A block's entries, without their key hashes. Appends to `entries`.
-Status DecodeBaseBlock(std::string_view bytes, EntryList& entries);
-
-// Binds a piece of a data file to its version and offset.
-inline std::uint64_t BaseLabel(Version version, std::uint64_t offset) {
-  return (Number(version) << 40) + offset;
-}
+// Appends those of `from` whose tops are in the range.
+void AppendRange(const EntryList& from, TopRange range, EntryList& to);
 
 }  // namespace tallyfold::paged

@@ -16,42 +16,6 @@ constexpr std::uint64_t kMostLogBytes = 2 << 20;
 constexpr std::uint64_t kScanBytesPerChain = 32 << 10;
 constexpr std::size_t kBaseReadBytes = 256 << 10;
 
-// The entries of a base under one prefix, some blocks at a time.
-class BaseWalk {
- public:
-  BaseWalk(const Shard& shard, std::shared_ptr<const Base> base, const Prefix& prefix)
-      : shard_(&shard), base_(std::move(base)), prefix_(prefix) {
-    const std::uint64_t first = prefix.bits.top();
-    const std::uint64_t last = first | (prefix.length < 64 ? UINT64_MAX >> prefix.length : 0);
-    const BlockList::Range range = base_->blocks().Covering(first, last);
-    next_ = range.begin;
-    end_ = range.end;
-  }
-
-  Result<EntryList> operator()() {
-    EntryList inside;
-    while (next_ < end_ && inside.size() == 0) {
-      std::size_t bytes = 0;
-      for (std::size_t i = next_; i < end_ && bytes < kBaseReadBytes; ++i)
-        bytes += base_->blocks()[i].length;
-      const Result<EntryList> read = base_->Read(next_, bytes);
-      TF_TRY(shard_->Blame(read.status()));
-      for (std::size_t i = 0; i < read->size(); ++i) {
-        if (SharedBits(prefix_.bits, read->key_hashes[i]) < prefix_.length) continue;
-        inside.Add(read->key_hashes[i], read->keys[i], read->values[i]);
-      }
-    }
-    return inside;
-  }
-
- private:
-  const Shard* shard_;
-  std::shared_ptr<const Base> base_;
-  Prefix prefix_;
-  std::size_t next_ = 0;
-  std::size_t end_ = 0;
-};
-
 // Appends the tier nodes at `depth` below a tier node or the root, from left to right. Returns
 // false if a bucket lay at or above that depth when the log ended at `bound`.
 bool CollectTiers(Tree& tree, std::uint64_t bound, const Place& top, std::size_t depth,
@@ -122,11 +86,13 @@ class PagedHistory final : public ShardHistory {
 
   Version base_version() const override { return shard_.base()->version(); }
 
+  bool has_earlier_format() const override { return shard_.base()->earlier_format() != nullptr; }
+
   PruningBytes MeasurePruning() const override { return shard_.MeasurePruning(); }
 
   Result<BaseValues> ReadBase(std::span<const Hash> key_hashes) const override {
     const std::shared_ptr<const Base> base = shard_.base();
-    BaseValues found{base->version(), std::vector<Value>(key_hashes.size())};
+    BaseValues found{base->version(), base->newest(), std::vector<Value>(key_hashes.size())};
     const auto keep = [&](std::size_t index, std::string_view, std::string_view value) {
       found.values[index].emplace(value);
       return Status();
@@ -157,8 +123,8 @@ class PagedHistory final : public ShardHistory {
   }
 
   Result<BaseScan> ScanStoredBase() const override {
-    TF_ASSIGN(const Base::Opened opened, Base::Open(shard_.base_files()));
-    return paged::ScanBase(shard_, opened.base, shard_.place().ToPrefix());
+    TF_ASSIGN(const std::shared_ptr<const Base> base, Base::Open(shard_.base_folder()));
+    return paged::ScanBase(shard_, base, shard_.place().ToPrefix());
   }
 
   Result<std::uint64_t> LogEnd(Version version) const override {
@@ -216,7 +182,26 @@ class PagedHistory final : public ShardHistory {
 
 BaseScan ScanBase(const Shard& shard, const std::shared_ptr<const Base>& base,
                   const Prefix& prefix) {
-  return {base->version(), base->data_bytes(), BaseWalk(shard, base, prefix)};
+  const std::uint64_t first = prefix.bits.top();
+  const std::uint64_t last = first | (prefix.length < 64 ? UINT64_MAX >> prefix.length : 0);
+  const auto next = [&shard, prefix,
+                     walk = BaseWalk(base, {first, last})]() mutable -> Result<EntryList> {
+    while (true) {
+      Result<EntryList> read = walk.Next(kBaseReadBytes);
+      TF_TRY(shard.Blame(read.status()));
+      if (prefix.length <= 64 || read->size() == 0) return read;
+      EntryList inside;
+      for (std::size_t i = 0; i < read->size(); ++i) {
+        if (prefix.Contains(read->key_hashes[i]))
+          inside.Add(read->key_hashes[i], read->keys[i], read->values[i]);
+      }
+      if (inside.size() > 0) return inside;
+    }
+  };
+  return {.version = base->version(),
+          .newest = base->newest(),
+          .base_bytes = base->data_bytes(),
+          .next = next};
 }
 
 std::unique_ptr<ShardHistory> NewShardHistory(Shard& shard) {

@@ -57,7 +57,7 @@ ShardView::ShardView(Shard& shard, Version version, const Subtree* root, TierMem
     : shard_(shard), version_(version), root_(root), memo_(memo), base_(shard.base()) {}
 
 Status ShardView::CheckRetained() const {
-  if (version_ >= base_->version()) return {};
+  if (version_ >= base_->newest()) return {};
   return Error(Code::kPruned, "version {} has been pruned", Number(version_));
 }
 
@@ -320,7 +320,7 @@ Status ShardView::FetchInParts(std::span<const Entry> entries,
 Result<std::vector<Snapshot::Change>> ShardView::Changes(Entry entry, Version floor,
                                                          std::size_t limit) {
   // Pruning may have moved both since the caller looked.
-  floor = std::max(floor, base_->version());
+  floor = std::max(floor, base_->newest());
   // Each step knows the position of the next older record, and the digest that its value must have.
   HashValues({&entry, 1});
   std::uint64_t position = HeadOf(entry.chain);

@@ -75,13 +75,9 @@ Result<std::uint64_t> ShardScrubber::Step(std::uint64_t budget_bytes) {
 
 Result<std::uint64_t> ShardScrubber::CheckBase(std::uint64_t budget_bytes) {
   const std::shared_ptr<const Base> base = shard_->base();
-  if (cursor_ == 0) {
-    const auto index = shard_->base_files().index.ReadWhole(Number(base->version()));
-    // Pruning may have replaced the base meanwhile.
-    if (shard_->base() == base) TF_TRY(index.status());
-  }
-  TF_ASSIGN(const EntryList entries, base->Read(cursor_, budget_bytes));
-  return entries.keys.bytes().size() + entries.values.bytes().size() + entries.size();
+  Result<std::uint64_t> checked = base->Scrub(cursor_, budget_bytes);
+  // Pruning may have removed that file meanwhile.
+  return !checked.ok() && shard_->base() != base ? CheckBase(budget_bytes) : checked;
 }
 
 Result<std::uint64_t> ShardScrubber::CheckPages(std::uint64_t budget_bytes) {

@@ -72,9 +72,9 @@ Result<std::vector<BucketHandle>> Shard::FindDamagedPages() {
 
 Status Shard::RemakeBuckets(std::span<BucketHandle> handles) {
   const std::shared_ptr<const Base> source = base();
-  const Tip origin = OriginOver(*source);
+  TF_ASSIGN(const Tip origin, FirstStateOver(*source));
   for (BucketHandle& handle : handles) {
-    TF_ASSIGN(HashedBucket old, BucketAtOrigin(source, origin, handle.place));
+    TF_ASSIGN(HashedBucket old, BucketAtOrigin(source, handle.place));
     handle.bucket = std::move(old.bucket);
   }
   return AdvanceBuckets(handles, origin);

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/check.h"
+#include "stores/paged/history/replacement.h"
 
 namespace tallyfold::paged {
 namespace {
@@ -15,12 +16,11 @@ namespace {
 constexpr std::size_t kFetchBytes = 4 << 20;
 constexpr std::size_t kFirstFetchBits = 20;
 
-// Completes the data file of a base at the floor.
+// Completes the data files of a base at the floor.
 Status FetchMissingParts(const Shard& shard, const StateRepair& repair) {
-  TF_ASSIGN(const std::unique_ptr<BaseWriter> writer,
-            BaseWriter::Open(shard.base_files(), repair.floor));
+  TF_ASSIGN(BaseLoader loader, BaseLoader::Open(shard.base_folder(), repair.floor));
   std::map<std::uint64_t, Place> held;
-  for (const Prefix& chunk : writer->chunks()) {
+  for (const Prefix& chunk : loader.chunks()) {
     if (chunk.length > kMaxBucketDepth) continue;
     held.emplace(chunk.bits.top(), Place::Of(chunk.bits.top(), chunk.length));
   }
@@ -30,7 +30,7 @@ Status FetchMissingParts(const Shard& shard, const StateRepair& repair) {
       part = found->second;
     } else {
       TF_ASSIGN(const EntryList entries, FetchLeftEnd(repair, repair.floor, part));
-      TF_TRY(writer->Append(part.ToPrefix(), entries, /*sync=*/true));
+      TF_TRY(loader.Append(part.ToPrefix(), entries));
       bytes = entries.keys.bytes().size() + entries.values.bytes().size();
     }
     if (part.last() == shard.place().last()) return {};
@@ -38,35 +38,74 @@ Status FetchMissingParts(const Shard& shard, const StateRepair& repair) {
   }
 }
 
-Status FetchBesideOlderBase(const Shard& shard, const StateRepair& repair) {
-  const auto remove_new_base = [&] {
-    return shard.base_files().data.RemoveIf(
-        [&](std::uint64_t version) { return version == Number(repair.floor); });
+Status FetchBesideOlderBase(const Shard& shard, const StateRepair& repair,
+                            std::span<const BaseName> indexes) {
+  const auto remove_new_files = [&] {
+    return shard.base_folder().RemoveAllBut(
+        [&](const BaseName& name) { return std::ranges::count(indexes, name) > 0; });
   };
   // Pruning may have left such a file, and does not sync its chunks one by one.
-  TF_TRY(remove_new_base());
+  TF_TRY(remove_new_files());
   Status fetched = FetchMissingParts(shard, repair);
-  if (!fetched.ok()) TF_TRY(remove_new_base());
+  if (!fetched.ok()) TF_TRY(remove_new_files());
   return fetched;
 }
 
-// Leaves a whole data file at the floor, and no index.
+// Leaves whole data files at the floor, and no index.
 Status FetchData(const Shard& shard, const StateRepair& repair) {
+  const BaseFolder& folder = shard.base_folder();
   TF_TRY(shard.disk().CreateDirectory(shard.log().options().directory));
-  TF_ASSIGN(const std::vector<std::uint64_t> bases, shard.base_files().index.List());
-  if (bases.empty()) {
+  TF_ASSIGN(const std::vector<BaseName> indexes, folder.List(BaseFolder::Kind::kIndex));
+  if (indexes.empty()) {
     TF_TRY(FetchMissingParts(shard, repair));
-  } else if (bases.back() < Number(repair.floor)) {
-    TF_TRY(FetchBesideOlderBase(shard, repair));
+  } else if (std::ranges::min(indexes, {}, &BaseName::version).version < repair.floor) {
+    TF_TRY(FetchBesideOlderBase(shard, repair, indexes));
   } else {
-    // The base in the way is of no use, but it stays until peers have shown that they have another.
+    // The base is of no use, but it stays until peers have shown that they have another.
     Place first = Place::Of(shard.place().bits, kFirstFetchBits);
     TF_TRY(FetchLeftEnd(repair, repair.floor, first).status());
-    TF_TRY(shard.base_files().index.RemoveAll());
-    TF_TRY(shard.base_files().data.RemoveAll());
+    TF_TRY(folder.RemoveAll());
     TF_TRY(FetchMissingParts(shard, repair));
   }
-  return shard.base_files().index.RemoveAll();
+  return folder.RemoveIndexes();
+}
+
+// Where the floor's frame starts, or less if nothing is replayed from there.
+Result<std::uint64_t> PositionOfFloor(const Shard& shard, const StateRepair& repair,
+                                      std::span<const Base::Share> shares) {
+  if (shard.log().horizon().version <= repair.floor) {
+    TF_ASSIGN(const FrameInfo frame, shard.log().Find(repair.floor));
+    return frame.position;
+  }
+  std::uint64_t position = 0;
+  for (const Base::Share& share : shares) {
+    if (share.file != nullptr) position = std::max(position, share.file->age().log_position);
+  }
+  return position;
+}
+
+// Fetches each lost file by itself, if any file is left to make that worth while.
+Status RefetchLostFiles(const Shard& shard, const StateRepair& repair) {
+  TF_ASSIGN(const std::vector<Base::Share> shares, Base::Survey(shard.base_folder()));
+  if (std::ranges::all_of(shares, [](const Base::Share& share) { return share.file == nullptr; }))
+    return {};
+  const std::atomic<bool> never = false;
+  const auto fetch = [&](const Place& place, const SealedShard::Visitor& visit) {
+    return VisitLists(FetchInOrder(place, repair.floor, repair), visit).status();
+  };
+  for (const Base::Share& share : shares) {
+    for (TopRange rest = share.tops; share.file == nullptr;) {
+      TF_ASSIGN(const std::uint64_t position, PositionOfFloor(shard, repair, shares));
+      const Replacement wanted{.widest = WidestIn(rest),
+                               .version = repair.floor,
+                               .age = {repair.floor, position},
+                               .source = fetch};
+      TF_ASSIGN(const auto file, WriteReplacement(shard.base_folder(), wanted, never));
+      if (file->name().place.last() == rest.last) break;
+      rest.first = file->name().place.last() + 1;
+    }
+  }
+  return {};
 }
 
 }  // namespace
@@ -82,13 +121,38 @@ Result<EntryList> FetchLeftEnd(const StateRepair& repair, Version version, Place
   }
 }
 
+Result<EntryList> FetchRange(const StateRepair& repair, Version version, TopRange range) {
+  // A few prefixes of this length cover it, and little else.
+  const std::size_t depth = std::clamp<std::size_t>(std::countl_zero(range.last - range.first) + 2,
+                                                    kShardBits, kMaxBucketDepth);
+  EntryList entries;
+  for (Place part = Place::Of(range.first, depth);;) {
+    TF_ASSIGN(const EntryList fetched, FetchLeftEnd(repair, version, part));
+    AppendRange(fetched, range, entries);
+    if (part.last() >= range.last) return entries;
+    const std::uint64_t next = part.last() + 1;
+    part = Place::Of(next, std::max<std::size_t>(depth, 64 - std::countr_zero(next)));
+  }
+}
+
+Status MendBase(Shard& shard, const StateRepair& repair) {
+  if (const Status opened = shard.OpenBase(); opened.code() == Code::kCorrupt) {
+    TF_TRY(RefetchLostFiles(shard, repair));
+    TF_TRY(shard.OpenBase());
+  } else {
+    TF_TRY(opened);
+  }
+  TF_ASSIGN(const std::vector<LostRange> lost, shard.base()->Mend());
+  return shard.ReplaceInBase(lost, repair.floor,
+                             std::bind_front(FetchRange, std::cref(repair), repair.floor));
+}
+
 Status RefetchBase(const Shard& shard, const StateRepair& repair) {
   TF_TRY(FetchData(shard, repair));
-  TF_ASSIGN(const auto writer, BaseWriter::Open(shard.base_files(), repair.floor));
-  TF_ASSIGN(const std::shared_ptr<const Base> base, writer->Finish(0));
-  TF_TRY(base->Publish({}));
-  return shard.base_files().data.RemoveIf(
-      [&](std::uint64_t version) { return version != Number(repair.floor); });
+  TF_ASSIGN(BaseLoader loader, BaseLoader::Open(shard.base_folder(), repair.floor));
+  TF_ASSIGN(const std::shared_ptr<const Base> base, loader.Finish());
+  TF_TRY(Publish(*base));
+  return shard.base_folder().RemoveAllBut(std::bind_front(&Base::Uses, base.get()));
 }
 
 Status Refetch(Shard& shard, const StateRepair& repair) {

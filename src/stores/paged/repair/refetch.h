@@ -30,4 +30,11 @@ std::function<Result<EntryList>()> FetchInOrder(const Place& shard, Version vers
 // A shard is fetched from left to right. This is the part after one that held so many bytes.
 Place NextPartToFetch(const Place& fetched, std::size_t bytes);
 
+// The entries of a range of one shard.
+Result<EntryList> FetchRange(const StateRepair& repair, Version version, TopRange range);
+
+// Opens the base of a shard that has not resumed, and makes all of it read. It fetches only what
+// parity cannot give, and never a whole base.
+Status MendBase(Shard& shard, const StateRepair& repair);
+
 }  // namespace tallyfold::paged

@@ -6,7 +6,8 @@
 //   a change log             the write sets after its last whole frame, applied again
 //   the Merkle store's log   the roots in the shards' frames
 //   a file of the origin     the sealed records
-//   a block of a base        peers, for just those keys
+//   a sector of a base       its parity
+//   more of a base           peers, for just the keys of those blocks or files
 //   anything else            peers, for that shard at the floor, and then the write sets
 //
 // The origin is the shard at its log's horizon: its base, with the sealed files that lead there.
@@ -39,7 +40,6 @@
 namespace tallyfold::paged {
 namespace {
 
-constexpr std::size_t kReadBytes = 1 << 20;
 constexpr std::uint64_t kSegmentsInLargeShard = 4;
 constexpr std::uint64_t kVersionsPerFlush = 64;
 
@@ -247,9 +247,10 @@ class Repairer {
 
   Status MendFromOwnFiles(std::size_t index, Version limit) {
     fetch_is_vain_[index] = false;
-    TF_ASSIGN(const Base::Opened opened, Base::Open(shards_[index]->base_files()));
-    const Base& base = *opened.base;
-    const Status mended = MendBase(base, shards_[index]->place());
+    Status mended = MendBase(*shards_[index], repair_);
+    const std::shared_ptr<const Base> opened = shards_[index]->base();
+    if (opened == nullptr) return mended;
+    const Base& base = *opened;
     // Peers that lack a block of the base lack the shard too, and the rest of the base is of use.
     // Below a horizon, a whole base at the floor is all that they could give.
     fetch_is_vain_[index] = mended.ok()
@@ -281,11 +282,11 @@ class Repairer {
     return RestartLog(index, opened);
   }
 
-  Status MendStack(std::size_t index, const Base::Opened& opened, StackCheck check) {
+  Status MendStack(std::size_t index, const std::shared_ptr<const Base>& opened, StackCheck check) {
     const Shard& shard = *shards_[index];
-    const Version version = shard.OriginOver(*opened.base).version;
-    if (version == opened.base->version()) return {};
-    const auto scan = [&] { return ScanBase(shard, opened.base, shard.place().ToPrefix()); };
+    const Version version = shard.OriginOver(*opened).version;
+    if (version == opened->version()) return {};
+    const auto scan = [&] { return ScanBase(shard, opened, shard.place().ToPrefix()); };
     return repair_.mend_stack(
         {index, version, check, scan, FetchInOrder(shard.place(), version, repair_)});
   }
@@ -305,55 +306,17 @@ class Repairer {
   }
 
   // Not even the origin's own frame is of use, so the log starts again with that version.
-  Status RestartLog(std::size_t index, const Base::Opened& opened) {
+  Status RestartLog(std::size_t index, const std::shared_ptr<const Base>& opened) {
     Shard& shard = Reopen(index);
-    const Version version = shard.OriginOver(*opened.base).version;
+    const Version version = shard.OriginOver(*opened).version;
     TF_TRY(shard.DiscardCheckpoint());
     TF_TRY(shard.log().Cut(std::nullopt));
-    if (version == opened.base->version())
-      TF_TRY(opened.base->AtLogStart().Publish(opened.outline));
+    if (version == opened->version()) {
+      for (const Base::Share& share : opened->shares()) TF_TRY(share.file->PublishAtLogStart());
+    }
     TF_TRY(shard.Resume(version));
     shard.StageOriginFrame();
     return FlushRemade(shard, version);
-  }
-
-  Status MendBase(const Base& base, const Place& shard) const {
-    for (std::size_t next = 0; next < base.blocks().size();) {
-      const std::size_t begin = next;
-      const Status read = base.Read(next, kReadBytes).status();
-      if (!IsDamage(read)) {
-        TF_TRY(read);
-        continue;
-      }
-      for (std::size_t index = begin; index < next; ++index) {
-        std::size_t one = index;
-        const Status read_alone = base.Read(one, 1).status();
-        TF_TRY(IsDamage(read_alone) ? RefetchBlock(base, shard, index) : read_alone);
-      }
-    }
-    return {};
-  }
-
-  Status RefetchBlock(const Base& base, const Place& shard, std::size_t index) const {
-    if (base.version() < repair_.floor) {
-      return Error(Code::kCorrupt, "its base is damaged, and older than the history floor");
-    }
-    const BlockList& blocks = base.blocks();
-    const std::uint64_t first = blocks[index].first_top;
-    const std::uint64_t last =
-        index + 1 < blocks.size() ? std::max(blocks[index + 1].first_top - 1, first) : shard.last();
-    // One or two prefixes of this length cover the block.
-    const std::size_t depth =
-        std::clamp<std::size_t>(std::countl_zero(last - first), kShardBits, kMaxBucketDepth);
-    EntryList entries;
-    for (Place part = Place::Of(first, depth);;) {
-      TF_ASSIGN(const EntryList fetched, FetchLeftEnd(repair_, base.version(), part));
-      AppendRange(fetched, first, last, entries);
-      if (part.last() >= last) break;
-      const std::uint64_t next = part.last() + 1;
-      part = Place::Of(next, std::max<std::size_t>(depth, 64 - std::countr_zero(next)));
-    }
-    return base.RewriteBlock(index, entries);
   }
 
   Status Fetch(std::size_t index, const Progress& end, Version limit) {

@@ -1,10 +1,10 @@
-#include "sealed/state/subtree_hasher.h"
+#include "merkle/subtree_hasher.h"
 
 #include <algorithm>
 
 #include "merkle/sha256_lanes.h"
 
-namespace tallyfold::sealed {
+namespace tallyfold {
 namespace {
 
 constexpr std::size_t kMostLeaves = 2048;
@@ -57,4 +57,4 @@ Subtree SubtreeHasher::RiseTo(std::size_t depth) {
   return node;
 }
 
-}  // namespace tallyfold::sealed
+}  // namespace tallyfold

@@ -5,7 +5,7 @@
 
 #include "merkle/sparse_tree.h"
 
-namespace tallyfold::sealed {
+namespace tallyfold {
 
 // Hashes a subtree of any size from its entries, in a few hundred KiB. For one thread.
 class SubtreeHasher {
@@ -31,4 +31,4 @@ class SubtreeHasher {
   ByteList values_;  // Of the last keys, which have no leaves yet.
 };
 
-}  // namespace tallyfold::sealed
+}  // namespace tallyfold
