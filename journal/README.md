@@ -22,6 +22,7 @@ each design decision, with the options that lost and their figures. Both record 
 - [Sealing in a pipeline, from memory](decisions/sealing-pipeline.md)
 - [A yardstick for the main job](decisions/yardstick.md)
 - [Where the time goes on one node](decisions/where-the-time-goes.md)
+- [The cost of encoding and merging sealed files](decisions/encoding-and-merging.md)
 - [A scheduler for background I/O, and buffers in huge pages](decisions/io-scheduler.md)
 - [The one-node figures of 0.4.0](decisions/figures-of-0.4.0.md)
 - [Opening a ledger with a billion accounts](decisions/opening-a-billion.md)

@@ -65,3 +65,23 @@ Memory peaked at 839 MiB. The pool had no room for 0 to 3% of the bytes asked of
   The loading is therefore left as it was.
 - **A sealer that never yields while pressed** gained nothing, in rate or in lag.
 - **The wait for commit reads** is not shown to matter. It stays because the scheduler alone, and all the long phases, were timed with it. Test it first.
+
+## Freeing in steps, a second time
+
+The first try had a thread, a queue and four conditions, and was judged on phases too short to hold a large deletion. So the cause was first measured alone, on ext4 with discards and no journal, where
+the discard is part of the call. One thread read 4 KiB at a time while 256 MiB were freed. These are two rounds on a loaded machine, where the slowest read beside nothing took 2 to 11 ms.
+
+| Freed | It took, ms | Reads that ended meanwhile | The slowest, ms |
+|---|---|---|---|
+| Whole | 46; 35 | 142; 6 | 15; 19 |
+| 16 MiB at a time, with equal rests | 107; 131 | 251; 939 | 4; 4 |
+| 4 MiB at a time | 206; 263 | 986; 2,113 | 9; 5 |
+
+The 22 logs are cut together, and a hole is punched under the lock that the log's own appends need. So `Punch` and `Remove` now free 4 MiB for each turn of the scheduler, on the caller's thread, and only for background work beside commits.
+A file that has another name or opener is left to the kernel, so a table that a read has open is still freed whole when it is closed.
+
+**No gain is shown on the main job.** At 120,000 a second for 60 s, in turn on one state of 100 million accounts, the p99 was 447, 1,038 and 285 ms with whole frees, and 880, 511 and 230 ms with steps.
+Every run had several stalls of 200 ms or more, mostly with long waits in execution. Those were then traced to the cache's lender, which hid whatever freeing does. The steps stay on the strength of the table above. Time them again without those stalls.
+
+Peers, backups and the cold volume now have purposes too. Serving counts as halfway behind, since somebody waits for each reply, and as level while commits are late. That was not timed.
+**The sync server's throttle stays,** as do the rests of pruning: they bound threads, processor time and bytes sent, none of which the scheduler sees.

@@ -19,6 +19,7 @@ constexpr Duration kLookInterval = std::chrono::seconds(1);
 constexpr Duration kLongestRetryPause = std::chrono::minutes(10);
 constexpr Duration kTurnOfMending = std::chrono::seconds(10);
 constexpr unsigned kMostTurnsOfMending = 2;
+constexpr Duration kLongestMergeDelay = std::chrono::seconds(15);
 constexpr Duration kPauseBetweenScrubs = std::chrono::minutes(1);
 
 }  // namespace
@@ -57,6 +58,11 @@ void HistoryKeeper::Run() {
     Time retry_at{};
     Duration pause = kLookInterval;
   };
+  // A busy node needs some seconds to find that it is pressed. Until then the usual rule would
+  // rewrite every stack, just when the caches are cold.
+  const bool was_busy = stores_.MeasureLogs().kept_bytes >= kLongLogsBytes / 4;
+  const Time merge_at =
+      was_busy ? site_.runtime.Now() + std::min(interval_ / 4, kLongestMergeDelay) : Time{};
   auto steps = std::to_array<Step>({{&HistoryKeeper::Mend},
                                     {&HistoryKeeper::Drop},
                                     {&HistoryKeeper::JoinRanges},
@@ -65,9 +71,9 @@ void HistoryKeeper::Run() {
                                     {&HistoryKeeper::SealMarks},
                                     {&HistoryKeeper::RaiseHorizons},
                                     {&HistoryKeeper::AddDigests},
-                                    {&HistoryKeeper::Merge},
+                                    {&HistoryKeeper::Merge, merge_at},
                                     {&HistoryKeeper::KeepSeams},
-                                    {&HistoryKeeper::MergeMarks},
+                                    {&HistoryKeeper::MergeMarks, merge_at},
                                     {&HistoryKeeper::TakeSnapshot},
                                     {&HistoryKeeper::MoveCold},
                                     {&HistoryKeeper::ScrubCatalog}});
