@@ -1,15 +1,24 @@
 #include "orderer/campaign.h"
 
 #include <algorithm>
+#include <chrono>
 #include <utility>
 
 namespace tallyfold::orderer {
 namespace {
 
+using std::chrono::milliseconds;
+
 constexpr std::size_t kCountedFailures = 4;
 constexpr int kHearingHeartbeats = 5;
 // The first may have been sent before a stall of the whole network ended.
 constexpr std::size_t kAppealsBeforeClaim = 2;
+// These count takeover times.
+constexpr int kLongestQuestion = 8;
+constexpr int kClaimLife = 3;
+// A disk may also hang for good, and another stub may hear a quorum without it.
+constexpr int kFirstWaitForSyncs = 12;
+constexpr int kMostDoublingsOfThat = 6;
 
 wire::BlockId BaseOf(const wire::Grant& grant) {
   if (grant.certificate) return wire::IdOf(grant.certificate->header);
@@ -26,6 +35,15 @@ Status CheckBase(const EpochView& view, const wire::Grant& grant, WorkerPool& wo
 auto HighestOf(const std::map<NodeId, wire::Grant>& grants) {
   return std::ranges::max_element(grants, {},
                                   [](const auto& entry) { return BaseOf(entry.second).version; });
+}
+
+// `granters` has each one's round trip.
+std::vector<NodeId> Nearest(std::vector<NodeId> holders, const std::map<NodeId, Duration>& granters,
+                            Duration margin) {
+  const auto round_trip = [&](NodeId holder) { return granters.at(holder); };
+  const Duration least = round_trip(std::ranges::min(holders, {}, round_trip));
+  std::erase_if(holders, [&](NodeId holder) { return round_trip(holder) > least + margin; });
+  return holders;
 }
 
 }  // namespace
@@ -56,15 +74,17 @@ void Campaign::StandBy(Time now) {
   hearing_.reset();
   avoided_.reset();
   failures_ = 0;
+  claims_outlasted_ = 0;
   NoteObstacle({});
   Postpone(now);
 }
 
 // A higher term than the appeal's may be only this stub's own claim, which came to nothing.
-void Campaign::OnAppeal(Term term, Time now) {
+void Campaign::OnAppeal(const wire::Appeal& appeal, Time now) {
   if (claiming_) return;
+  highest_ = std::max(highest_, appeal.term);
+  if (appeal.is_stopping) return Claim(now);
   Postpone(now);
-  highest_ = std::max(highest_, term);
   if (!hearing_ || now >= hearing_->lapses_at) {
     hearing_ = {NewQuestion(), now + kHearingHeartbeats * context_.timing.heartbeat};
   }
@@ -73,6 +93,24 @@ void Campaign::OnAppeal(Term term, Time now) {
   } else if (++hearing_->appeals_since_quorum == kAppealsBeforeClaim) {
     Claim(now);
   }
+}
+
+// It asks from halfway, so that the answers are on their way when the silence is enough.
+void Campaign::NoteSilence(NodeId stub, const Vigil::Silence& silence) {
+  if (silence.so_far >= silence.enough / 2 && context_.genesis.IsStub(stub)) {
+    // Standbys claim one after another here too.
+    const std::size_t turn = context_.rank() - (context_.RankOf(stub) < context_.rank() ? 1 : 0);
+    suspect_ = {context_.genesis.KeyOf(stub), silence.enough,
+                silence.so_far - context_.timing.retry * turn >= silence.enough};
+  } else if (std::exchange(suspect_, std::nullopt)) {
+    asking_.reset();
+  }
+}
+
+bool Campaign::HearsAnother(const wire::Answer& answer) const {
+  if (answer.live_stub.value_or(context_.badge.key) == context_.badge.key) return false;
+  return !suspect_ || answer.live_stub != suspect_->key ||
+         std::cmp_less(answer.stub_silence_ms, suspect_->least_silence / milliseconds(1));
 }
 
 void Campaign::OnRefused(const wire::Objection& objection, Time now) {
@@ -87,11 +125,16 @@ void Campaign::OnAnswer(NodeId from, const wire::Answer& answer) {
   if (hearing_ && hearing_->canvass.Add(from, answer)) highest_ = std::max(highest_, answer.term);
   if (hearing_ && !answer.can_vote) hearing_->canvass.Reject(from);
   if (!asking_ || !asking_->Add(from, answer)) return;
+  was_answered_ = true;
   highest_ = std::max(highest_, answer.term);
-  if (answer.live_stub && answer.live_stub != context_.badge.key) asking_->Reject(from);
+  if (HearsAnother(answer)) asking_->Reject(from);
 }
 
 void Campaign::OnGrant(NodeId from, const wire::Grant& grant) {
+  if (grant.is_syncing) {
+    if (claiming_ && grant.nonce == claim_nonce_) AwaitSyncs(from, context_.runtime.Now());
+    return;
+  }
   Seats& seats = context_.seats;
   if (seats.Refuse(from, grant.seat, context_.messenger)) return;
   if (!claiming_ || !claiming_->Add(from, grant)) return;
@@ -113,7 +156,7 @@ void Campaign::OnGrant(NodeId from, const wire::Grant& grant) {
 }
 
 std::optional<Inheritance> Campaign::Drive(Time now) {
-  if (!claiming_ && now >= ask_at_) DriveAsking(now);
+  if (!claiming_ && (now >= ask_at_ || (suspect_ && failures_ == 0))) DriveAsking(now);
   return claiming_ ? DriveClaiming(now) : std::nullopt;
 }
 
@@ -129,13 +172,23 @@ Canvass<wire::Answer> Campaign::NewQuestion() {
 }
 
 void Campaign::DriveAsking(Time now) {
+  const Timing& timing = context_.timing;
+  const bool is_early = now < ask_at_;
   // Old answers lapse, since another stub may have begun meanwhile.
-  if (!asking_ || now >= give_up_at_) {
-    asking_ = NewQuestion();
-    give_up_at_ = now + context_.timing.takeover;
+  if (asking_ && now >= give_up_at_) {
+    asking_.reset();
+    ask_for_ = was_answered_ ? timing.takeover
+                             : std::min(2 * ask_for_, kLongestQuestion * timing.takeover);
+  }
+  if (std::exchange(asks_early_, is_early) != is_early || !asking_) {
+    asking_ = is_early ? Canvass<wire::Answer>(context_.genesis, context_.self(), context_.NewAsk(),
+                                               timing.retry / 2, timing.retry / 2)
+                       : NewQuestion();
+    was_answered_ = false;
+    give_up_at_ = now + ask_for_;
   }
   const Headcount count(context_.genesis, asking_->replies());
-  if (count.suffices()) return Claim(now);
+  if (count.suffices() && (!is_early || suspect_->is_gone)) return Claim(now);
   if (count.too_blank()) NoteObstacle(count.Describe());
   asking_->Drive(context_.messenger, now);
 }
@@ -166,14 +219,16 @@ void Campaign::Claim(Time now) {
   claiming_.emplace(
       context_.genesis, timing, NewClaim(/*again=*/false),
       [this](const auto& /*first*/) { return NewClaim(/*again=*/true); }, timing.retry, now);
-  give_up_at_ = now + 3 * timing.takeover;
+  syncing_.clear();
+  give_up_at_ = now + kClaimLife * timing.takeover + 2 * (ask_for_ - timing.takeover);
 }
 
 Canvass<wire::Grant> Campaign::NewClaim(bool again) {
   claimed_at_ = context_.runtime.Now();
   round_trips_.clear();
-  return {context_.genesis, context_.self(),
-          wire::Claim{claimed_, context_.runtime.Random(), again, context_.badge},
+  const std::uint64_t nonce = context_.runtime.Random();
+  if (!again) claim_nonce_ = nonce;
+  return {context_.genesis, context_.self(), wire::Claim{claimed_, nonce, again, context_.badge},
           context_.timing.retry, context_.timing.heartbeat};
 }
 
@@ -186,6 +241,11 @@ std::optional<Inheritance> Campaign::DriveClaiming(Time now) {
     if (CheckBase(*context_.view, grant, context_.workers).ok()) {
       Inheritance inheritance = Inherit(claimed_, *chosen, context_.view->floor_certificate());
       for (auto& [granter, round_trip] : inheritance.granters) round_trip = round_trips_[granter];
+      for (Inheritance::Voted& voted : inheritance.blocks) {
+        voted.near_holders =
+            Nearest(voted.holders, inheritance.granters, context_.timing.retry / 2);
+      }
+      NoteObstacle({});
       const std::optional<Certificate> returned = std::exchange(context_.returned, std::nullopt);
       if (returned && returned->header.version > inheritance.head() &&
           !inheritance.fence.Voids(*returned)) {
@@ -198,6 +258,7 @@ std::optional<Inheritance> Campaign::DriveClaiming(Time now) {
     claiming_->RejectSecond(validator);
   }
   if (now >= give_up_at_) {
+    if (now > claimed_at_ + kFirstWaitForSyncs * context_.timing.takeover) ++claims_outlasted_;
     BackOff(now);
   } else {
     claiming_->Drive(context_.messenger, now);
@@ -217,6 +278,23 @@ std::optional<Campaign::Grants> Campaign::ChooseQuorum(const Grants& all, Time n
   if (!avoid_until_) avoid_until_ = std::min(now + context_.timing.takeover, give_up_at_);
   if (now < *avoid_until_ && all.size() < context_.genesis.validators.size()) return std::nullopt;
   return all;
+}
+
+void Campaign::AwaitSyncs(NodeId syncing, Time now) {
+  if (!context_.genesis.IsValidator(syncing) || claiming_->second() != nullptr) return;
+  syncing_.insert(syncing);
+  std::erase_if(syncing_, [this](NodeId one) { return claiming_->first().contains(one); });
+  const Duration takeover = context_.timing.takeover;
+  const Duration longest =
+      kFirstWaitForSyncs * takeover * (1 << std::min(2 * claims_outlasted_, kMostDoublingsOfThat));
+  if (syncing_.size() + claiming_->first().size() < context_.genesis.quorum() ||
+      now > claimed_at_ + longest) {
+    return;
+  }
+  give_up_at_ = std::max(give_up_at_, now + kClaimLife * takeover);
+  if (now < claimed_at_ + takeover) return;
+  NoteObstacle(fmt::format("the disks of {} validators, such as {}, are slow to sync its term",
+                           syncing_.size(), context_.genesis.Describe(syncing)));
 }
 
 void Campaign::BackOff(Time now) {

@@ -13,14 +13,23 @@
 //
 // A stub that validators hear may itself hear no quorum. It then appeals at each heartbeat, and a
 // standby claims if it hears one promptly while the appeals go on. On a network that is merely
-// slow, it hears no better than the stub does.
+// slow, it hears no better than the stub does. A stub that is stopping appeals to one standby,
+// which claims at once.
+//
+// A standby that misses the stub's pulses (vigil.h) asks early and often. It claims as soon as a
+// quorum has not heard that stub for as long.
+//
+// A new claim would throw away the syncs that the last is waiting for. So while validators say that
+// they are syncing it waits on, and for longer each time.
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
 #include "orderer/stub_context.h"
+#include "orderer/vigil.h"
 #include "protocol/two_rounds.h"
 
 namespace tallyfold::orderer {
@@ -31,6 +40,7 @@ struct Inheritance {
     wire::BlockId block;
     std::vector<NodeId> holders;
     Term term{};  // The highest in which it was voted for.
+    std::vector<NodeId> near_holders;
   };
 
   Term term{};
@@ -62,7 +72,9 @@ class Campaign {
 
   // Another stub has shown that it is ordering.
   void StandBy(Time now);
-  void OnAppeal(Term term, Time now);
+  void OnAppeal(const wire::Appeal& appeal, Time now);
+  // Of the pulses of the stub that ordered last.
+  void NoteSilence(NodeId stub, const Vigil::Silence& silence);
   // Too many validators refuse this block, so its term cannot go on, however lively its stub is.
   void OnRefused(const wire::Objection& objection, Time now);
   void OnAnswer(NodeId from, const wire::Answer& answer);
@@ -78,7 +90,15 @@ class Campaign {
     std::size_t appeals_since_quorum = 0;
   };
 
+  struct Suspect {
+    PublicKey key;
+    Duration least_silence{};
+    bool is_gone = false;  // By its pulses alone.
+  };
+
   void Postpone(Time now);
+  // Whether the validator hears a stub that this one must leave alone.
+  bool HearsAnother(const wire::Answer& answer) const;
   Canvass<wire::Answer> NewQuestion();
   void DriveAsking(Time now);
   void NoteObstacle(std::string obstacle);
@@ -87,6 +107,7 @@ class Campaign {
   std::optional<Inheritance> DriveClaiming(Time now);
   // The quorum of second grants to inherit from. Empty while a better one may still come.
   std::optional<Grants> ChooseQuorum(const Grants& all, Time now);
+  void AwaitSyncs(NodeId syncing, Time now);
   void BackOff(Time now);
 
   StubContext& context_;
@@ -98,9 +119,16 @@ class Campaign {
   Fence fence_;
   std::optional<wire::BlockId> avoided_;
   std::optional<Time> avoid_until_;
+  std::optional<Suspect> suspect_;
   std::optional<Canvass<wire::Answer>> asking_;
+  bool asks_early_ = false;
+  bool was_answered_ = false;
+  Duration ask_for_ = context_.timing.takeover;  // It grows while no answer comes in time.
   std::optional<TwoRounds<wire::Grant>> claiming_;
   Time claimed_at_;  // With the newest question.
+  std::uint64_t claim_nonce_ = 0;  // Of the first.
+  std::set<NodeId> syncing_;
+  int claims_outlasted_ = 0;  // By syncs.
   // To the second, which waits for no disk.
   std::map<NodeId, Duration> round_trips_;
   std::optional<Hearing> hearing_;

@@ -1,14 +1,18 @@
 #include "orderer/orderer.h"
 
+#include <algorithm>
+#include <functional>
 #include <map>
 #include <mutex>
 #include <set>
 #include <utility>
+#include <vector>
 
 #include "orderer/campaign.h"
 #include "orderer/objections.h"
 #include "orderer/retriever.h"
 #include "orderer/sequencer.h"
+#include "orderer/vigil.h"
 #include "orderer/yielder.h"
 #include "protocol/event_loop.h"
 #include "settlement/transaction.h"
@@ -20,6 +24,9 @@ namespace {
 constexpr int kUnlistedMemory = 3;
 // After how many it says that nothing can commit. Nodes wait as long.
 constexpr int kLongestBlock = 10;
+// For how many heartbeats a stub that is stopping waits for a standby's claim, and for its pulse.
+constexpr int kLongestResignation = 10;
+constexpr int kSuccessorSilence = 2;
 
 Status CheckOptions(const OrdererOptions& options) {
   const Genesis& genesis = options.genesis;
@@ -45,10 +52,21 @@ Status CheckOptions(const OrdererOptions& options) {
 class ThreadedOrderer final : public Orderer {
  public:
   ThreadedOrderer(OrdererOptions options, Runtime& runtime, Transport& transport)
-      : context_(std::move(options), runtime, transport), loop_(runtime) {
+      : context_(std::move(options), runtime, transport), pulse_(runtime), loop_(runtime) {
     campaign_.emplace(context_, runtime.Now());
     if (context_.rank() > 0) campaign_->StandBy(runtime.Now());
     loop_.Start("orderer", [this] { return Drive(); });
+    pulse_.Start("pulse", [this, pulse = wire::Pulse{runtime.Random()}] { return Beat(pulse); });
+  }
+
+  void Resign() override {
+    Await<bool>(context_.runtime, [this](std::function<void(bool)> done) {
+      loop_.Post([this, done = std::move(done)] {
+        const Time now = context_.runtime.Now();
+        if (!resignation_) resignation_ = {now + kLongestResignation * context_.timing.heartbeat};
+        resignation_->waiters.push_back(done);
+      });
+    });
   }
 
   void OnMessage(NodeId link, std::shared_ptr<const std::string> bytes) override {
@@ -96,6 +114,23 @@ class ThreadedOrderer final : public Orderer {
   }
 
  private:
+  struct Resignation {
+    Time ends_at;
+    Time appeal_at = Time::min();
+    std::optional<NodeId> successor;
+    std::vector<std::function<void(bool)>> waiters;
+  };
+
+  // Runs on the pulse's thread.
+  Time Beat(const wire::Pulse& pulse) {
+    const std::shared_ptr<const EpochView> view = View();
+    for (const NodeId stub : view->genesis().ListedStubs()) {
+      if (stub == view->self()) continue;
+      context_.messenger.SendOnLink(view->LinkOf(stub), wire::Encode(pulse, view->epoch()));
+    }
+    return context_.runtime.Now() + context_.timing.heartbeat / orderer::Vigil::kPulsesPerHeartbeat;
+  }
+
   std::shared_ptr<const EpochView> View() const {
     const std::lock_guard lock(mutex_);
     return published_view_;
@@ -104,6 +139,8 @@ class ThreadedOrderer final : public Orderer {
   void Dispatch(NodeId from, wire::Message& message) {
     if (const auto* bulletin = std::get_if<wire::Bulletin>(&message)) {
       OnBulletin(*bulletin);
+    } else if (const auto* pulse = std::get_if<wire::Pulse>(&message)) {
+      if (context_.genesis.IsStub(from)) vigil_->OnPulse(from, pulse->process, context_.runtime.Now());
     } else if (const auto* echo = std::get_if<wire::Echo>(&message)) {
       yielder_->OnEcho(from, *echo);
     } else if (std::holds_alternative<wire::Unlisted>(message)) {
@@ -132,6 +169,7 @@ class ThreadedOrderer final : public Orderer {
       return;
     }
     heard_ = id;
+    watched_ = bulletin.stub;
     if (bulletin.ready) ready_at_ = context_.runtime.Now();
     if (sequencer_) EndTerm(fmt::format("another stub has term {}", Number(bulletin.term)));
     campaign_->StandBy(context_.runtime.Now());
@@ -199,8 +237,10 @@ class ThreadedOrderer final : public Orderer {
       campaign_->OnGrant(from, *grant);
     } else if (const auto* appeal = std::get_if<wire::Appeal>(&message);
                appeal != nullptr && context_.genesis.IsStub(from) &&
-               appeal->term >= context_.status.term) {
-      campaign_->OnAppeal(appeal->term, context_.runtime.Now());
+               appeal->term >= context_.status.term && !resignation_) {
+      // That stub goes on ordering meanwhile.
+      if (appeal->is_stopping) heard_ = {appeal->term, UINT64_MAX};
+      campaign_->OnAppeal(*appeal, context_.runtime.Now());
     }
   }
 
@@ -212,7 +252,11 @@ class ThreadedOrderer final : public Orderer {
       Enter(now);
     }
     if (sequencer_ && sequencer_->ended()) EndTerm(*sequencer_->ended());
-    if (campaign_) {
+    vigil_->Advance(now);
+    if (resignation_) {
+      DriveResignation(now);
+    } else if (campaign_) {
+      if (watched_) campaign_->NoteSilence(*watched_, vigil_->SilenceOf(*watched_));
       if (std::optional<orderer::Inheritance> won = campaign_->Drive(now)) {
         BeginTerm(*std::move(won));
       }
@@ -224,6 +268,28 @@ class ThreadedOrderer final : public Orderer {
     }
     Publish(now);
     return next;
+  }
+
+  void DriveResignation(Time now) {
+    const Timing& timing = context_.timing;
+    std::vector<NodeId> standbys = yielder_->Standbys();
+    std::erase_if(standbys, [&](NodeId standby) {
+      return vigil_->SilenceOf(standby).so_far > kSuccessorSilence * timing.heartbeat;
+    });
+    if (!sequencer_ || standbys.empty() || now >= resignation_->ends_at) {
+      for (const auto& waiter : std::exchange(resignation_->waiters, {})) waiter(true);
+      return;
+    }
+    // Two that were asked would contend.
+    std::optional<NodeId>& successor = resignation_->successor;
+    if (std::ranges::count(standbys, successor) == 0) {
+      successor = standbys.front();
+      context_.Log(Severity::kInfo, "asks {} to take over, since it is stopping",
+                   context_.genesis.Describe(*successor));
+    }
+    if (now < resignation_->appeal_at) return;
+    resignation_->appeal_at = now + timing.retry;
+    context_.messenger.Send(*successor, wire::Appeal{sequencer_->term(), /*is_stopping=*/true});
   }
 
   // The stub that ordered the change tells everyone of the handover, and goes on at once.
@@ -238,6 +304,8 @@ class ThreadedOrderer final : public Orderer {
                  Number(view.epoch()), Number(view.floor()), context_.genesis.validators.size());
     context_.status.term = view.floor_term();
     heard_ = {};
+    watched_.reset();
+    vigil_.emplace(context_.timing);
     unfinished_ = {};
     unlisted_by_.clear();
     objections_.Forget();
@@ -299,6 +367,7 @@ class ThreadedOrderer final : public Orderer {
     context_.status.term = inheritance.term;
     ++context_.status.terms_taken;
     campaign_.reset();
+    watched_.reset();
     sequencer_.emplace(context_, *yielder_, *retriever_, std::move(inheritance),
                        std::exchange(unfinished_, {}));
   }
@@ -319,19 +388,23 @@ class ThreadedOrderer final : public Orderer {
 
   // Only the loop uses these.
   orderer::StubContext context_;
-  std::optional<orderer::Yielder> yielder_{std::in_place, context_};  // These two last an epoch.
+  std::optional<orderer::Yielder> yielder_{std::in_place, context_};  // These three last an epoch.
+  std::optional<orderer::Vigil> vigil_{std::in_place, context_.timing};
   std::optional<orderer::Retriever> retriever_{std::in_place, context_};
   orderer::Objections objections_{context_};
   std::optional<orderer::Campaign> campaign_;
   std::optional<orderer::Sequencer> sequencer_;
   orderer::Unfinished unfinished_;  // Of its last term, unless another stub has had one since.
   std::pair<Term, std::uint64_t> heard_;  // The newest bulletin of another stub.
+  std::optional<NodeId> watched_;  // Whose that was, unless this one has ordered since.
+  std::optional<Resignation> resignation_;
   Time ready_at_ = context_.runtime.Now();
   std::map<NodeId, Time> unlisted_by_;
 
   mutable std::mutex mutex_;
   OrdererStatus published_;                                          // Guarded by mutex_.
   std::shared_ptr<const EpochView> published_view_ = context_.view;  // Guarded by mutex_.
+  EventLoop pulse_;
   EventLoop loop_;
 };
 

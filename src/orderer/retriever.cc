@@ -112,6 +112,8 @@ void Retriever::Ask(Sought& sought, Version above) {
   std::vector<NodeId> idle;
   std::ranges::copy_if(voted.holders, std::back_inserter(idle),
                        [this](NodeId holder) { return !sending_.contains(holder); });
+  const bool tries_near = !sought.is_asked_for && sending_.empty() && !voted.near_holders.empty();
+  if (tries_near) idle = voted.near_holders;
   const std::vector<NodeId>& choice = idle.empty() ? voted.holders : idle;
   const NodeId holder = choice[context_.runtime.Random() % choice.size()];
   context_.messenger.Send(holder, wire::Want{voted.block, above});

@@ -52,9 +52,10 @@ struct StubContext {
     return {.nonce = runtime.Random(), .of_unhealed_too = true, .badge = badge};
   }
   // Its place in its own list of stubs. Another stub's list may give that one the same.
-  std::size_t rank() const {
+  std::size_t rank() const { return RankOf(self()); }
+  std::size_t RankOf(NodeId stub) const {
     const std::vector<NodeId> stubs = genesis.ListedStubs();
-    return std::ranges::find(stubs, self()) - stubs.begin();
+    return std::ranges::find(stubs, stub) - stubs.begin();
   }
 
   const OrdererOptions options;

@@ -82,6 +82,14 @@ bool Yielder::Appeals(bool is_deaf, bool has_blocks, Time now) {
   return true;
 }
 
+std::vector<NodeId> Yielder::Standbys() const {
+  std::vector<NodeId> standbys;
+  standbys.reserve(standbys_.size());
+  for (const auto& [standby, report] : standbys_) standbys.push_back(standby);
+  std::ranges::stable_sort(standbys, {}, [this](NodeId one) { return standbys_.at(one).round_trip; });
+  return standbys;
+}
+
 bool Yielder::IsStarvedBeside(const Report& standby, Time now) const {
   const Duration own = lateness_.mean();
   return own > std::max(context_.timing.heartbeat / 10, kStarvedRatio * standby.lateness) &&

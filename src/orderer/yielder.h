@@ -29,6 +29,7 @@
 #include <map>
 #include <optional>
 #include <span>
+#include <vector>
 
 #include "orderer/lateness_meter.h"
 #include "orderer/stub_context.h"
@@ -55,6 +56,8 @@ class Yielder {
   void DriveStandingBy(Time now);
   void OnTermEnded(Time now);
 
+  // The standbys that have reported lately, the fastest first.
+  std::vector<NodeId> Standbys() const;
   // Whether this stub orders, and a standby has been much faster for a while.
   bool gives_way() const { return phase_ == Phase::kGivingWay; }
 

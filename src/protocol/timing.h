@@ -16,7 +16,8 @@ struct Timing {
   Duration heartbeat = std::chrono::milliseconds(100);
   // The least wait before asking again for something that has not come.
   Duration retry = std::chrono::milliseconds(50);
-  // The silence after which a stub counts as gone, and a standby takes over.
+  // The silence after which a stub counts as gone, and a standby takes over. A standby that misses
+  // its pulses too may do so after three tenths of this.
   Duration takeover = std::chrono::milliseconds(1000);
 
   // The wait after this many failures in a row: none, then `retry`, doubling up to `takeover`.

@@ -37,7 +37,8 @@ void Fields(auto& f, Is<Stream> auto& m) { f(m.term, m.id, m.first_unplaced); }
 void Fields(auto& f, Is<Offer> auto& m) { f(m.stream, m.number, m.whole_block_after, m.transactions, m.request, m.era, m.keeps_time); }
 void Fields(auto& f, Is<Recall> auto& m) { f(m.stream, m.offered_below); }
 void Fields(auto& f, Is<Placements::Placement> auto& m) { f(m.number, m.block, m.first_index, m.shared, m.over_limit, m.era_ended, m.deferred, m.denied, m.refusal); }
-void Fields(auto& f, Is<Appeal> auto& m) { f(m.term); }
+void Fields(auto& f, Is<Appeal> auto& m) { f(m.term, m.is_stopping); }
+void Fields(auto& f, Is<Pulse> auto& m) { f(m.process); }
 void Fields(auto& f, Is<VersionRange> auto& m) { f(m.first, m.last); }
 void Fields(auto& f, Is<Holding> auto& m) { f(m.versions, m.custody, m.serving, m.older, m.saw_given_up, m.awaits_repair); }
 void Fields(auto& f, Is<Inventory::Rumour> auto& m) { f(m.replica, m.age_ms, m.holding); }
@@ -60,11 +61,11 @@ void Fields(auto& f, Is<Backing> auto& m) { f(m.votes); }
 void Fields(auto& f, Is<Answer> auto& m) {
   f(m.nonce, m.term, m.live_stub, m.committed, m.evidence, m.boot, m.blank, m.voted, m.founding,
     m.certified_in, m.fence, m.seat, m.seatings, m.reached, m.can_vote, m.seat_came_late,
-    m.term_is_unused, m.pinned);
+    m.term_is_unused, m.pinned, m.stub_silence_ms);
 }
 void Fields(auto& f, Is<Grant> auto& m) {
   f(m.nonce, m.granted, m.term, m.certificate, m.voted, m.boot, m.blank, m.founding, m.fence,
-    m.seat, m.seatings, m.confirmed, m.clock_ms);
+    m.seat, m.seatings, m.confirmed, m.clock_ms, m.is_syncing);
 }
 void Fields(auto& f, Is<Inventory> auto& m) {
   f(m.is_answer, m.nonce, m.identity, m.opening, m.holding, m.rumours);

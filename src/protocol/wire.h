@@ -13,7 +13,8 @@
 //   follower -> replica      Subscribe   for the bulletins that the replica gets
 //   replica -> stub          Offer       answered by Placements: transactions to order
 //   replica -> stub          Recall      answered by Placements, again
-//   stub -> standby          Appeal      it hears no quorum or is slow, so another should order
+//   stub -> standby          Appeal      it is deaf, slow or stopping, so another should order
+//   stub -> every other      Pulse       its process runs
 //   stub -> validator        Probe       answered by Echo: it times the way that blocks take
 //   standby -> stub          Pace        how long its probes take
 //   replica -> replica       Inventory   answered by another: whose ledger it has, and how much
@@ -195,6 +196,7 @@ struct Answer {
   // Its term is still the one that it entered the epoch with, which stands for term 0 (M5).
   bool term_is_unused = false;
   CommitPoint pinned;  // How much of `committed` its pin holds, if it has reported no more (A7).
+  std::uint64_t stub_silence_ms = 0;  // Since it last heard from `live_stub`.
 };
 
 struct Claim {
@@ -220,6 +222,7 @@ struct Grant {
   // In place of the certificate, if that is of a later version which was given up (A11).
   std::optional<Committed> confirmed;
   std::uint64_t clock_ms = 0;  // As in a ballot, if it is granted.
+  bool is_syncing = false;     // It is neither granted nor refused yet, since the disk is slow.
 };
 
 // Whether its sender holds a version that was given up, so that it counts in no quorum (A11). The
@@ -296,6 +299,11 @@ struct Placements {
 
 struct Appeal {
   Term term{};
+  bool is_stopping = false;  // Only the one that is to follow it is told.
+};
+
+struct Pulse {
+  std::uint64_t process = 0;  // Drawn at its start.
 };
 
 struct Inventory {
@@ -406,7 +414,7 @@ struct Backing {
 using Message = std::variant<Bulletin, Ballot, Ask, Answer, Claim, Grant, Want, Supply, Subscribe,
                              Offer, Recall, Placements, Appeal, Inventory, Trace, Traced, Probe,
                              Echo, Pace, Seated, Unlisted, Shard, Knock, Muster, Mustered, Closing,
-                             Handovers, WantTick, Objection, Backing>;
+                             Handovers, WantTick, Objection, Backing, Pulse>;
 using Bytes = std::shared_ptr<const std::string>;
 
 // For every message but a bulletin.

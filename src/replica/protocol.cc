@@ -266,7 +266,11 @@ void Protocol::OnAsk(NodeId from, const wire::Ask& ask) {
       live_stub == from && now < voter_.claimed_at() + 2 * context_.timing.heartbeat;
   const std::optional<NodeId> claimant = voter_.Claimant(now);
   if (claimant && (!live_stub || is_deposed)) live_stub = claimant;
-  if (live_stub) answer->live_stub = context_.genesis.KeyOf(*live_stub);
+  if (live_stub) {
+    answer->live_stub = context_.genesis.KeyOf(*live_stub);
+    const Time heard = std::max(context_.peers[*live_stub].heard, relay_.heard_at());
+    answer->stub_silence_ms = (now - heard) / std::chrono::milliseconds(1);
+  }
   context_.messenger.Send(from, *std::move(answer));
 }
 

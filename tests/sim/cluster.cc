@@ -286,6 +286,7 @@ void Cluster::StartAll() {
 void Cluster::Stop(NodeId id, Ending ending) {
   if (!IsRunning(id)) return;
   Member& member = members_.at(Number(id));
+  if (member.orderer != nullptr && ending == Ending::kClean) member.orderer->Resign();
   member.runtime->Log(Severity::kInfo, ending == Ending::kPowerCut ? "[power cut]" : "[stopped]");
   network_.Unplug(id);
   if (member.disk != nullptr && !member.disk->down()) {

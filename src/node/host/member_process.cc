@@ -174,6 +174,7 @@ class MemberProcess {
   // Each step frees what the next one waits for: the replica's threads may be in calls to peers,
   // and the server's handlers may be waiting on the replica.
   void Stop() {
+    if (orderer_) orderer_->Resign();
     if (faults_) faults_->Release();
     gossip_.Stop();
     members_.Stop();

@@ -64,7 +64,9 @@ void Voter::OnClaim(NodeId stub, const wire::Claim& claim) {
     // The stub's second question, or else its first once more, because the grant went astray.
     NoteClaimant(stub, now);
     if (claim.again) confirmed_term_ = claim.term;
-    if (promise_->durable) SendGrant(claim.nonce);
+    if (promise_->durable) return SendGrant(claim.nonce);
+    context_.messenger.Send(
+        stub, wire::Grant{.nonce = claim.nonce, .term = record_.term, .is_syncing = true});
   } else {
     context_.messenger.Send(stub,
                             wire::Grant{.nonce = claim.nonce, .term = record_.term, .boot = boot_});
