@@ -17,7 +17,8 @@ import (
 // A Client reaches a ledger through all of its nodes. Any goroutine may call it. A call goes on
 // trying nodes until its context ends, so give it a deadline.
 type Client struct {
-	// AttemptTimeout is how long a call first waits for one node. Set it before the first call.
+	// AttemptTimeout is how long a call first waits for one node. It leaves one that answers no ping
+	// after about a 50th of that. Set it before the first call.
 	AttemptTimeout time.Duration
 
 	ledger    Hash
@@ -81,12 +82,26 @@ func (c *Client) ask(ctx context.Context, attempt func(context.Context, *node) e
 
 // askAfter is tryNodes with a limit on each attempt, which doubles whenever a node has used it up.
 func (c *Client) askAfter(ctx context.Context, p purpose, silences *int, attempt func(context.Context, *node) error) error {
+	departures := 0
 	return c.tryNodes(ctx, p, func(ctx context.Context, n *node) error {
 		patience := c.AttemptTimeout << min(*silences, 6)
 		deadline := time.Now().Add(patience)
 		ctx, cancel := context.WithDeadline(ctx, deadline)
 		defer cancel()
+		ctx, leave := context.WithCancelCause(ctx)
+		defer leave(nil)
+		timeout, before := c.AttemptTimeout, departures
+		defer time.AfterFunc(quiet, func() {
+			if witness := c.watch(ctx, n, timeout, before); witness != nil {
+				c.current.Store(witness)
+				leave(errSilent)
+			}
+		}).Stop()
 		err := attempt(ctx, n)
+		if err != nil && errors.Is(context.Cause(ctx), errSilent) {
+			departures++
+			return fmt.Errorf("%w (%v)", err, errSilent)
+		}
 		if time.Until(deadline) < patience/4 {
 			*silences++
 		}
@@ -103,7 +118,12 @@ func (c *Client) tryNodes(ctx context.Context, p purpose, attempt func(context.C
 	for pause := 20 * time.Millisecond; ; pause = min(2*pause, time.Second/2) {
 		var final, shared, own []error
 		listed, nodes := c.roster.endpoints(), c.inTurn()
-		for _, n := range nodes {
+		for i := range nodes {
+			// One that has answered meanwhile goes next.
+			if at := slices.Index(nodes, c.current.Load()); at > i {
+				nodes[i], nodes[at] = nodes[at], nodes[i]
+			}
+			n := nodes[i]
 			if ctx.Err() != nil {
 				return fmt.Errorf("%w: %w (%v)", ErrUnavailable, context.Cause(ctx), last)
 			}

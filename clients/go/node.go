@@ -61,6 +61,7 @@ type node struct {
 	identity *tls.Certificate
 	seek     func(*node) // Looks for its newer place.
 	sought   atomic.Bool // That is under way, or has just ended.
+	liveness liveness
 
 	mutex      sync.Mutex // Guards the rest.
 	place      place
@@ -170,7 +171,9 @@ func (n *node) use(ctx context.Context, call func(*grpc.ClientConn) (bool, error
 func (n *node) call(ctx context.Context, method string, request, reply proto.Message) error {
 	return n.use(ctx, func(link *grpc.ClientConn) (bool, error) {
 		var other peer.Peer
-		err := link.Invoke(ctx, service+method, request, reply, grpc.Peer(&other))
+		err := n.liveness.during(proto.Size(request), func() error {
+			return link.Invoke(ctx, service+method, request, reply, grpc.Peer(&other))
+		})
 		return other.Addr != nil, err
 	})
 }

@@ -17,6 +17,7 @@ submit, settle, balance, stream = map(step, ("submit", "settle", "balance", "str
 hurry = step("hurry")  # Its reads then give each node so many seconds at first.
 # What happens to the network.
 kill, renew, go_back, rival = map(step, ("kill", "renew", "go_back", "rival"))
+pause, resume = map(step, ("pause", "resume"))
 add_validator, remove, put_back = map(step, ("add_validator", "remove", "put_back"))
 # What the nodes do to the client. `pass_on` gives the ledger each request that they have seen.
 one_node, all_nodes, behave, pass_on = map(step, ("one_node", "all_nodes", "behave", "pass_on"))
@@ -75,6 +76,16 @@ SCENARIOS = {
             kill(f"v{number}"),
             submit([pay(1)], first=number + 1, gives=OK),
             balance("bob", gives=number + 1),
+        )
+    ],
+    "paused nodes are left before an attempt's time is up": [
+        each
+        for number in range(4)
+        for each in (
+            pause(f"v{number}"),
+            balance("bob", gives=number),
+            submit([pay(1)], first=number + 1, gives=OK),
+            resume(f"v{number}"),
         )
     ],
     "renewed certificates": [renew(), submit([pay(1)], gives=OK), balance("bob", gives=1)],

@@ -75,7 +75,9 @@ class Relay(grpc.GenericRpcHandler):
 
     def service(self, details):
         name = details.method.rpartition("/")[2]
-        method = ledger_pb2.DESCRIPTOR.services_by_name["Ledger"].methods_by_name[name]
+        method = ledger_pb2.DESCRIPTOR.services_by_name["Ledger"].methods_by_name.get(name)
+        if method is None:  # A ping needs only some answer.
+            return None
         # On the wire, a single reply is a stream of one.
         send = self._channel.unary_stream(details.method)
 

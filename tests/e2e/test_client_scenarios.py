@@ -17,6 +17,9 @@ from tallyfold.v1 import ledger_pb2 as pb
 from test_cards import outsider
 from test_readers import Connection
 
+# Of the Go and Python drivers.
+LEAST_ATTEMPT_SECONDS = 30
+
 
 def on(message_type):
     def mark(misdeed):
@@ -228,6 +231,14 @@ class Stage:
             self._cluster.wait_until_serving()
         self._cluster.kill(name)
         self._killed = name
+
+    def pause(self, name):
+        self._cluster.pause(name)
+        self._paused_at = time.monotonic()
+
+    def resume(self, name):
+        self._cluster.resume(name)
+        assert time.monotonic() - self._paused_at < LEAST_ATTEMPT_SECONDS
 
     def renew(self):
         assert "has taken it" in self._cluster.run("renew", "--node", "v0").stdout

@@ -3,6 +3,7 @@
 #include <grpcpp/create_channel.h>
 #include <grpcpp/security/credentials.h>
 
+#include "grpc/health/v1/health.grpc.pb.h"
 #include "rpc/cards/card_book.h"
 #include "rpc/errors.h"
 
@@ -39,6 +40,13 @@ std::shared_ptr<grpc::Channel> OpenChannel(const Endpoint& endpoint, const TlsId
                                                  .pem_cert_chain = identity.certificate});
   // Naming the scheme keeps an address from choosing another, such as a Unix socket.
   return grpc::CreateCustomChannel("dns:///" + current.address, credentials, arguments);
+}
+
+bool Ping(const std::shared_ptr<grpc::ChannelInterface>& channel, grpc::ClientContext& context) {
+  grpc::health::v1::HealthCheckResponse response;
+  const grpc::StatusCode code =
+      grpc::health::v1::Health::Stub(channel).Check(&context, {}, &response).error_code();
+  return code != grpc::UNAVAILABLE && code != grpc::DEADLINE_EXCEEDED && code != grpc::CANCELLED;
 }
 
 bool FailedToConnect(const grpc::Status& reported) {

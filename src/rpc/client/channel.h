@@ -15,6 +15,9 @@ namespace tallyfold {
 // empty identity connects anonymously.
 std::shared_ptr<grpc::Channel> OpenChannel(const Endpoint& endpoint, const TlsIdentity& identity);
 
+// Whether the other end answers gRPC's health check, even if only with an error of its own.
+bool Ping(const std::shared_ptr<grpc::ChannelInterface>& channel, grpc::ClientContext& context);
+
 bool FailedToConnect(const grpc::Status& reported);
 
 gpr_timespec DeadlineAfter(Duration timeout);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <map>
+#include <ranges>
+#include <set>
 
 #include "base/check.h"
 #include "replica/replica.h"
@@ -31,6 +33,12 @@ constexpr std::size_t kSilencesOfACrowd = 2;
 // A copy of so large a request fills such a link long after it is given up. So it gets one second
 // copy at most, and none once an attempt is lost.
 constexpr std::size_t kLargeRequestBytes = 1 << 20;
+// A node is silent after this many times what its pings take, and this share of an attempt's time.
+constexpr int kPingsOfSilence = 3;
+constexpr int kAttemptPerSilence = 50;
+// It then looks this often for another that answers, and pings so many.
+constexpr Duration kLookGap = 20ms;
+constexpr std::size_t kWitnesses = 3;
 
 enum class Prospect : std::uint8_t {
   kFinal,      // Every honest node would say the same, so a second node's word is enough.
@@ -126,13 +134,17 @@ class Client::Tour {
 
   Verdict Run() {
     for (;;) {
+      if (Clock::now() >= look_at_) LookForSilence();
       if (Clock::now() >= start_at_) StartNext();
       if (start_at_ == kNever && attempts_.size() == 0) {
         return {Conclusion(), in_doubt_, Count(std::mem_fn(&Answer::from_node)) > 0};
       }
-      const std::optional<Attempts::Ended> ended = attempts_.Await(start_at_);
+      const std::optional<Attempts::Ended> ended = attempts_.Await(std::min(start_at_, look_at_));
       if (!ended) continue;
+      silent_.erase(ended->node);
       Answer answer = AnswerOf(options_.nodes[ended->node], ended->status);
+      if (answer.status.ok() || answer.from_node)
+        options_.liveness->NoteAnswer(options_.nodes[ended->node], Clock::now());
       if (answer.status.ok() && Accept(*ended, answer))
         return {{}, in_doubt_ || attempts_.size() > 0};
       in_doubt_ = in_doubt_ || !answer.had_no_effect;
@@ -164,19 +176,18 @@ class Client::Tour {
       Pause(now);
       return BeginRound();
     }
-    if (AwaitsOwnConnection() || (attempts_.size() > scouts_ && !MayCopy())) {
+    if (AwaitsOwnConnection() || (attempts_.size() > scouts_ + silent_.size() && !MayCopy())) {
       start_at_ = now + Lateness() / 2;
       return;
     }
-    if (attempts_.size() > 0) PreferLiveNode();
+    if (attempts_.size() > 0 && !silent_.contains(attempted_)) PreferLiveNode();
     attempted_at_ = now;
     was_overtaken_ = false;
 
     const std::size_t node = attempted_ = round_.back();
     round_.pop_back();
     cards_known_[node] = CardsKnown(node);
-    Channel& channel = channels_[node];
-    if (!channel) channel = OpenChannel(options_.nodes[node], options_.identity);
+    const Channel channel = ChannelTo(node);
     if (std::exchange(started_, true)) ++client_.retries_;
     const Duration left = std::max<Duration>(give_up_at_ - now, options_.attempt_timeout / 4);
     attempts_.Start(node, patient ? std::min(timeout_, left) : timeout_,
@@ -185,7 +196,65 @@ class Client::Tour {
                       if (FailedToConnect(status)) SeekCard(options_.nodes[node]);
                       return status;
                     });
-    if (errand_.manner.hedge && options_.hedge) start_at_ = now + Lateness();
+    if (!errand_.manner.hedge || !options_.hedge) return;
+    start_at_ = now + Lateness();
+    if (errand_.bytes < kLargeRequestBytes) look_at_ = now + Liveness::kQuiet;
+  }
+
+  const Channel& ChannelTo(std::size_t node) {
+    Channel& channel = channels_[node];
+    if (!channel) channel = OpenChannel(options_.nodes[node], options_.identity);
+    return channel;
+  }
+
+  // The request goes on at once if the latest attempt's node answers no ping, and another does.
+  // Without such a witness, it may be this client that is starved or cut off.
+  void LookForSilence() {
+    const Clock::time_point now = Clock::now();
+    look_at_ = kNever;
+    if (!attempts_.contains(attempted_) || round_.empty()) return;
+    const Endpoint& node = options_.nodes[attempted_];
+    Liveness& liveness = *options_.liveness;
+    // A handshake is slow on a busy machine, and a copy would need another.
+    const bool is_connected = ChannelTo(attempted_)->GetState(false) == GRPC_CHANNEL_READY;
+    if (is_connected) PingIfDue(attempted_, now);
+    const std::optional<Liveness::Silence> silence = liveness.SilenceOf(node);
+    if (!silence) {
+      look_at_ = std::max(liveness.NextPing(node), now + (is_connected ? kLookGap : Liveness::kQuiet));
+      return;
+    }
+    const Duration patience =
+        std::max(Liveness::kQuiet, options_.attempt_timeout / kAttemptPerSilence) +
+        kPingsOfSilence * silence->usual + kLatenessPerByte * errand_.bytes;
+    const Clock::time_point halfway = silence->since + patience / 2;
+    look_at_ = std::clamp(halfway, now + kLookGap, now + Liveness::kQuiet);
+    if (now < halfway) return;
+
+    const auto witness = std::find_if(round_.rbegin(), round_.rend(), [&](std::size_t other) {
+      return liveness.WasHeardSince(options_.nodes[other], silence->since);
+    });
+    if (witness == round_.rend()) {
+      for (const std::size_t other : round_ | std::views::reverse | std::views::take(kWitnesses))
+        PingIfDue(other, now);
+    } else if (now >= silence->since + patience) {
+      std::rotate(round_.rbegin(), witness, std::next(witness));
+      options_.ranking->NoteSlow(node, now);
+      silent_.insert(attempted_);
+      start_at_ = now;
+      look_at_ = kNever;
+    }
+  }
+
+  void PingIfDue(std::size_t node, Clock::time_point now) {
+    while (pings_.Await(now)) {
+    }
+    if (pings_.contains(node) || !options_.liveness->BeginPing(options_.nodes[node], now)) return;
+    pings_.Start(node, timeout_,
+                 [this, node, channel = ChannelTo(node)](grpc::ClientContext& context) {
+                   const bool was_answered = Ping(channel, context);
+                   options_.liveness->EndPing(options_.nodes[node], was_answered, Clock::now());
+                   return grpc::Status::OK;
+                 });
   }
 
   void Pause(Clock::time_point now) {
@@ -364,6 +433,8 @@ class Client::Tour {
   const Clock::time_point began_ = Clock::now();
   const Clock::time_point give_up_at_;
   Clock::time_point start_at_ = began_;  // Of the next attempt.
+  Clock::time_point look_at_ = kNever;
+  std::set<std::size_t> silent_;  // Nodes with an attempt that it no longer expects an answer to.
   Duration timeout_ = options_.attempt_timeout;
   Duration pause_ = 10ms;
   std::size_t attempted_ = 0;  // The node of the latest attempt.
@@ -377,6 +448,7 @@ class Client::Tour {
   std::map<std::size_t, Answer> failures_;  // Each node's last.
   std::map<std::size_t, std::uint64_t> cards_known_;  // When each was last tried.
 
+  Attempts pings_;
   Attempts attempts_;
 };
 

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "rpc/client/hedges.h"
+#include "rpc/client/liveness.h"
 #include "rpc/client/node_ranking.h"
 #include "rpc/endpoint.h"
 #include "rpc/identity.h"
@@ -39,14 +40,16 @@ struct ClientOptions {
   Duration patience = std::chrono::seconds(15);
   // When false, it gives up after two seconds if it cannot connect to any node.
   bool outlast_outages = false;
-  // Sends a request to a second node as well, once its answer is later than usual.
+  // Sends a request to a second node as well, once its answer is later than usual, or as soon as
+  // its node answers no ping and another does.
   bool hedge = false;
   // As the book learns of handovers, new validators join `nodes`, and retired ones leave it.
   bool follows_validators = false;
-  // Copies of these options share these three.
+  // Copies of these options share these four.
   std::shared_ptr<CardBook> book;
   std::shared_ptr<NodeRanking> ranking = std::make_shared<NodeRanking>();
   std::shared_ptr<Hedges> hedges = std::make_shared<Hedges>();
+  std::shared_ptr<Liveness> liveness = std::make_shared<Liveness>();
 };
 
 // Sends each request to the node that answered last, and fails over to the others. So a request may

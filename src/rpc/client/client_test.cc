@@ -127,6 +127,46 @@ TEST(Client, ALateRequestIsCopiedToANodeThatHasAnsweredOthersSince) {
   EXPECT_EQ(client.current_node().address, options.nodes[57].address);
 }
 
+// Each node has a ping under way, so that none is dialled.
+ClientOptions WithSilentNodesAndNoScouts() {
+  ClientOptions options{.nodes = Nodes(100), .patience = 1h, .hedge = true};
+  while (options.hedges->TakeScout()) {
+  }
+  for (const Endpoint& node : options.nodes) options.liveness->BeginPing(node, Liveness::Clock::now());
+  return options;
+}
+
+TEST(Client, ARequestLeavesASilentNodeForOneThatHasAnsweredSince) {
+  const ClientOptions options = WithSilentNodesAndNoScouts();
+  options.liveness->NoteAnswer(options.nodes[57], Liveness::Clock::now() + 1s);
+  Client client(options);
+  std::latch answered(1);
+  const Script script{[&](int attempt) {
+    if (attempt == 0) answered.wait();
+    return grpc::Status::OK;
+  }};
+  ASSERT_OK(client.Call(&ScriptedStub::Call, script, [&](int) {
+    answered.count_down();
+    return Status();
+  }));
+  EXPECT_EQ(client.current_node().address, options.nodes[57].address);
+  EXPECT_EQ(options.ranking->Order(options.nodes, 0, NodeRanking::Clock::now()).back(), 0U);
+}
+
+TEST(Client, SilenceDrawsNoCopyIfAllAreSilentOrTheRequestIsNotSafeToCopy) {
+  for (const bool may_copy : {true, false}) {
+    const ClientOptions options = WithSilentNodesAndNoScouts();
+    if (!may_copy) options.liveness->NoteAnswer(options.nodes[57], Liveness::Clock::now() + 1s);
+    Client client(options);
+    const Script script{[](int) {
+      std::this_thread::sleep_for(800ms);
+      return grpc::Status::OK;
+    }};
+    ASSERT_OK(client.Deliver(&ScriptedStub::Call, script, {}, may_copy).reply);
+    EXPECT_EQ(client.retries(), 0U);
+  }
+}
+
 // The script dials nobody, so its channels never get connected.
 TEST(Client, ARequestThatAwaitsItsConnectionToAWellNodeOpensNoOther) {
   const ClientOptions options{

@@ -13,7 +13,7 @@ import weakref
 from collections import Counter, defaultdict
 from collections.abc import Callable, Generator, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from datetime import UTC, datetime
 from functools import partial
@@ -25,6 +25,7 @@ from google.protobuf.message import Message
 
 from tallyfold import errors
 from tallyfold._cards import Cards
+from tallyfold._liveness import LOOK_GAP_SECONDS, QUIET_SECONDS, Liveness, find_witness
 from tallyfold.config import Endpoint, Identity
 from tallyfold.v1 import ledger_pb2 as pb
 
@@ -36,6 +37,14 @@ _log = logging.getLogger("tallyfold")
 
 _MAX_THREADS = 32
 _SERVICE = "/tallyfold.v1.Ledger/"
+# Its empty request asks about the whole node.
+_PING = "/grpc.health.v1.Health/Check"
+# Any other ending of a call is the node's own.
+_UNANSWERED = (
+    grpc.StatusCode.UNAVAILABLE,
+    grpc.StatusCode.DEADLINE_EXCEEDED,
+    grpc.StatusCode.CANCELLED,
+)
 _CHANNEL_OPTIONS = (
     # Every node's certificate carries this name. A node is known by its whole certificate.
     ("grpc.ssl_target_name_override", "tallyfold"),
@@ -167,6 +176,7 @@ class Node:
     def __init__(self, endpoint: Endpoint, identity: Identity | None, cards: Cards) -> None:
         self.name = endpoint.name or endpoint.address
         self.endpoint = endpoint
+        self.liveness = Liveness()
         self._identity = identity
         self._cards = cards
         self._closed = False
@@ -241,7 +251,7 @@ class Node:
                 _SERVICE + method, response_deserializer=reply.FromString
             )
             try:
-                return send(request.SerializeToString(), timeout=seconds)
+                answer = send(request.SerializeToString(), timeout=seconds)
             except grpc.RpcError as error:
                 if error.code() == grpc.StatusCode.DEADLINE_EXCEEDED:
                     self._leave(channel)
@@ -250,6 +260,25 @@ class Node:
                     with _keeping_interrupts():
                         threading.Thread(target=seek, name="tallyfold", daemon=True).start()
                 raise
+        self.liveness.heard = time.monotonic()
+        return answer
+
+    def ping(self, seconds: float) -> None:
+        """Sends one on another thread, if that is due."""
+
+        def send() -> None:
+            was_answered = False
+            with suppress(errors.TallyfoldError), self._channel(seconds) as channel:
+                try:
+                    channel.unary_unary(_PING)(b"", timeout=seconds)
+                    was_answered = True
+                except grpc.RpcError as error:
+                    was_answered = error.code() not in _UNANSWERED
+            self.liveness.end_ping(was_answered=was_answered)
+
+        if self.liveness.begin_ping(seconds):
+            with _keeping_interrupts():
+                threading.Thread(target=send, name="tallyfold", daemon=True).start()
 
     def subscribe(
         self, request: pb.SubscribeRequest, seconds: float
@@ -440,6 +469,17 @@ class Nodes:
     def new_deadline(self) -> float:
         return time.monotonic() + self._timeout_seconds
 
+    def _puts_witness_first(
+        self, attempts: _Attempts[T], to_ask: list[Node], work_seconds: float
+    ) -> bool:
+        """If the latest attempt's node is silent, one that answers is to be asked next."""
+        latest = next(reversed(attempts.began))
+        witness = find_witness(latest, to_ask, self._attempt_seconds, work_seconds)
+        if witness is not None:
+            self.leave(latest)
+            to_ask.sort(key=lambda node: node is not witness)
+        return witness is not None
+
     def ask(
         self,
         attempt: Callable[[Node, float], T],
@@ -447,13 +487,15 @@ class Nodes:
         version: Existence,
         work_seconds: float = 0,
         pace: Pace | None = None,
+        may_copy: bool = False,
         doubt: Doubt | None = None,
         deadline: float | None = None,
     ) -> T:
         """Calls attempt(node, seconds) on one node after another, until one succeeds.
 
         `work_seconds` is allowed on top of the usual limits, for a request that is large.
-        With `pace`, another node is asked as well, on another thread, whenever the answer is late.
+        With `may_copy`, another node is asked as well, on another thread, if the first is silent.
+        With `pace` that happens too, and whenever the answer is late.
         `doubt` is for a submission, which gets one attempt's time however near the deadline is.
         `deadline` is for a request that is only a part of its call.
         """
@@ -468,7 +510,9 @@ class Nodes:
         nodes = self.all
         no_failures = partial(_Failures, version=version, is_read=doubt is None)
         failures = no_failures(len(nodes))
-        attempts = _Attempts(attempt, on_threads=pace is not None)
+        may_copy = pace is not None or (may_copy and len(nodes) > 1)
+        attempts = _Attempts(attempt, on_threads=may_copy)
+        look_at = math.inf
         to_ask = self._in_turn()
         while True:
             now = time.monotonic()
@@ -476,6 +520,10 @@ class Nodes:
                 raise errors.UnavailableError("the client is closed")
             if now >= deadline and not attempts.began:
                 raise failures.give_up(self._timeout_seconds)
+            if now >= look_at:
+                look_at = now + LOOK_GAP_SECONDS if attempts.began and to_ask else math.inf
+                if look_at < math.inf and self._puts_witness_first(attempts, to_ask, work_seconds):
+                    start_at, look_at = now, math.inf
             if work_seconds >= _LARGE_WORK_SECONDS:
                 most = 1 if tries.attempts > len(attempts.began) else 2
             else:
@@ -486,6 +534,8 @@ class Nodes:
                 tries.attempts += 1
                 attempts.start(to_ask.pop(0), min(tries.attempt_seconds, deadline - now))
                 start_at = now + pace.lateness_seconds() + work_seconds if pace else math.inf
+                if may_copy and work_seconds < _LARGE_WORK_SECONDS:
+                    look_at = now + QUIET_SECONDS
             elif now >= start_at:
                 if not attempts.began:
                     failures.raise_if_final(round_is_over=True)
@@ -496,7 +546,7 @@ class Nodes:
                 start_at = now + pause_seconds * random.uniform(0.5, 1)
                 pause_seconds = min(2 * pause_seconds, 0.5)
 
-            if (ended := attempts.wait(start_at)) is None:
+            if (ended := attempts.wait(min(start_at, look_at))) is None:
                 continue
             node, began, result = ended
             start_at = time.monotonic()

@@ -435,20 +435,21 @@ class Client:
         if not 0 < sequence <= (as_number(last) or 0):
             raise NotFoundError(f"sequence {sequence} is unused at version {version}")
 
-    def _ask_at(self, version: int | None, attempt: Callable[[Node, float], T]) -> T:
+    def _ask_at(
+        self, version: int | None, attempt: Callable[[Node, float], T], *, may_copy: bool = False
+    ) -> T:
         check_version(version)
+        ask = partial(self._nodes.ask, attempt, may_copy=may_copy)
         if version is None:
-            return self._nodes.ask(attempt, version=Existence.KNOWN)
+            return ask(version=Existence.KNOWN)
         try:
-            return self._nodes.ask(attempt, version=Existence.UNKNOWN)
+            return ask(version=Existence.UNKNOWN)
         except NotYetCommittedError:
             # That node may only be behind the others.
             is_committed = version <= self.header().version
             if not is_committed and version > self._freshness.newest(Mark.STREAMED):
                 raise
-        return self._nodes.ask(
-            attempt, version=Existence.KNOWN if is_committed else Existence.CLAIMED
-        )
+        return ask(version=Existence.KNOWN if is_committed else Existence.CLAIMED)
 
     def _read_at(
         self,
@@ -457,7 +458,7 @@ class Client:
         version_of: Callable[[T], int],
     ) -> T:
         if version is not None:
-            return self._ask_at(version, attempt)
+            return self._ask_at(version, attempt, may_copy=True)
 
         def attempt_fresh(node: Node, seconds: float) -> T:
             check = self._freshness.expect(Mark.READ, seconds)
@@ -465,7 +466,7 @@ class Client:
             check(version_of(answer))
             return answer
 
-        return self._ask_at(None, attempt_fresh)
+        return self._ask_at(None, attempt_fresh, may_copy=True)
 
     def _values(
         self, keys: Sequence[pb.Key], version: int | None
