@@ -258,8 +258,12 @@ std::optional<Inheritance> Campaign::DriveClaiming(Time now) {
     claiming_->RejectSecond(validator);
   }
   if (now >= give_up_at_) {
-    if (now > claimed_at_ + kFirstWaitForSyncs * context_.timing.takeover) ++claims_outlasted_;
     BackOff(now);
+    if (now > claimed_at_ + kFirstWaitForSyncs * context_.timing.takeover) {
+      ++claims_outlasted_;
+      // A standby has its turn once validators no longer name this claimant.
+      ask_at_ += kClaimLife * context_.timing.takeover;
+    }
   } else {
     claiming_->Drive(context_.messenger, now);
   }

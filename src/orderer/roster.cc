@@ -109,6 +109,12 @@ Version Roster::QuorumCommitted() const {
   return *last;
 }
 
+std::size_t Roster::CountHolding(Version version) const {
+  return std::ranges::count_if(members_, [&](const Member& member) {
+    return member.can_vote && !member.silent && member.followed >= version;
+  });
+}
+
 std::size_t Roster::HeardSince(Time time) const {
   return std::ranges::count_if(members_,
                                [&](const Member& member) { return member.heard >= time; });

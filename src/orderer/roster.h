@@ -26,6 +26,9 @@ class Roster {
   void NoteHeard(NodeId validator, Time now) { members_[Number(validator)].heard = now; }
   // `committed` is empty unless it was reported in this term (A6).
   void NoteBallot(NodeId validator, CommitPoint committed, bool can_vote, Time now);
+  void NoteFollowed(NodeId validator, Version version) {
+    members_[Number(validator)].followed = version;
+  }
   // `delay` is from the block's cutting until its vote came. Returns whether the vote is news.
   bool NoteVote(NodeId validator, Version version, Duration delay);
 
@@ -47,6 +50,8 @@ class Roster {
   std::vector<NodeId> NextShardHolders(std::size_t most);
   // The highest version whose marker a quorum holds (A6).
   Version QuorumCommitted() const;
+  // Those that can vote, and have this term's block for that version.
+  std::size_t CountHolding(Version version) const;
   std::size_t HeardSince(Time time) const;
   // The same, without those that last said that they cannot vote.
   std::size_t VotersSince(Time time) const;
@@ -57,6 +62,7 @@ class Roster {
   struct Member {
     Time heard;
     Time ready_at = Time::min();
+    Version followed{};
     Version voted{};
     Version committed{};
     Duration delay{};       // Smoothed.

@@ -32,6 +32,8 @@ constexpr int kSlowCrossing = 2;
 constexpr int kLongestLingering = 60;
 // How long a term lasts with no progress while offers show a busy link, in takeover times.
 constexpr int kLongestCrawl = 10;
+// Once a quorum has a block, a standby could do better only by reaching other validators.
+constexpr int kLongestWaitForDisks = 60;
 // How long sealing is held back for a bare quorum, in takeover times. Logs grow meanwhile.
 constexpr int kLongestBareQuorum = 60;
 // Most of a small block's cost is fixed, so it gathers transactions while the last is under way.
@@ -135,6 +137,7 @@ void Sequencer::OnBallot(NodeId from, const wire::Ballot& ballot) {
   const Time now = context_.runtime.Now();
   roster_.NoteBallot(from, ballot.term == term_ ? ballot.committed : std::nullopt, ballot.can_vote,
                      now);
+  if (ballot.term == term_) roster_.NoteFollowed(from, ballot.followed);
   has_ballots_ = true;
 
   for (const auto& [header, signature, held_us] : ballot.votes) {
@@ -286,7 +289,9 @@ Duration Sequencer::StuckFor(Time now) {
   if (next == nullptr || next->voted_at.size() >= context_.genesis.quorum()) return {};
   const Duration waited = now - std::max(next->ordered_at, progressed_at_) -
                           Duration(kTimePerByte * BlockBytes(*next->block));
-  return waited > kLongestCrawl * context_.timing.takeover ? waited : Duration{};
+  const bool has_crossed = roster_.CountHolding(next->block->version) >= context_.genesis.quorum();
+  const int patience = has_crossed ? kLongestWaitForDisks : kLongestCrawl;
+  return waited > patience * context_.timing.takeover ? waited : Duration{};
 }
 
 Sequencer::Slot* Sequencer::SlotAt(Version version) {

@@ -150,6 +150,7 @@ struct Ballot {
   std::optional<Seat> seat;
   bool can_vote = true;        // False while it heals, recovers or cannot write.
   std::uint64_t clock_ms = 0;  // Since 1970, for the stub's ticks.
+  Version followed{};  // It has this term's blocks up to here, though it may not have voted yet.
 };
 
 // A block in a validator's vote log.

@@ -46,7 +46,7 @@ TEST(SlowDisks, EachClaimWaitsLongerUntilOneOutlastsTheSyncs) {
     s.Start(kStub);
     EXPECT_TRUE(s.WaitFor(
         120s, [&] { return s.StubStatusOf(kStub).ordering || s.StubStatusOf(kStandby).ordering; }));
-    EXPECT_LE(TermsGranted(s), before + 4);
+    EXPECT_LE(TermsGranted(s), before + 3);
   });
 }
 
