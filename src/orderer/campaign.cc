@@ -82,9 +82,9 @@ void Campaign::StandBy(Time now) {
 // A higher term than the appeal's may be only this stub's own claim, which came to nothing.
 void Campaign::OnAppeal(const wire::Appeal& appeal, Time now) {
   if (claiming_) return;
-  highest_ = std::max(highest_, appeal.term);
-  if (appeal.is_stopping) return Claim(now);
+  if (appeal.is_stopping) return ClaimAbove(appeal.term, now);
   Postpone(now);
+  highest_ = std::max(highest_, appeal.term);
   if (!hearing_ || now >= hearing_->lapses_at) {
     hearing_ = {NewQuestion(), now + kHearingHeartbeats * context_.timing.heartbeat};
   }
@@ -115,9 +115,13 @@ bool Campaign::HearsAnother(const wire::Answer& answer) const {
 
 void Campaign::OnRefused(const wire::Objection& objection, Time now) {
   if (claiming_) return;
-  highest_ = std::max(highest_, objection.term);
   avoided_ = objection.block;
   avoid_until_.reset();
+  ClaimAbove(objection.term, now);
+}
+
+void Campaign::ClaimAbove(Term term, Time now) {
+  highest_ = std::max(highest_, term);
   Claim(now);
 }
 

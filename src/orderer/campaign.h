@@ -73,6 +73,8 @@ class Campaign {
   // Another stub has shown that it is ordering.
   void StandBy(Time now);
   void OnAppeal(const wire::Appeal& appeal, Time now);
+  // For a stub that knows that no other is ordering, and so need not ask first.
+  void ClaimAbove(Term term, Time now);
   // Of the pulses of the stub that ordered last.
   void NoteSilence(NodeId stub, const Vigil::Silence& silence);
   // Too many validators refuse this block, so its term cannot go on, however lively its stub is.

@@ -377,12 +377,14 @@ class ThreadedOrderer final : public Orderer {
     context_.status.ordering = false;
     context_.status.queued_transactions = context_.status.validators_heard = 0;
     const std::optional<wire::BlockId> avoided = sequencer_->avoided();
+    const bool goes_on = sequencer_->closed_for_healer() && !yielder_->gives_way() && !resignation_;
     unfinished_ = sequencer_->ListUnfinished();
     sequencer_.reset();
     // One that gave way must not win the term back before the standby has begun its own.
     const Time now = context_.runtime.Now();
     campaign_.emplace(context_, yielder_->gives_way() ? now + 2 * context_.timing.takeover : now,
                       avoided);
+    if (goes_on) campaign_->ClaimAbove(Next(context_.status.term), now);
     yielder_->OnTermEnded(now);
   }
 

@@ -133,8 +133,15 @@ void Sequencer::OrderEmptyBlock(Time now) {
 }
 
 void Sequencer::OnBallot(NodeId from, const wire::Ballot& ballot) {
-  if (!context_.genesis.IsValidator(from) || EndIfClosed(from, ballot.term)) return;
+  if (!context_.genesis.IsValidator(from)) return;
   const Time now = context_.runtime.Now();
+  if (EndIfClosed(from, ballot.term)) {
+    // One that has heard no quorum just now may have been replaced meanwhile.
+    const bool is_current =
+        roster_.VotersSince(now - 2 * context_.timing.heartbeat) >= context_.genesis.quorum();
+    closed_for_healer_ = ballot.closed_for_healer && is_current && ballot.term == Next(term_);
+    return;
+  }
   roster_.NoteBallot(from, ballot.term == term_ ? ballot.committed : std::nullopt, ballot.can_vote,
                      now);
   if (ballot.term == term_) roster_.NoteFollowed(from, ballot.followed);

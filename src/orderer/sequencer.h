@@ -64,6 +64,8 @@ class Sequencer {
   bool ready() const { return ready_; }
   // Why the term has ended, if it has.
   const std::optional<std::string>& ended() const { return ended_; }
+  // Whether a healer ended it, so that no other stub is to be expected.
+  bool closed_for_healer() const { return closed_for_healer_; }
   // The inherited block that it ended so as to do without, if any.
   const std::optional<wire::BlockId>& avoided() const { return avoided_; }
   Unfinished ListUnfinished() const;
@@ -150,6 +152,7 @@ class Sequencer {
   bool ready_ = false;
   bool quorum_is_bare_ = false;
   std::optional<std::string> ended_;
+  bool closed_for_healer_ = false;
   std::optional<wire::BlockId> avoided_;
 
   std::deque<Inheritance::Voted> inherited_;  // Not yet ordered again.

@@ -26,7 +26,7 @@ void Fields(auto& /*f*/, Is<Unlisted> auto& /*m*/) {}
 void Fields(auto& f, Is<Seated> auto& m) { f(m.seating); }
 void Fields(auto& f, Is<Committed> auto& m) { f(m.header, m.certificate); }
 void Fields(auto& f, Is<Ballot::Signed> auto& m) { f(m.header, m.signature, m.held_us); }
-void Fields(auto& f, Is<Ballot> auto& m) { f(m.term, m.committed, m.votes, m.certificate, m.seat, m.can_vote, m.clock_ms, m.followed); }
+void Fields(auto& f, Is<Ballot> auto& m) { f(m.term, m.committed, m.votes, m.certificate, m.seat, m.can_vote, m.clock_ms, m.followed, m.closed_for_healer); }
 void Fields(auto& f, Is<Voted> auto& m) { f(m.term, m.block, m.parent); }
 void Fields(auto& f, Is<Ask> auto& m) { f(m.nonce, m.wants_evidence, m.own, m.of_unhealed_too, m.raise_to, m.seating, m.badge, m.seats_mark); }
 void Fields(auto& f, Is<Claim> auto& m) { f(m.term, m.nonce, m.again, m.badge); }

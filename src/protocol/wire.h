@@ -151,6 +151,7 @@ struct Ballot {
   bool can_vote = true;        // False while it heals, recovers or cannot write.
   std::uint64_t clock_ms = 0;  // Since 1970, for the stub's ticks.
   Version followed{};  // It has this term's blocks up to here, though it may not have voted yet.
+  bool closed_for_healer = false;  // It is at `term` for a healer's sake, and not a stub's (A8).
 };
 
 // A block in a validator's vote log.

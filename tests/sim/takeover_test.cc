@@ -81,6 +81,15 @@ TEST_F(Takeover, OneThatIsKilledIsMissedSoon) {
   EXPECT_EQ(terms_, 1);
 }
 
+TEST_F(Takeover, AStubWhoseTermAHealerEndedClaimsTheNextAtOnce) {
+  Run([](Scenario& s) {
+    s.Stop(kD, Ending::kKill);
+    s.Bring({kD});
+  });
+  EXPECT_LT(worst_, 600ms);
+  EXPECT_EQ(terms_, 1);
+}
+
 TEST_F(Takeover, AStandbyThatAloneMissesTheStubEndsNoTerm) {
   Run([](Scenario& s) {
     s.network().SetFilter([stubs = s.stubs()](NodeId from, NodeId to, const wire::Message*) {

@@ -307,6 +307,7 @@ void Voter::SendBallot(NodeId stub, wire::Ballot ballot) {
   ballot.term = record_.term;
   ballot.committed = Report();
   ballot.can_vote = CanVote();
+  ballot.closed_for_healer = raised_for_healer_ == record_.term && heard_term_ < record_.term;
   if (committer_.order().term == record_.term) ballot.followed = committer_.order().followed;
   ballot.clock_ms = context_.options.wall_clock_ms();
   if (stub == stub_) {

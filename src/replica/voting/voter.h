@@ -242,6 +242,7 @@ class Voter {
   std::map<NodeId, Time> show_closing_at_;
   Time rest_until_ = Time::min();  // No healer raises the term before this.
   Time raised_at_ = Time::min();
+  Term raised_for_healer_{};  // The last time that this closed a term whose stub it had heard.
   Time stub_heard_at_ = Time::min();
 
   // How far this term's blocks have got: signed <= logged <= queued.

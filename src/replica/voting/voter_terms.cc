@@ -101,7 +101,12 @@ std::optional<wire::Answer> Voter::OnAsk(const wire::Ask& ask) {
   if (ask.raise_to) {
     if (ask.raise_to > record_.term && IsResting(context_.runtime.Now())) return std::nullopt;
     // This need not be synced. A restart changes the boot id, and then heals past the term.
+    const bool ends_term = ask.raise_to > record_.term && heard_term_ == record_.term && stub_;
     RaiseTerm(*ask.raise_to);
+    if (ends_term) {
+      raised_for_healer_ = record_.term;
+      SendBallot(*stub_, {});
+    }
   }
   return AnswerOf(ask);
 }
