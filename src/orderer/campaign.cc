@@ -166,6 +166,7 @@ std::optional<Inheritance> Campaign::Drive(Time now) {
 
 void Campaign::Postpone(Time now) {
   asking_.reset();
+  asks_early_ = false;
   // Standbys wake one after another, so that they seldom compete.
   ask_at_ = now + context_.timing.takeover + context_.timing.retry * context_.rank();
 }

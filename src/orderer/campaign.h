@@ -70,6 +70,9 @@ class Campaign {
         highest_(std::max(context.status.term, context.view->floor_term())),
         avoided_(avoided) {}
 
+  // Whether it has claimed early, above this term. The stub that it took for gone may only have
+  // been late, but the claim has closed that one's term, and dropping it would cost another.
+  bool Overrides(Term term) const { return claiming_ && asks_early_ && claimed_ > term; }
   // Another stub has shown that it is ordering.
   void StandBy(Time now);
   void OnAppeal(const wire::Appeal& appeal, Time now);

@@ -168,6 +168,7 @@ class ThreadedOrderer final : public Orderer {
     if (bulletin.stub == context_.self() || bulletin.term < status.term || id <= heard_) {
       return;
     }
+    if (campaign_ && campaign_->Overrides(bulletin.term)) return;
     heard_ = id;
     watched_ = bulletin.stub;
     if (bulletin.ready) ready_at_ = context_.runtime.Now();

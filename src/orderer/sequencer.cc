@@ -309,7 +309,7 @@ Sequencer::Slot* Sequencer::SlotAt(Version version) {
 
 bool Sequencer::WindowHasRoom(Time now) {
   if (Number(head_.version) >= Number(acknowledged_) + kWindowVersions ||
-      window_bytes_ >= std::min(kWindowBytes, context_.pacer.allowance_bytes())) {
+      window_bytes_ >= std::min(most_window_bytes_, context_.pacer.allowance_bytes())) {
     return false;
   }
   // A validator may have to hold all of the window at once, so a dear block has it to itself.
@@ -506,7 +506,7 @@ void Sequencer::Acknowledge(Time now) {
   progressed_at_ = now;
 
   while (!slots_.empty() && slots_.front().block->version <= std::min(reached, certified()) &&
-         (slots_.size() > 2 * kWindowVersions || slot_bytes_ > 2 * kWindowBytes)) {
+         (slots_.size() > 2 * kWindowVersions || slot_bytes_ > 2 * most_window_bytes_)) {
     slot_bytes_ -= BlockBytes(*slots_.front().block);
     slots_.pop_front();
   }

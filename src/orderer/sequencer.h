@@ -30,6 +30,7 @@
 #include "orderer/tally.h"
 #include "orderer/yielder.h"
 #include "protocol/repair_budget.h"
+#include "protocol/window.h"
 
 namespace tallyfold::orderer {
 
@@ -142,6 +143,7 @@ class Sequencer {
   Retriever& retriever_;
   const Term term_;
   const Time began_;
+  const std::size_t most_window_bytes_ = WindowBytesUnder(context_.genesis.block_limit);
   const Version inherited_version_;
   Version inherited_head_;
   Fence fence_;

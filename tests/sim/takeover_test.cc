@@ -90,6 +90,18 @@ TEST_F(Takeover, AStubWhoseTermAHealerEndedClaimsTheNextAtOnce) {
   EXPECT_EQ(terms_, 1);
 }
 
+TEST_F(Takeover, AStubThatComesBackDuringTheClaimCostsNoSecondTerm) {
+  for (const Duration silence : {250ms, 350ms, 400ms, 450ms, 550ms}) {
+    Run([&](Scenario& s) {
+      s.Isolate({s.stubs().front()});
+      s.Sleep(silence);
+      s.Heal();
+    });
+    EXPECT_LE(terms_, 1) << silence / 1ms;
+    EXPECT_LT(worst_, 1s) << silence / 1ms;
+  }
+}
+
 TEST_F(Takeover, AStandbyThatAloneMissesTheStubEndsNoTerm) {
   Run([](Scenario& s) {
     s.network().SetFilter([stubs = s.stubs()](NodeId from, NodeId to, const wire::Message*) {

@@ -123,10 +123,11 @@ ClusterOptions OptionsOf(const WideAreaCase& given) {
                          .validators = given.validators,
                          .stubs = 2,
                          .followers = given.followers,
-                         .disk_latency = 4ms,
+                         .disk_latency = given.disk_latency,
                          .work_per_byte = given.is_harsh ? kWorkPerByte : Duration{},
                          .log = given.log,
                          .members_change = given.replaces_validator};
+  options.block_limit = BlockLimit(std::max(given.memory_bytes, BlockLimit::kUsualMemoryBytes));
   options.adjust_stub = [&given](OrdererOptions& stub) {
     stub.block_transactions /= kTransfersEach;
     stub.fan_out = given.fan_out;

@@ -34,6 +34,7 @@ struct WideAreaCase {
   // A host's pauses then stop its threads as well as its packets.
   bool pauses_threads = false;
   std::uint64_t memory_bytes = 512 << 20;
+  Duration disk_latency = std::chrono::milliseconds(4);
   // So many validators have a tenth of the link, long pauses and slow disks, and no clients.
   std::size_t sick_validators = 0;
   double loss = 0.001;

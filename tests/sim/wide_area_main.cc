@@ -67,6 +67,14 @@ int main(int argc, char** argv) {
                         .warm_up = 1500ms,
                         .measured = 3s};
   };
+  const auto slow_disks = [](std::uint64_t memory_bytes) {
+    return WideAreaCase{.validators = 7,
+                        .fan_out = 3,
+                        .memory_bytes = memory_bytes,
+                        .disk_latency = 35ms,
+                        .transfers_per_second = 100'000,
+                        .measured = 3s};
+  };
   const std::map<std::string, WideAreaCase> cases = {
       {"healthy", {}},
       {"weak",
@@ -107,6 +115,8 @@ int main(int argc, char** argv) {
       {"change", {.followers = 1, .replaces_validator = true, .measured = 6s}},
       {"change-dying",
        {.followers = 1, .dying_validators = 30, .replaces_validator = true, .measured = 6s}},
+      {"slow-disks", slow_disks(std::uint64_t{2} << 30)},
+      {"slow-disks-small", slow_disks(512 << 20)},
       {"large", {.validators = 300, .measured = 3s}},
       {"four", {.validators = 4}},
       {"four-coded", {.validators = 4, .fan_out = 3}},

@@ -150,12 +150,13 @@ void Chain::EvictStrays() {
   while (!strays_.empty() && strays_.begin()->first.version <= base_.version) {
     evict(strays_.begin());
   }
-  if (stray_bytes_ <= kStrayBytes && strays_.size() <= kMostStrays) return;
+  const std::size_t most_bytes = std::max(kStrayBytes, limit_bytes_);
+  if (stray_bytes_ <= most_bytes && strays_.size() <= kMostStrays) return;
 
   std::size_t largest = 0;
   for (const auto& [id, stray] : strays_) largest = std::max(largest, SizeOf(stray));
   const auto overflows = [&] {
-    return strays_.size() > kMostStrays || stray_bytes_ > kStrayBytes + largest;
+    return strays_.size() > kMostStrays || stray_bytes_ > most_bytes + largest;
   };
   std::set<BlockId> needed;
   for (const BlockId& target : {stubs_target_, certified_target_, last_arrival_}) {

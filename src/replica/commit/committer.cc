@@ -33,7 +33,7 @@ Committer::Committer(Context& context, FenceKeeper& fences,
     : context_(context),
       fences_(fences),
       key_tables_(context.genesis.validators, context.MemoryShare(64, 0, SIZE_MAX)),
-      chain_(context.MemoryShare(64, 1 << 20, 2 * kWindowBytes)),
+      chain_(context.MemoryShare(64, 1 << 20, 2 * WindowBytesUnder(context.genesis.block_limit))),
       excuses_{std::move(is_logged), [this](Version version) { return IsCertified(version); }} {}
 
 void Committer::Adopt(std::optional<Committed> committed) {
