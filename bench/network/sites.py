@@ -7,7 +7,6 @@ import os
 import selectors
 import signal
 import subprocess
-import sys
 import threading
 import time
 import urllib.request
@@ -15,8 +14,7 @@ from collections import deque
 from collections.abc import Callable
 from pathlib import Path
 
-sys.path.append(str(Path(__file__).resolve().parents[2] / "tests/e2e"))
-from long_link import Site
+from namespace import Site
 
 SITES = 3
 PATIENCE_SECONDS = 90

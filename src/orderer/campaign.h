@@ -130,7 +130,7 @@ class Campaign {
   bool was_answered_ = false;
   Duration ask_for_ = context_.timing.takeover;  // It grows while no answer comes in time.
   std::optional<TwoRounds<wire::Grant>> claiming_;
-  Time claimed_at_;  // With the newest question.
+  Time claimed_at_;                // With the newest question.
   std::uint64_t claim_nonce_ = 0;  // Of the first.
   std::set<NodeId> syncing_;
   int claims_outlasted_ = 0;  // By syncs.

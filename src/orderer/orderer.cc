@@ -140,7 +140,8 @@ class ThreadedOrderer final : public Orderer {
     if (const auto* bulletin = std::get_if<wire::Bulletin>(&message)) {
       OnBulletin(*bulletin);
     } else if (const auto* pulse = std::get_if<wire::Pulse>(&message)) {
-      if (context_.genesis.IsStub(from)) vigil_->OnPulse(from, pulse->process, context_.runtime.Now());
+      if (context_.genesis.IsStub(from))
+        vigil_->OnPulse(from, pulse->process, context_.runtime.Now());
     } else if (const auto* echo = std::get_if<wire::Echo>(&message)) {
       yielder_->OnEcho(from, *echo);
     } else if (std::holds_alternative<wire::Unlisted>(message)) {
@@ -399,7 +400,7 @@ class ThreadedOrderer final : public Orderer {
   std::optional<orderer::Sequencer> sequencer_;
   orderer::Unfinished unfinished_;  // Of its last term, unless another stub has had one since.
   std::pair<Term, std::uint64_t> heard_;  // The newest bulletin of another stub.
-  std::optional<NodeId> watched_;  // Whose that was, unless this one has ordered since.
+  std::optional<NodeId> watched_;         // Whose that was, unless this one has ordered since.
   std::optional<Resignation> resignation_;
   Time ready_at_ = context_.runtime.Now();
   std::map<NodeId, Time> unlisted_by_;

@@ -79,8 +79,9 @@ class Orderer : public Receiver {
   static Result<std::unique_ptr<Orderer>> Start(OrdererOptions options, Runtime& runtime,
                                                 Transport& transport);
 
-  // For a stub that is about to stop. It goes on ordering until a standby has claimed the next term,
-  // and takes none afterwards. Blocks for ten heartbeats at most, and not at all with no standby.
+  // For a stub that is about to stop. It goes on ordering until a standby has claimed the next
+  // term, and takes none afterwards. Blocks for ten heartbeats at most, and not at all with no
+  // standby.
   virtual void Resign() = 0;
 
   virtual OrdererStatus status() const = 0;

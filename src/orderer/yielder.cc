@@ -86,7 +86,8 @@ std::vector<NodeId> Yielder::Standbys() const {
   std::vector<NodeId> standbys;
   standbys.reserve(standbys_.size());
   for (const auto& [standby, report] : standbys_) standbys.push_back(standby);
-  std::ranges::stable_sort(standbys, {}, [this](NodeId one) { return standbys_.at(one).round_trip; });
+  std::ranges::stable_sort(standbys, {},
+                           [this](NodeId one) { return standbys_.at(one).round_trip; });
   return standbys;
 }
 

@@ -1,53 +1,14 @@
 """Two sites, each a network namespace, joined by a long link that loses packets. It needs root."""
 
-import ctypes
-import fcntl
 import heapq
 import math
 import os
 import random
 import selectors
-import struct
-import subprocess
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
 
-CLONE_NEWNET = 0x40000000
-TUNSETIFF = 0x400454CA
-IFF_TUN_WITHOUT_HEADER = 0x1001
-
-
-class Site:
-    """One thread lives in the namespace, and so does every process that it starts."""
-
-    def __init__(self, address, congestion_control):
-        self.address = address
-        self._thread = ThreadPoolExecutor(1)
-        self.device = self.run(self._enter, congestion_control)
-
-    def _enter(self, congestion_control):
-        if ctypes.CDLL(None, use_errno=True).unshare(CLONE_NEWNET) != 0:
-            raise OSError(ctypes.get_errno(), "cannot make a network namespace")
-        device = os.open("/dev/net/tun", os.O_RDWR)
-        fcntl.ioctl(device, TUNSETIFF, struct.pack("16sH22x", b"far", IFF_TUN_WITHOUT_HEADER))
-        commands = f"""link set lo up
-            address add {self.address}/24 dev far
-            link set far txqueuelen 20000 up
-            route replace 192.0.2.0/24 dev far congctl {congestion_control}
-        """
-        subprocess.run(["ip", "-batch", "-"], input=commands.strip(), text=True, check=True)
-        return device
-
-    def start(self, action, *arguments):
-        return self._thread.submit(action, *arguments)
-
-    def run(self, action, *arguments):
-        return self.start(action, *arguments).result()
-
-    def close(self):
-        self._thread.shutdown()
-        os.close(self.device)
+from namespace import Site
 
 
 class LongLink:

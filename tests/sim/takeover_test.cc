@@ -114,10 +114,10 @@ TEST_F(Takeover, AStandbyThatAloneMissesTheStubEndsNoTerm) {
 
 TEST_F(Takeover, AStubWhoseProcessRunsHasTheWholeTakeoverTime) {
   Run([](Scenario& s) {
-    s.network().SetFilter([stub = s.stubs().front()](NodeId from, NodeId,
-                                                     const wire::Message* message) {
-      return from != stub || Is<wire::Pulse>(message);
-    });
+    s.network().SetFilter(
+        [stub = s.stubs().front()](NodeId from, NodeId, const wire::Message* message) {
+          return from != stub || Is<wire::Pulse>(message);
+        });
     s.Sleep(800ms);
     s.Heal();
   });

@@ -220,7 +220,8 @@ class Client::Tour {
     if (is_connected) PingIfDue(attempted_, now);
     const std::optional<Liveness::Silence> silence = liveness.SilenceOf(node);
     if (!silence) {
-      look_at_ = std::max(liveness.NextPing(node), now + (is_connected ? kLookGap : Liveness::kQuiet));
+      look_at_ =
+          std::max(liveness.NextPing(node), now + (is_connected ? kLookGap : Liveness::kQuiet));
       return;
     }
     const Duration patience =

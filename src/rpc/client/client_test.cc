@@ -132,7 +132,8 @@ ClientOptions WithSilentNodesAndNoScouts() {
   ClientOptions options{.nodes = Nodes(100), .patience = 1h, .hedge = true};
   while (options.hedges->TakeScout()) {
   }
-  for (const Endpoint& node : options.nodes) options.liveness->BeginPing(node, Liveness::Clock::now());
+  for (const Endpoint& node : options.nodes)
+    options.liveness->BeginPing(node, Liveness::Clock::now());
   return options;
 }
 

@@ -1,7 +1,8 @@
 #pragma once
 
 // Tells a node that is paused or gone from one that waits for a slow ledger, which still answers a
-// ping. Clients that share one send a node one ping at a time, and few while it answers any of them.
+// ping. Clients that share one send a node one ping at a time, and few while it answers any of
+// them.
 
 #include <chrono>
 #include <map>

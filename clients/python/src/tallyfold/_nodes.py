@@ -269,8 +269,9 @@ class Node:
         def send() -> None:
             was_answered = False
             with suppress(errors.TallyfoldError), self._channel(seconds) as channel:
+                check: grpc.UnaryUnaryMultiCallable[bytes, bytes] = channel.unary_unary(_PING)
                 try:
-                    channel.unary_unary(_PING)(b"", timeout=seconds)
+                    check(b"", timeout=seconds)
                     was_answered = True
                 except grpc.RpcError as error:
                     was_answered = error.code() not in _UNANSWERED
