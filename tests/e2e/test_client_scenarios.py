@@ -289,7 +289,7 @@ def needs_of(steps):
 def test_scenario(kind, steps, make_cluster, tmp_path, cleanup):
     needs = needs_of(steps)
     rules = ("--rules", 1, "--registrar", public_key("R")) if "rules" in needs else ()
-    cluster = make_cluster(*rules, validators=4 if "kill" in needs else 1)
+    cluster = make_cluster(*rules, validators=4 if needs & {"kill", "pause"} else 1)
     stage = Stage(cluster, kind, needs, tmp_path, cleanup)
     for number, (action, arguments, options, answer) in enumerate(steps):
         assert getattr(stage, action)(*arguments, **options) == answer, (number, action)
