@@ -458,7 +458,10 @@ void Sequencer::CertifyHighest(Time now) {
   for (auto slot = slots_.rbegin(); slot != slots_.rend() && slot->block->version > certified();
        ++slot) {
     if (std::optional<Certificate> certificate = slot->tally.Certify()) {
-      Smooth(time_to_certify_, now - slot->ordered_at, context_.timing.takeover);
+      // One stall moves it little, but links that are always slow take it past the takeover time.
+      const Duration takeover = context_.timing.takeover;
+      Smooth(time_to_certify_, now - slot->ordered_at,
+             std::clamp(3 * time_to_certify_ / 2, takeover, 3 * takeover));
       return Publish(*std::move(certificate), now);
     }
   }
