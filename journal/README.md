@@ -61,6 +61,7 @@ each design decision, with the options that lost and their figures. Both record 
 - [Losses that no rule prevents](decisions/losses-that-no-rule-prevents.md)
 - [Going on from a node that stopped in a catch-up](decisions/lagging-survivor.md)
 - [When a slow stub gives way](decisions/stub-handover.md)
+- [What a client waits when a stub or a node goes](decisions/failover.md)
 - [Stubs are known by key](decisions/stubs-by-key.md)
 - [Changing the validators while the ledger runs](decisions/changing-members.md)
 - [How operators, hosts and clients follow a change of validators](decisions/following-the-validators.md)

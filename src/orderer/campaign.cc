@@ -193,7 +193,13 @@ void Campaign::DriveAsking(Time now) {
     give_up_at_ = now + ask_for_;
   }
   const Headcount count(context_.genesis, asking_->replies());
-  if (count.suffices() && (!is_early || suspect_->is_gone)) return Claim(now);
+  if (count.suffices() && (!is_early || suspect_->is_gone)) {
+    if (is_early) {
+      context_.Log(Severity::kInfo, "takes over from a stub that nobody has heard for {} ms",
+                   suspect_->least_silence / milliseconds(1));
+    }
+    return Claim(now);
+  }
   if (count.too_blank()) NoteObstacle(count.Describe());
   asking_->Drive(context_.messenger, now);
 }
