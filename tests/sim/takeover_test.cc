@@ -12,13 +12,14 @@ namespace {
 using namespace std::chrono_literals;
 using Ending = Cluster::Ending;
 
+constexpr std::size_t kValidators = 10;
 constexpr std::size_t kSites = 3;
 
 // Each site pays every 10 ms.
 class Takeover : public testing::Test {
  protected:
   void Run(const std::function<void(Scenario&)>& event, std::size_t stubs = 2) {
-    Scenario::Run({.validators = 10, .stubs = stubs}, [&](Scenario& s) {
+    Scenario::Run({.validators = kValidators, .stubs = stubs}, [&](Scenario& s) {
       s.BringAll();
       s.network().SetWeather({.sites = kSites, .site_delay = 40ms});
       s.Sleep(8s);
@@ -48,15 +49,21 @@ class Takeover : public testing::Test {
       Submission payment;
       payment.transactions.Add(EncodeTransaction(
           {Transfer{AccountName(0), AccountName(1), 1}, Sender{fmt::format("c{}", sent_++), 1}}));
-      const auto note = [this, &s, payment,
-                         began = s.runtime().Now()](const Result<Acknowledgement>& answer) {
-        ++answered_;
-        worst_ = std::max(worst_, s.runtime().Now() - began);
-        ASSERT_OK(answer);
-        s.oracle().CheckAcknowledged(payment, *answer);
-      };
-      s.replica(Genesis::Validator(site))->Submit(payment, kPatience, note);
+      Submit(s, site, payment, s.runtime().Now());
     }
+  }
+
+  // A validator that ran a block which the next term left out rolls back, and refuses meanwhile.
+  void Submit(Scenario& s, std::size_t validator, const Submission& payment, Time began) {
+    const auto note = [=, this, &s](const Result<Acknowledgement>& answer) {
+      if (answer.status().code() == Code::kNotReady && validator + 1 < kValidators)
+        return Submit(s, validator + 1, payment, began);
+      ++answered_;
+      worst_ = std::max(worst_, s.runtime().Now() - began);
+      ASSERT_OK(answer);
+      s.oracle().CheckAcknowledged(payment, *answer);
+    };
+    s.replica(Genesis::Validator(validator))->Submit(payment, kPatience, note);
   }
 
   std::size_t sent_ = 0;

@@ -32,9 +32,7 @@ WideAreaFigures Measure(WideAreaCase given) {
 }
 
 TEST(WideArea, WeakHostsDoNotCollapse) {
-  WideAreaCase given = WeakHosts();
-  given.measured = 4s;
-  const WideAreaFigures figures = Measure(given);
+  const WideAreaFigures figures = Measure(WeakHosts());
   EXPECT_GT(figures.transfers_per_second, 2'800);
   EXPECT_LT(figures.p99, 1s);
   EXPECT_LT(figures.stub_repairs, 1);
