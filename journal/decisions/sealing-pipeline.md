@@ -46,4 +46,4 @@ They are of `tallyfold bench` on 25 million accounts of 64 digits in 1 GiB, on a
 
 - A sealer that has fallen behind reads more than before, about 1,400 to 1,500 B a transfer. Each range's marks end with a whole level, which is found by reading on in the log, and ranges are shorter than marks were.
 - Filling runs in steps that wait for their slowest worker. With five times as much work as cores it sealed 60,000 a second, about as fast as commits went.
-- A version over an eighth of the sealer's memory ends the pipeline. One near the network's limit [still takes turns with commits](../bugs/sealing-held-up-a-burst-of-large-blocks.md), until it can be read and checked in parts.
+- A version that takes over a quarter of the sealer's memory to read ends the pipeline. One near the network's limit [still takes turns with commits](../bugs/sealing-held-up-a-burst-of-large-blocks.md), until it can be read and checked in parts.

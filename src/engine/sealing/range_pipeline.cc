@@ -16,7 +16,7 @@ constexpr Duration kLongestPause = std::chrono::seconds(1);
 constexpr Duration kSlowFill = std::chrono::seconds(5);
 constexpr Duration kLookInterval = std::chrono::milliseconds(100);
 constexpr std::size_t kMostFillers = 4;
-constexpr std::uint64_t kMemoryPerVersionByte = 8;
+constexpr std::uint64_t kMemoryPerVersionByte = 4;
 // For two ranges that are under way, and those that wait to be published.
 constexpr std::uint64_t kRoomPerMemoryByte = 8;
 
