@@ -140,6 +140,12 @@ sealed::Workshop Sealer::OwnWorkshop() const {
 }
 
 Status Sealer::Seal() {
+  Status status = TakeStep();
+  if (!status.ok()) has_failed_ = true;
+  return status;
+}
+
+Status Sealer::TakeStep() {
   if (pipeline_) TF_TRY(TakeFromPipeline());
   if (pipeline_) return {};
   const std::shared_ptr<const OverallMarker> marker = gate_.marker();
@@ -153,8 +159,10 @@ Status Sealer::Seal() {
   TF_ASSIGN(const std::uint64_t room_bytes, room_.ToSeal());
   if (room_bytes < kLeastRoomBytes) {
     goal_ = goal;
+    has_failed_ = true;
     return {};
   }
+  has_failed_ = false;
   const bool wants_pipeline =
       site_.options.tuning.pipeline_bytes > 0 || (is_much && CanPipeline(site_.options));
   if (wants_pipeline && StartPipeline(catalog, gap.first, room_bytes)) return {};
@@ -247,15 +255,15 @@ void Sealer::WarnIfStuck() {
   const Version unsealed =
       sealed::FirstGap(*stores_.sealed().catalog().Pin(), marker->log_floor()).first;
   const Time now = site_.runtime.Now();
-  if (unsealed > marker->version() || unsealed != watched_.version) {
+  if (has_failed_ || unsealed > marker->version() || unsealed != watched_.version) {
     watched_ = {unsealed, now, std::max(kLeastStuckTime, kStuckIntervals * interval_)};
   }
   if (now - watched_.since < watched_.patience) return;
   watched_.patience *= 2;
   site_.runtime.Log(
       Severity::kWarning,
-      fmt::format("version {} has waited {} s to be sealed, and the logs grow meanwhile. If no "
-                  "error says why, a read or a write may have hung: check the disk",
+      fmt::format("version {} has waited {} s to be sealed, and the logs grow meanwhile. "
+                  "A read or a write may have hung: check the disk",
                   Number(unsealed), (now - watched_.since) / std::chrono::seconds(1)));
 }
 

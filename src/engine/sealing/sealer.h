@@ -77,6 +77,7 @@ class Sealer {
   Version LastThatFits(Version first, Version last, std::uint64_t room_bytes) const;
   // The pace may have been given workers since the work beside sealing began.
   sealed::Workshop OwnWorkshop() const;
+  Status TakeStep();
   bool StartPipeline(const sealed::Catalog& catalog, Version first, std::uint64_t room_bytes);
   Status TakeFromPipeline();
 
@@ -107,6 +108,8 @@ class Sealer {
   Version hurried_through_ = stores_.opened_at().log_floor();
   Version unpiped_through_{};  // Something up to here has stopped the pipeline.
   bool is_demanded_ = false;
+  // Until the next try. An error or a full disk has its own report, and needs no warning.
+  std::atomic<bool> has_failed_ = false;
   struct Watched {
     Version version{};  // The first that is not sealed.
     Time since{};
