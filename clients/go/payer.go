@@ -22,12 +22,17 @@ const (
 	batchPayments = 2000
 	batchBytes    = 1 << 20
 	retryPause    = 50 * time.Millisecond
+	// A retry that begins at the end of KeepFor must still find its id when it runs. So the id is kept
+	// for longer than a call goes on, with as much again for clocks and for copies on their way.
+	longestCall = 12 * time.Hour
+	keptBeyond  = 2 * longestCall
 )
 
 // A Payer sends the payments of concurrent callers in signed batches. Any goroutine may call it. It
 // keeps nothing that must be saved, and any number of processes may make one with the same name.
 type Payer struct {
-	// KeepFor is how long after each call the ledger keeps its id. Set it before the first call.
+	// KeepFor is how long after a call it is safe to begin another with its id, which the ledger
+	// keeps for a day more. Set it before the first call.
 	KeepFor time.Duration
 
 	client  *Client
@@ -63,10 +68,14 @@ func (c *Client) NewPayer(name string, signers ...crypto.Signer) *Payer {
 
 // Pay runs the steps once for this id, all or none, and returns the proved receipt of that run, which
 // is Replayed if it was an earlier copy's. After an error it may have run, or may yet, and it is safe
-// to call again with the same id and steps, from any process, within KeepFor.
+// to call again with the same id and steps, from any process, within KeepFor. A call lasts 12 hours
+// at most.
 func (p *Payer) Pay(ctx context.Context, id string, steps ...Operation) (*Receipt, error) {
+	ctx, cancel := context.WithTimeout(ctx, longestCall)
+	defer cancel()
+	keepUntil := time.Now().Add(p.KeepFor).Add(keptBeyond)
 	// The copy is what is sent, even if the caller gives up and reuses its steps.
-	payment, err := encode(proto.Clone(Payment(id, time.Now().Add(p.KeepFor), steps...)).(Operation))
+	payment, err := encode(proto.Clone(Payment(id, keepUntil, steps...)).(Operation))
 	if err != nil {
 		return nil, err
 	}

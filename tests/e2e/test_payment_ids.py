@@ -1,18 +1,22 @@
 """Settlement rules 2, through the command and both clients."""
 
+import itertools
 import json
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
+from contextlib import closing, suppress
+from dataclasses import replace
 
 import pytest
 import tallyfold as tf
-from client_clock import PATIENT
+from client_clock import PATIENT, client_clock, lose_submissions  # noqa: F401
 from client_drivers import Go
 from covers import public_key
 from harness import DENIED, INVALID, ROOT, json_lines, tallyfold, transfer
-from relay import Relay
+from relay import Relay, honest
 from test_opening_file import Ledger
+from test_python_doubts import settled
 from test_python_settlement import KEY
 from test_settlement import RULES, keys, outcomes, replay  # noqa: F401
 
@@ -282,6 +286,56 @@ def test_one_bad_payment_fails_alone(ledger, everyone, go):
     assert all(each.result().ok for each in calls)
     with connect(ledger, "A/pay", "B") as impostor, pytest.raises(tf.DeniedError):
         impostor.pay("A/other", [tf.Write()])
+
+
+def test_an_id_outlasts_a_retry_that_begins_on_the_last_day(everyone, go):
+    last_day = in_an_hour() + (90 * 24 - 1) * 3_600_000
+    assert everyone.pay("A/py0", [tf.Transfer("A/eur", "B/eur", 1)]).ok
+    assert go.pay([transfer("A/eur", "B/eur", 1)], "A/pay", "A", "A/go")[0]["Outcome"] == 1
+    for id in ("A/py0", "A/go0"):
+        assert everyone.payment(id).value.keep_until >= last_day + 24 * 3_600_000
+
+
+@pytest.mark.usefixtures("client_clock")
+def test_settle_pays_the_steps_as_they_were_at_the_call(ledger, cleanup):
+    network = tf.Network.load(ledger.directory)
+    relay = cleanup.enter_context(closing(Relay(network.endpoints[0], network.identity)))
+    network = replace(network, endpoints=[relay.endpoint])
+    client = cleanup.enter_context(tf.Client(network, name="A/pay", signers=[KEY["A"]], **PATIENT))
+    steps = [tf.Transfer("A/eur", "B/eur", 1)]
+    relay.rewrite = lose_submissions
+    with pytest.raises(tf.UnsettledError) as doubt:
+        client.pay("A/1", steps)
+    steps[0] = tf.Transfer("A/eur", "B/eur", 99)
+    relay.rewrite = honest
+    assert names(settled(doubt.value.settle)) == ["ok"]
+    assert ledger.balance("B/eur") == 1
+
+
+def test_pay_goes_on_wherever_it_is_interrupted(everyone):
+    everyone.submit([tf.Mint("E/EUR", "A/eur", 10**6)])
+    steps = [tf.Transfer("A/eur", "B/eur", 1)]
+    for place in itertools.count():
+        # Once for each lane, since an interrupt must not leave one taken.
+        for _ in range(2):
+            places = itertools.count()
+
+            def interrupt(frame, event, _, place=place, places=places):
+                if event in ("call", "c_return") and frame.f_code.co_filename.endswith("_payer.py"):
+                    if next(places) == place:
+                        raise KeyboardInterrupt
+
+            with suppress(KeyboardInterrupt):
+                try:
+                    sys.setprofile(interrupt)
+                    everyone.pay(f"A/{place}", steps)
+                finally:
+                    sys.setprofile(None)
+        assert everyone.pay(f"A/{place}", steps).ok
+        assert everyone.balance("B/eur").value == place + 1
+        if next(places) <= place:
+            break
+    assert place > 10
 
 
 def test_a_switch_leaves_old_holds_and_old_money_sound(make_cluster, tmp_path, cleanup):

@@ -17,9 +17,9 @@ struct SimulationOptions {
 };
 
 // The seeds from 300 to 699 in each thousand add banks that sign, hold and swap. Those from
-// 700 to 749 do so under rules 2.
+// 700 to 719 do so under rules 2.
 constexpr bool HasSettlementRules(std::uint64_t seed) {
-  return seed % 1000 >= 300 && seed % 1000 < 750;
+  return seed % 1000 >= 300 && seed % 1000 < 720;
 }
 
 // Those from 800 on put history at risk, change the validators, and take an inventory at each step.

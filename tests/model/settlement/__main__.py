@@ -24,6 +24,7 @@ from .operators import Operators
 from .senders import Bank, Meddler
 
 SENDS_BETWEEN_KILLS = 10
+KILLS_UNDER_RULES_1 = 3  # Of one member, of three, and of all.
 DISK_FAULTS = ("fail op=write times=3", "fail op=sync times=3", "fail error=full times=3")
 
 
@@ -62,8 +63,8 @@ def send_through_kills(
         try:
             let_all_send()
             for kill in range(kills):
-                operators.change(rules=min(kill + 1, 2))
-                if kill == 1:
+                operators.change(rules=1 if kill < KILLS_UNDER_RULES_1 else 2)
+                if kill == KILLS_UNDER_RULES_1:
                     run_set_up(cluster, "/declared", set_up_declared())
                     for sender in senders:
                         sender.rules = 2
@@ -111,7 +112,7 @@ def main() -> None:
     parser.add_argument("--program", type=Path, default=Path("build/tallyfold"))
     parser.add_argument("--base-port", type=int, default=17000)
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--kills", type=int, default=4)
+    parser.add_argument("--kills", type=int, default=2 * KILLS_UNDER_RULES_1)
     options = parser.parse_args()
     options.dir.mkdir(exist_ok=True)
     program = Program(options.program, Record(options.dir / "record.jsonl"), lambda _: None)

@@ -13,7 +13,7 @@ from dataclasses import dataclass, field, replace
 
 from tallyfold import errors
 from tallyfold._forks import renew_after_fork
-from tallyfold._messages import to_transaction
+from tallyfold._messages import from_operation, to_transaction
 from tallyfold._submitter import Submitter
 from tallyfold.endings import Ran
 from tallyfold.ledger import Outcome, Paid, Receipt
@@ -59,23 +59,29 @@ class Payer:
         self._lock = threading.Lock()  # Guards these three.
         self._waiting: dict[_Order, None] = {}  # Oldest first.
         self._idle: list[Submitter] = []
-        self._free_lanes = _LANES
+        self._lanes: dict[_Order, list[_Order]] = {}  # Each batch under way, by its leader.
 
     def pay(self, payment: Payment, cosigners: Sequence[Signer]) -> Receipt:
-        order = _Order(payment, cosigners, to_transaction(payment).ByteSize())
+        if not isinstance(cosigners, Sequence):
+            raise errors.InvalidError("expected a list of signers")
+        # The copies are what is sent, even if the caller gives up and reuses its lists.
+        encoded = to_transaction(payment)
+        payment, cosigners = from_operation(encoded), tuple(cosigners)
+        order = _Order(payment, cosigners, encoded.ByteSize())
         deadline = self._new_deadline()
         try:
             with self._lock:
                 self._waiting[order] = None
             while order.ending is None and (seconds := deadline - time.monotonic()) > 0:
                 order.woken.clear()
-                if not self._lead(order) and order.ending is None:
+                if batch := self._take_lane(order):
+                    self._send(batch)
+                    self._free_lane(order)
+                elif order.ending is None:
                     order.woken.wait(seconds)
         finally:
-            with self._lock:
-                order.is_wanted = False
-                self._waiting.pop(order, None)
-                self._wake_next()
+            order.is_wanted = False
+            self._free_lane(order)
         if isinstance(order.ending, errors.TallyfoldError):
             raise order.ending
         if order.ending is None:
@@ -84,30 +90,35 @@ class Payer:
         return order.ending
 
     def _wake_next(self) -> None:
-        if self._free_lanes and self._waiting:
-            next(iter(self._waiting)).woken.set()
+        wanted = (each for each in self._waiting if each.is_wanted)
+        if len(self._lanes) < _LANES and (first := next(wanted, None)):
+            first.woken.set()
 
-    def _lead(self, own: _Order) -> bool:
-        """Sends one batch, if `own` still waits and a lane is free."""
+    def _take_lane(self, own: _Order) -> list[_Order]:
+        """Gives a batch to send, if `own` still waits and a lane is free."""
         with self._lock:
-            if own not in self._waiting or not self._free_lanes:
-                return False
-            batch = self._take(own)
-            self._free_lanes -= 1
+            if own not in self._waiting or len(self._lanes) == _LANES:
+                return []
+            batch = self._lanes[own] = self._choose(own)
+            for each in batch:
+                del self._waiting[each]
             self._wake_next()
-        try:
-            self._send(batch)
-        finally:
-            with self._lock:
-                self._free_lanes += 1
+        return batch
+
+    def _free_lane(self, own: _Order) -> None:
+        """Puts back what `own` led and is unanswered. After an interrupt it may be called again."""
+        with self._lock:
+            if batch := self._lanes.get(own):
                 again = (each for each in batch if each.ending is None and each.is_wanted)
                 self._waiting = dict.fromkeys(again) | self._waiting
-                self._wake_next()
-            for each in batch:
-                each.woken.set()
-        return True
+                for each in batch:
+                    each.woken.set()
+                del self._lanes[own]
+            if not own.is_wanted:
+                self._waiting.pop(own, None)
+            self._wake_next()
 
-    def _take(self, own: _Order) -> list[_Order]:
+    def _choose(self, own: _Order) -> list[_Order]:
         """A cosigner's signature would authorize the whole batch, so its payment goes alone."""
         batch, size = [own], own.size
         for each in () if own.cosigners else self._waiting:
@@ -116,8 +127,6 @@ class Payer:
             if each is not own and not each.cosigners:
                 batch.append(each)
                 size += each.size
-        for each in batch:
-            del self._waiting[each]
         return batch
 
     def _send(self, batch: Sequence[_Order]) -> None:

@@ -80,7 +80,8 @@ from tallyfold.v1 import status_pb2
 
 T = TypeVar("T")
 
-_KEEP_PAYMENTS = timedelta(days=90)
+# A retry that begins on the 90th day must still find its id when it runs.
+_KEEP_PAYMENTS = timedelta(days=90 + 1)
 
 
 def _goes_back_only_to(version: int, error: PrunedError, index: int = 0) -> PrunedError:
@@ -165,8 +166,8 @@ class Client:
     ) -> Receipt:
         """Runs the steps once for this id, all or none, and returns the receipt of that run.
 
-        After any error or crash it is safe to call again, from any process, until `keep_until`: by
-        default for 90 days. Concurrent calls share batches.
+        After any error or crash it is safe to call again, from any process: for 90 days, or else
+        with the same `keep_until`. Concurrent calls share batches.
         """
         until = datetime.now(UTC) + _KEEP_PAYMENTS if keep_until is None else keep_until
         return self._payer.pay(Payment(id, to_milliseconds(until), steps), cosigners)
