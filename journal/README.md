@@ -47,6 +47,7 @@ each design decision, with the options that lost and their figures. Both record 
 - [Stamps on outside stores](decisions/stamps.md)
 - [Sectors that cannot be read](decisions/bad-sectors.md)
 - [Mending a page](decisions/page-repair.md)
+- [Mending the state beside commits](decisions/mending-beside-commits.md)
 - [Repairing the ledger stores](decisions/ledger-repair.md)
 - [Healing](decisions/healing.md)
 - [The halt record](decisions/halt-record.md)

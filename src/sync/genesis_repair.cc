@@ -7,6 +7,7 @@
 #include "base/check.h"
 #include "engine/repair/frame_source.h"
 #include "merkle/sparse_tree.h"
+#include "merkle/verify.h"
 
 namespace tallyfold {
 namespace {
@@ -51,6 +52,7 @@ Result<EntryList> GenesisRepair::FetchEntries(const Header& header, const Prefix
       peers_ == nullptr ? NoPeers(header.version) : peers_->FetchEntries(header, prefix);
   const bool nobody_has_it = peers_ == nullptr || fetched.status().code() == Code::kPruned;
   if (header.version != Version{0} || !nobody_has_it) return fetched;
+  if (IsVouchedFor(header, prefix)) return EntriesUnder(genesis_, prefix);
   // A node that has its ledger need not keep the file of its opening state. It is then no worse off
   // than with any other version that nobody has.
   const Result<Hash> root = Root();
@@ -60,6 +62,25 @@ Result<EntryList> GenesisRepair::FetchEntries(const Header& header, const Prefix
   }
   if (*root != header.state_root) return fetched;
   return EntriesUnder(genesis_, prefix);
+}
+
+// The proof of anything in a subtree's sibling has the subtree's hash. The node keeps those of two
+// levels for every version, and so needs none of the lost values for them.
+bool GenesisRepair::IsVouchedFor(const Header& header, const Prefix& prefix) const {
+  constexpr std::size_t kProbeBits = 48;
+  for (const std::size_t depth : {16, 10}) {
+    if (!own_ || prefix.length < depth) continue;
+    const std::uint64_t index = prefix.bits.top() >> (64 - depth);
+    const Prefix probe = Prefix::Of(Prefix::Nth(index ^ 1, depth).bits, kProbeBits);
+    const Result<std::optional<Chunk>> beside = own_(probe);
+    if (!beside.ok() || !*beside || (*beside)->prefix != probe ||
+        (*beside)->siblings.size() < depth || !VerifyChunk(header.state_root, **beside).ok()) {
+      continue;
+    }
+    const Result<EntryList> entries = EntriesUnder(genesis_, Prefix::Nth(index, depth));
+    return entries.ok() && RootOf(*entries, depth).hash == (*beside)->siblings[depth - 1];
+  }
+  return false;
 }
 
 Result<Hash> GenesisRepair::Root() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 
 #include "base/blocking_mutex.h"
@@ -8,13 +9,17 @@
 namespace tallyfold {
 
 // Passes a repair's questions on to `peers`. If there are none, or they have pruned version 0, it
-// takes that version's entries from the genesis, once the whole of that has been seen to give the
-// header's state root.
+// takes that version's entries from the genesis, once they are seen to be under the header's state
+// root. That takes all of the genesis, unless the node's own tree gives the hashes beside them.
 class GenesisRepair final : public RepairSource {
  public:
-  // All three must outlive it. `peers` may be null.
-  GenesisRepair(RepairSource* peers, const GenesisState& genesis, Runtime& runtime)
-      : peers_(peers), genesis_(genesis), mutex_(runtime) {}
+  // As Snapshot::Export, at version 0. Its answers are not trusted.
+  using OwnExport = std::function<Result<std::optional<Chunk>>(const Prefix&)>;
+
+  // The first three must outlive it. `peers` and `own` may be null.
+  GenesisRepair(RepairSource* peers, const GenesisState& genesis, Runtime& runtime,
+                OwnExport own = nullptr)
+      : peers_(peers), genesis_(genesis), own_(std::move(own)), mutex_(runtime) {}
 
   Result<VersionRecords> FetchRecords(Version version) override;
   Result<std::vector<VersionRecords>> FetchRun(Version first, Version last,
@@ -26,9 +31,12 @@ class GenesisRepair final : public RepairSource {
 
  private:
   Result<Hash> Root();
+  // Whether the genesis is right under the prefix, as far as the node's own tree can tell.
+  bool IsVouchedFor(const Header& header, const Prefix& prefix) const;
 
   RepairSource* const peers_;
   const GenesisState& genesis_;
+  const OwnExport own_;
   BlockingMutex mutex_;
   std::optional<Hash> root_;  // Guarded by mutex_.
 };

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "disk/memory_disk.h"
+#include "merkle/sha256.h"
 #include "merkle/sparse_tree.h"
 #include "support/expect.h"
 
@@ -42,6 +44,36 @@ TEST(GenesisRepair, GivesVersionZeroInPrefixesOfAnyLengthAndOnlyUnderItsOwnRoot)
   const Header later{.version = Version{1}, .state_root = header.state_root};
   EXPECT_TRUE(HasCode(repair.FetchEntries(later, {}), Code::kPruned));
   EXPECT_TRUE(HasCode(repair.FetchEntries(Header{}, {}), Code::kPruned));
+}
+
+TEST(GenesisRepair, ReadsOnlyThePartThatTheNodesOwnTreeVouchesFor) {
+  std::map<std::string, std::string> opening;
+  for (int i = 0; i < 8000; ++i) opening[fmt::format("key {}", i)] = "value";
+  const std::unique_ptr<Runtime> runtime = NewRealRuntime();
+  const std::unique_ptr<Disk> disk = NewMemoryDisk();
+  const auto engine =
+      *Engine::Open({.directory = "/node", .create_directory = true}, *disk, *runtime);
+  const Header header = *engine->Initialize(GenesisOf(opening));
+  const auto own = [&](const Prefix& prefix) {
+    return (*engine->ReadAt(Version{0}))->Export(prefix, 1 << 20);
+  };
+  const Prefix lost = Prefix::Of(Sha256("key 7"), 12);
+
+  std::size_t reads = 0;
+  const GenesisState counted{.read = [&](const Prefix& prefix) {
+    reads += prefix.Contains(lost.bits) ? 0 : 1;
+    return GenesisOf(opening).read(prefix);
+  }};
+  PrunedPeers peers;
+  const Result<EntryList> entries =
+      GenesisRepair(&peers, counted, *runtime, own).FetchEntries(header, lost);
+  ASSERT_OK(entries);
+  EXPECT_EQ(entries->key_hashes, (*own(lost))->entries.key_hashes);
+  EXPECT_EQ(reads, 0);
+
+  opening["key 7"] = "changed";
+  EXPECT_TRUE(HasCode(GenesisRepair(&peers, counted, *runtime, own).FetchEntries(header, lost),
+                      Code::kPruned));
 }
 
 TEST(GenesisRepair, AGenesisThatCannotBeReadLeavesTheVersionPruned) {

@@ -42,7 +42,7 @@ def test_the_only_node_mends_its_opening_state_from_the_genesis(make_cluster):
     [base] = data_of(cluster, "v0").glob("state_03/base_000000-*")
     spoil_beyond_parity(base)
     cluster.start("v0")
-    wait_for(lambda: "was checked and mended" in cluster.log("v0"), "the repair")
+    wait_for(lambda: "beside commits" in cluster.log("v0"), "the repair")
     cluster.wait_until_serving()
     cluster.run("export")
     assert "halted" not in cluster.log("v0")

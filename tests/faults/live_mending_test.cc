@@ -20,6 +20,7 @@ struct Target {
 constexpr Target kChangeLog{"state_03", ".log"};
 constexpr Target kMerkleLog{"merkle", ".log"};
 constexpr Target kCheckpoint{"merkle", "tree_05"};
+constexpr Target kBase{"state_09", "base_"};
 constexpr Target kPages{"state_07", "pages_"};
 
 RigOptions Options(std::uint64_t seed) {
@@ -56,6 +57,14 @@ void SpoilAnyPage(CrashRig& rig, const Target& target, std::mt19937_64& random) 
   SpoilPage(rig, path, random() % PagesOf(rig, path));
 }
 
+// Spoils more of its largest file than parity gives.
+void SpoilBase(CrashRig& rig, std::uint64_t first_page = 0) {
+  const std::string path =
+      std::ranges::max(PathsOf(rig, kBase), {}, std::bind_front(PagesOf, std::ref(rig)));
+  for (std::uint64_t page = first_page; page < std::min(first_page + 3, PagesOf(rig, path)); ++page)
+    SpoilPage(rig, path, page);
+}
+
 bool ReadsBackWhole(CrashRig& rig) {
   ReadBackProgress progress = *rig.engine().ReadBack(0);
   while (progress.stage == ReadBackProgress::Stage::kUnderWay) {
@@ -65,11 +74,36 @@ bool ReadsBackWhole(CrashRig& rig) {
   return progress.stage == ReadBackProgress::Stage::kWhole;
 }
 
+// Answers from the model, for the versions from its floor on.
+class ModelPeer final : public RepairSource {
+ public:
+  explicit ModelPeer(CrashRig& rig) : rig_(rig) {}
+
+  Result<VersionRecords> FetchRecords(Version /*version*/) override {
+    return Status(Code::kUnavailable, "the peer has no records");
+  }
+  Result<EntryList> FetchEntries(const Header& header, const Prefix& prefix) override {
+    rig_.runtime().Sleep(5ms);
+    if (is_silent) return Status(Code::kUnavailable, "the peer is silent");
+    if (header.version < floor) return Status(Code::kPruned, "the peer has pruned it");
+    EntryList entries = ModelEntries(rig_.model().StateAt(header.version), prefix);
+    fetched_keys += entries.size();
+    return entries;
+  }
+
+  Version floor{};
+  bool is_silent = false;
+  std::size_t fetched_keys = 0;
+
+ private:
+  CrashRig& rig_;
+};
+
 // A read-back ends at the first damage that it meets.
-void MendAll(CrashRig& rig) {
+void MendAll(CrashRig& rig, RepairSource* peer = nullptr) {
   for (int round = 0; !ReadsBackWhole(rig); ++round) {
     ASSERT_LT(round, 20) << rig.engine().statistics().damage.front().cause;
-    const Status mended = rig.engine().RepairBesideCommits(nullptr);
+    const Status mended = rig.engine().RepairBesideCommits(peer);
     if (mended.code() != Code::kUnavailable) {
       ASSERT_OK(mended);
     }
@@ -165,6 +199,36 @@ TEST(LiveMending, AChangeLogBeyondItsParityIsLeftForARepair) {
   });
 }
 
+TEST(LostValues, ALargeOneIsOnTheMapUntilItIsReplaced) {
+  CrashRig::Run(Options(2), [](CrashRig& rig) {
+    rig.engine_options().tuning.seal_interval_ms = UINT32_MAX;
+    rig.engine_options().tuning.segment_bytes = 1 << 20;
+    rig.engine_options().await_repair = true;
+    ASSERT_OK(rig.Boot());
+    std::mt19937_64 random(1);
+    std::string noise(1000, '\0');
+    for (char& byte : noise) byte = static_cast<char>(random());
+    ASSERT_OK(rig.Commit(WideBlock(noise, 400)));
+    for (int version = 2; version <= 5; ++version) ASSERT_OK(rig.Commit(WideBlock("", 0)));
+    ASSERT_TRUE(ReadsBackWhole(rig));
+    rig.Stop();
+    SpoilPage(rig, PathsOf(rig, kChangeLog).front(), 3);
+    SpoilPage(rig, PathsOf(rig, {"write_sets", ".log"}).front(), 1);
+    rig.engine_options().scrub_bytes_per_second = 16 << 20;
+    ASSERT_OK(rig.Open());
+    rig.runtime().Sleep(1min);
+    ASSERT_FALSE(rig.engine().Repair(nullptr).ok());
+    const auto is_whole = [&](std::uint64_t version) {
+      rig.runtime().Sleep(1min);
+      return !rig.engine().statistics().map().HoleIn({Version{version}, Version{version}});
+    };
+    EXPECT_FALSE(is_whole(5));
+    ASSERT_OK(rig.Commit(WideBlock("replaces them", 400)));
+    EXPECT_FALSE(is_whole(5));
+    EXPECT_TRUE(is_whole(6));
+  });
+}
+
 TEST(LiveMending, ACheckpointWaitsForACommitThatIsStalled) {
   CrashRig::Run(Options(3), [](CrashRig& rig) {
     ASSERT_OK(Boot(rig, 10));
@@ -204,6 +268,75 @@ TEST(LiveMending, AllOfAShardsPagesComeBackThoughNothingIsSealed) {
   });
 }
 
+constexpr std::size_t kLargeBaseKeys = 8000;
+
+// It is left with a base of version 0, and a floor that is far above that.
+Status BootWithOldBase(CrashRig& rig, bool seals = false) {
+  KeyValues genesis;
+  for (std::size_t i = 0; i < kLargeBaseKeys; ++i)
+    genesis[fmt::format("cold {}", i)] = std::string(300, 'v');
+  rig.SetGenesis(genesis);
+  rig.engine_options().retained_versions = 10;
+  rig.engine_options().tuning.segment_bytes = 64 << 20;
+  TF_TRY(Boot(rig, 4));
+  for (int version = 0; version < 12; ++version) {
+    TF_TRY(rig.Commit(WideBlock("", 0)));
+    if (seals) TF_TRY(rig.engine().Compact());
+  }
+  rig.runtime().Sleep(10s);
+  EXPECT_GT(rig.engine().floor(), Version{5});
+  return {};
+}
+
+TEST(LiveMending, OnlyTheLostKeysOfABaseAreFetchedThoughThePeerHasPrunedTheFloor) {
+  CrashRig::Run(Options(5), [](CrashRig& rig) {
+    ASSERT_OK(BootWithOldBase(rig));
+    SpoilBase(rig, 4);
+    ASSERT_FALSE(ReadsBackWhole(rig));
+    ModelPeer peer(rig);
+    peer.is_silent = true;
+    EXPECT_TRUE(HasCode(rig.engine().RepairBesideCommits(&peer), Code::kUnavailable));
+    ASSERT_OK(rig.Commit(WideBlock("", 0)));
+    EXPECT_EQ(rig.engine().statistics().damage.size(), 1);
+
+    peer.is_silent = false;
+    peer.floor = Version{Number(*rig.engine().floor()) + 5};
+    ASSERT_NO_FATAL_FAILURE(MendAll(rig, &peer));
+    EXPECT_GT(peer.fetched_keys, 0);
+    EXPECT_LT(peer.fetched_keys, kLargeBaseKeys / kShardCount / 2);
+    ExpectWholeWithNoRecovery(rig);
+  });
+}
+
+TEST(LiveMending, ALaterVersionIsNotTakenForTheFloorIfItsKeysDiffer) {
+  for (const bool is_sealed : {false, true}) {
+    CrashRig::Run(Options(5), [&](CrashRig& rig) {
+      rig.engine_options().tuning.logged_versions = 0;
+      rig.engine_options().tuning.seal_interval_ms = UINT32_MAX;
+      ASSERT_OK(BootWithOldBase(rig, is_sealed));
+      TestBlock block{.hash = ModelSha256("adds keys everywhere")};
+      for (int i = 0; i < 3000; ++i) {
+        const std::string key = fmt::format("new {}", i);
+        block.AddTransaction({{key, "v"}}, key, "ok", "");
+      }
+      ASSERT_OK(rig.Commit(block));
+      ModelPeer peer(rig);
+      peer.floor = *rig.acknowledged();
+      ASSERT_OK(rig.Commit(WideBlock("", 0)));
+      if (is_sealed) {
+        ASSERT_OK(rig.engine().Compact());
+        ASSERT_GT(rig.engine().statistics().sealed.horizon, peer.floor);
+      }
+      SpoilBase(rig, 4);
+      ASSERT_FALSE(ReadsBackWhole(rig));
+      EXPECT_TRUE(HasCode(rig.engine().RepairBesideCommits(&peer), Code::kPruned));
+      peer.floor = Version{0};
+      ASSERT_NO_FATAL_FAILURE(MendAll(rig, &peer));
+      ExpectWholeWithNoRecovery(rig);
+    });
+  }
+}
+
 struct LiveMendingRaces : testing::TestWithParam<std::uint64_t> {};
 INSTANTIATE_TEST_SUITE_P(Seeds, LiveMendingRaces,
                          testing::Range<std::uint64_t>(0, kSamplesLongSweeps ? 3 : 12));
@@ -220,10 +353,12 @@ TEST_P(LiveMendingRaces, CommitsSealingAndPruning) {
     for (int round = 0; round < 8 && !HasFailure(); ++round) {
       for (const Target& target : {kChangeLog, kMerkleLog, kCheckpoint, kPages})
         SpoilAnyPage(rig, target, random);
-      auto mender = rig.runtime().Spawn("mend", [&] { MendAll(rig); });
+      if (round % 2 == 1) SpoilBase(rig);
+      ModelPeer peer(rig);
+      auto mender = rig.runtime().Spawn("mend", [&] { MendAll(rig, &peer); });
       EXPECT_OK(PipelinedCommits(1 + random() % 8)(rig));
       mender.reset();
-      MendAll(rig);
+      MendAll(rig, &peer);
       if (round % 4 != 3) continue;
       ExpectEngineMatches(rig.engine(), rig.model());
       ASSERT_OK(rig.Prepare(WideBlock("dropped")));
@@ -250,6 +385,7 @@ struct LiveMendingSweep : SweepTest {
     const std::string log = PathsOf(rig, kChangeLog).back();
     SpoilPage(rig, log, PagesOf(rig, log) - 2);
     SpoilPage(rig, PathsOf(rig, kCheckpoint).back(), 0);
+    SpoilBase(rig);
     return {};
   }
 
@@ -262,13 +398,14 @@ struct LiveMendingSweep : SweepTest {
               .before = [](CrashRig& rig) -> Status {
                 TF_TRY(Damage(rig));
                 rig.runtime().Sleep(1min);
-                EXPECT_EQ(rig.engine().statistics().damage.size(), 3);
+                EXPECT_EQ(rig.engine().statistics().damage.size(), 4);
                 return {};
               },
               .during = [](CrashRig& rig) -> Status {
                 Status mended;
+                ModelPeer peer(rig);
                 auto mender = rig.runtime().Spawn(
-                    "mend", [&] { mended = rig.engine().RepairBesideCommits(nullptr); });
+                    "mend", [&] { mended = rig.engine().RepairBesideCommits(&peer); });
                 const Status committed = rig.CommitBlocks(1);
                 mender.reset();
                 TF_TRY(mended);
@@ -285,9 +422,10 @@ struct LiveMendingSweep : SweepTest {
                   [](CrashRig& rig) {
                     if (!rig.disk().down()) rig.disk().ClearFaults();
                     ASSERT_OK(rig.Recover());
+                    ModelPeer peer(rig);
                     // A crash forgets the damage that no repair has noted yet.
                     for (int pass = 0; pass < 4 && !ReadsBackWhole(rig); ++pass)
-                      ASSERT_OK(rig.engine().Repair(nullptr));
+                      ASSERT_OK(rig.engine().Repair(&peer));
                     rig.CutPower();
                     rig.RecoverAndCheck();
                   }});

@@ -89,5 +89,43 @@ TEST_P(Mending, AnyFileOrFolderComesBack) {
   Scenario::Run(body, GetParam());
 }
 
+TEST_P(Mending, BadSectorsOfTheStateStopNothing) {
+  const auto body = [](Scenario& s) {
+    std::mt19937_64 random(GetParam());
+    s.BringAll();
+    s.AwaitServing(s.replicas(), s.Pay(kA, 30));
+    s.Await([&] { return ReadsBackWhole(s); });
+    const std::uint64_t recoveries = s.replica(kD)->engine()->statistics().recoveries;
+    for (const std::string_view kind : {".log", "tree_", "pages_", "base_", ".log", "base_"}) {
+      std::vector<std::string> paths = *ListFiles(s.disk(kD), std::string(kDataDirectory));
+      std::erase_if(paths, [&](const std::string& path) {
+        const bool is_state =
+            path.find("/state_") != path.npos || path.find("/merkle/") != path.npos;
+        return !is_state || path.find(kind) == path.npos || path.ends_with(".new") ||
+               ReadRawFile(s.disk(kD), path)->empty();
+      });
+      const std::string path = paths.at(random() % paths.size());
+      SCOPED_TRACE(path);
+      std::string bytes = *ReadRawFile(s.disk(kD), path);
+      // For a base that is more than its parity gives.
+      const std::size_t first = kind == "base_" ? 0 : random() % bytes.size();
+      for (std::size_t at = first; at < std::min(bytes.size(), first + (12 << 10)); at += 512)
+        bytes[at] ^= 1;
+      ASSERT_OK(WriteRawFile(s.disk(kD), path, bytes));
+      ASSERT_OK((*s.disk(kD).Open(path, OpenMode::kWrite))->Sync());
+      s.Await([&] {
+        s.Pay(kA);
+        return ReadsBackWhole(s);
+      });
+      ASSERT_EQ(s.replica(kD)->engine()->statistics().recoveries, recoveries);
+    }
+    EXPECT_GT(s.replica(kD)->engine()->statistics().repairs, 0);
+    s.AwaitServing({kD}, s.Pay(kA));
+    s.StopAll(Cluster::Ending::kPowerCut);
+    EXPECT_OK(s.Verify(kD));
+  };
+  Scenario::Run(body, GetParam());
+}
+
 }  // namespace
 }  // namespace tallyfold::sim

@@ -301,7 +301,6 @@ TEST(Holes, ABadFrameOfTheStateLeavesItsRecordsReadable) {
   });
 }
 
-// Known issue: Some old state just above a bad frame counts as held
 TEST(Holes, OneOfTheStateReachesAsFarAsItsValuesLast) {
   WithLedger(Unsealed(), [](ServingLedger&, ServingLedger& damaged) {
     TestNode& node = damaged.node();
@@ -310,8 +309,12 @@ TEST(Holes, OneOfTheStateReachesAsFarAsItsValuesLast) {
     ASSERT_OK(node.Open());
     ASSERT_TRUE(Eventually(node.runtime(), [&] { return !HolesOf(node).empty(); }));
     ASSERT_FALSE(MatchesAt(node.engine(), damaged.model(), Version{17}));
-    const bool is_mapped = node.engine().statistics().map().HoleIn(Span(17, 17)).has_value();
-    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_mapped), "is_mapped");
+    const HistoryMap map = node.engine().statistics().map();
+    ASSERT_EQ(map.holes.size(), 1);
+    const Version last = map.holes[0].versions.last;
+    EXPECT_FALSE(MatchesAt(node.engine(), damaged.model(), last));
+    for (Version version = Next(last); version <= Version{kNewest}; version = Next(version))
+      EXPECT_TRUE(MatchesAt(node.engine(), damaged.model(), version)) << Number(version);
   });
 }
 

@@ -130,7 +130,8 @@ class Mapper {
     for (const auto& [versions, are_records, is_left] : site_.damage.lost_frames()) {
       // An old value is reached through the key's later writes, so the state's loss goes downwards.
       const Version floor = view_.marker->log_floor();
-      const VersionSpan lost{are_records ? std::max(versions.first, floor) : floor, versions.last};
+      const VersionSpan lost{are_records ? std::max(versions.first, floor) : floor,
+                             std::min(versions.last, view_.marker->version())};
       if (lost.first > lost.last) continue;
       std::vector<VersionSpan> unsealed{lost};
       for (const ListedFile& file : catalog_->Series(Kind::kRecords)) {

@@ -49,6 +49,13 @@ bool HasPassed(Ledger& ledger, const LedgerDamage& damage) {
          ledger.store(*damage.part).log().ReadVersion(*damage.version).ok();
 }
 
+bool ParityGivesAll(const Log& log, VersionSpan frames) {
+  for (Version version = frames.first; version <= frames.last; version = Next(version)) {
+    if (!log.ReadVersion(version).ok()) return false;
+  }
+  return true;
+}
+
 }  // namespace
 
 bool KnownDamage::Lists(const LedgerDamage& damage) const {
@@ -181,14 +188,22 @@ void DamageLog::FindFrames(Ledger& ledger, std::span<Store* const> stores) {
   if (std::exchange(changes_searched_, changes) == changes) return;
   const KnownDamage known = known_;
   const KnownDamage left = left_;
+  const std::uint64_t repairs = repairs_;
+  Searches earlier = std::exchange(searches_, {});
   lock.unlock();
 
   std::vector<LostFrames> state_frames;
+  Searches searches;
   for (const Status& error : known.state) {
     for (Store* const store : stores.subspan(kLedgerParts.size())) {
       const Log* const log = store->commit_log();
-      if (const auto lost = log != nullptr ? log->LostAt(error.location()) : std::nullopt)
-        state_frames.push_back({{lost->first, lost->second}, false, left.Lists(error)});
+      const auto lost = log != nullptr ? log->LostAt(error.location()) : std::nullopt;
+      if (!lost || ParityGivesAll(*log, {lost->first, lost->second})) continue;
+      const std::tuple key{store->name(), lost->first, lost->second};
+      paged::LostValues& search = searches.try_emplace(key, earlier[key]).first->second;
+      const bool is_left = left.Lists(error);
+      const Result<Version> last = search.LastVersion(*store, {lost->first, lost->second}, is_left);
+      state_frames.push_back({{lost->first, last.ok() ? *last : lost->second}, false, is_left});
     }
   }
   // A patch may be long, and is listed once for each read that has met it.
@@ -208,6 +223,7 @@ void DamageLog::FindFrames(Ledger& ledger, std::span<Store* const> stores) {
   }
   lock.lock();
   state_frames_ = std::move(state_frames);
+  if (repairs == repairs_) searches_ = std::move(searches);
 }
 
 void DamageLog::NoteUnlisted(const LedgerDamage& damage) {
@@ -246,6 +262,8 @@ void DamageLog::Replace(KnownDamage left) {
   const KnownDamage before = std::exchange(known_, left);
   left_ = std::move(left);
   state_frames_.clear();
+  searches_.clear();
+  ++repairs_;
   ++changes_;
   for (const LedgerDamage& damage : before.ledger) {
     if (!left_.Lists(damage)) ForgetUnlistedWith(damage);

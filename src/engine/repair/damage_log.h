@@ -6,10 +6,12 @@
 #include <optional>
 #include <span>
 #include <string>
+#include <tuple>
 #include <vector>
 
 #include "engine/marker.h"
 #include "stores/ledger/ledger.h"
+#include "stores/paged/repair/lost_values.h"
 #include "tallyfold/report.h"
 
 namespace tallyfold {
@@ -27,7 +29,7 @@ struct KnownDamage {
   std::vector<DamageNote> Notes() const;
 };
 
-// Versions whose frames in one log are damaged.
+// Versions whose frames in one log are damaged, and for the state those that lack their values.
 struct LostFrames {
   VersionSpan versions;
   bool are_records = true;  // Otherwise they are the state's.
@@ -57,6 +59,8 @@ class DamageLog {
   void Replace(KnownDamage left);
 
  private:
+  using Searches = std::map<std::tuple<std::string, Version, Version>, paged::LostValues>;
+
   // These need mutex_.
   void NoteUnlisted(const LedgerDamage& damage);
   void ForgetUnlistedWith(const LedgerDamage& mended);
@@ -68,6 +72,8 @@ class DamageLog {
   // The frames of the damage that found no room, by store.
   std::map<std::optional<LedgerPart>, std::vector<VersionSpan>> unlisted_;
   std::vector<LostFrames> state_frames_;
+  Searches searches_;  // By their stores and frames.
+  std::uint64_t repairs_ = 0;
   std::uint64_t changes_ = 0;  // Those after which frames must be looked for.
   std::uint64_t changes_searched_ = 0;
 };

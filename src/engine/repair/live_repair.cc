@@ -1,6 +1,7 @@
 #include "engine/repair/live_repair.h"
 
 #include "base/check.h"
+#include "engine/repair/floor_entries.h"
 #include "engine/repair/frame_source.h"
 
 namespace tallyfold {
@@ -56,7 +57,8 @@ class LiveRepair {
     const LiveMending mending{
         .floor = marker_.floor,
         .log_floor = marker_.LogFloorOf(kFirstStateStore),
-        .fetch = std::bind_front(FetchEntries, view_, peers_),
+        .fetch = [this](Version /*floor*/,
+                        const Prefix& prefix) { return FetchAtFloor(view_, peers_, prefix); },
         .between_commits = std::bind_front(&LiveRepair::BetweenCommits, this),
         .rewrite_merkle = [this](std::uint64_t position,
                                  const LiveMending::FrameMaker& frame_of) -> Result<bool> {

@@ -450,8 +450,9 @@ void Lifecycle::Do(const action::Recover& action) {
                        setbacks_.RepairIsDue(context_.runtime.Now());
   const bool was_damaged = !engine.statistics().damage.empty();
   RunPlainJob(
-      [this, repairs, keeps_cache = action.keeps_cache, newest = action.newest,
-       peers = context_.LikelySources()] {
+      [this, repairs, stopped_a_block = action.damaged == Damaged::kPastCommitting,
+       keeps_cache = action.keeps_cache, newest = action.newest, peers = context_.LikelySources()] {
+        if (stopped_a_block) return storage_.RepairForABlock(peers, newest);
         if (repairs) return storage_.Repair(peers, newest);
         // Damage that stops a rollback is new, so peers that could not mend the old may help.
         const Status rolled_back =

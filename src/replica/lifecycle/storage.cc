@@ -211,10 +211,29 @@ Status Storage::Repair(const std::vector<NodeId>& peers, Version newest) {
 
 Status Storage::RepairBesideCommits(const std::vector<NodeId>& peers) {
   const std::optional<Committed> committed = engine()->committed();
-  if (!committed || peers.empty()) return engine()->RepairBesideCommits(nullptr);
+  const auto own = [this](const Prefix& prefix) -> Result<std::optional<Chunk>> {
+    TF_ASSIGN(const auto snapshot, engine()->ReadAt(Version{0}));
+    return snapshot->Export(prefix, 0);
+  };
+  const auto repair_with = [&](RepairSource* source) {
+    GenesisRepair repair(source, context_.options.genesis.state, context_.runtime, own);
+    return engine()->RepairBesideCommits(&repair);
+  };
+  if (!committed || peers.empty()) return repair_with(nullptr);
   const Session session = NewSyncSession(peers, kShortPatience);
   PeerRepair from_peers(*session, committed->header);
-  return engine()->RepairBesideCommits(&from_peers);
+  return repair_with(&from_peers);
+}
+
+// The block that stopped may have needed only one value, and then the state need not be searched.
+Status Storage::RepairForABlock(const std::vector<NodeId>& peers, Version newest) {
+  const EngineStatistics found = engine()->statistics();
+  const bool may_suffice = found.phase == Phase::kLive && found.error.ok() && !found.damage.empty();
+  if (may_suffice && RepairBesideCommits(peers).ok() && !IsDamaged(*engine())) {
+    const Status aborted = engine()->Abort();
+    if (aborted.code() != Code::kCorrupt) return aborted;
+  }
+  return Repair(peers, newest);
 }
 
 Status Storage::SyncSnapshot(const std::vector<NodeId>& peers, Version minimum_version,

@@ -83,6 +83,8 @@ class Storage {
   Status Repair(const std::vector<NodeId>& peers, Version newest);
   // The part of that which can run beside the pipeline.
   Status RepairBesideCommits(const std::vector<NodeId>& peers);
+  // As Repair, after a block has met the damage.
+  Status RepairForABlock(const std::vector<NodeId>& peers, Version newest);
   // Replaces all that the stores hold, once a peer offers `minimum_version` or a later one.
   Status SyncSnapshot(const std::vector<NodeId>& peers, Version minimum_version, Keeping keeping);
   // Carries out a resync request. If the stores are not open, the request stands until they are.

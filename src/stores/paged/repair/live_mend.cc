@@ -5,6 +5,8 @@
 //                        store the roots in the shards' logs
 //   a checkpoint         the tree in memory                   the old files, until a lap is whole
 //   pages                the origin and the log               the old checkpoint
+//   a file of a base     its parity, and then peers for just  the old file, until its copy is whole
+//                        the keys that are lost
 //
 // A sector must pass its checksum, a frame its chained one, and a bucket must give its root.
 
@@ -14,8 +16,10 @@
 #include <array>
 
 #include "base/check.h"
+#include "disk/files.h"
 #include "stores/paged/format/crown.h"
 #include "stores/paged/format/record.h"
+#include "stores/paged/repair/refetch.h"
 
 namespace tallyfold::paged {
 namespace {
@@ -85,6 +89,21 @@ Result<bool> RenewCheckpoint(const LiveState& state, std::size_t index,
   return true;
 }
 
+bool IsInBase(const Shard& shard, const std::string& path) {
+  return path.starts_with(JoinPath(shard.log().options().directory, kBaseStem));
+}
+
+Result<bool> MendBaseFile(Shard& shard, const std::string& path, const LiveMending& mending) {
+  TF_ASSIGN(const std::vector<LostRange> lost, shard.base()->Mend(path));
+  const StateRepair source{.fetch = [&](Version, const Prefix& prefix) -> Result<EntryList> {
+    TF_TRY(CheckNotStopped(mending));
+    return mending.fetch(mending.floor, prefix);
+  }};
+  TF_TRY(shard.ReplaceInBase(lost, mending.floor,
+                             std::bind_front(FetchRange, std::cref(source), mending.floor)));
+  return true;
+}
+
 }  // namespace
 
 Result<bool> MendLive(const LiveState& state, const Location& damage, const LiveMending& mending) {
@@ -95,6 +114,7 @@ Result<bool> MendLive(const LiveState& state, const Location& damage, const Live
       return MendSegment(shard.log(), damage, shard.base()->log_position(), mending,
                          [](std::uint64_t) { return false; });
     }
+    if (IsInBase(shard, damage.file)) return MendBaseFile(shard, damage.file, mending);
     if (shard.checkpoints().Holds(damage.file)) return RenewCheckpoint(state, index, mending);
     if (shard.tree().pages().Holds(damage.file)) {
       TF_TRY(shard.MendPagesIn(damage.file, std::bind_front(CheckNotStopped, std::cref(mending))));

@@ -3,13 +3,14 @@
 #include <algorithm>
 #include <atomic>
 #include <memory>
+#include <numeric>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "base/check.h"
 #include "base/shortage.h"
-#include "merkle/sha256_lanes.h"
+#include "merkle/sha256.h"
 
 namespace tallyfold::paged {
 namespace {
@@ -18,6 +19,7 @@ constexpr std::size_t kMostThreads = 8;
 constexpr std::uint64_t kMemoryPerThread = 48 << 20;
 constexpr std::uint64_t kStretchesPerSegment = 64;
 constexpr std::uint64_t kLeastStretchBytes = 16 << 10;
+constexpr std::size_t kRecordsPerLookup = 10;
 constexpr std::size_t kFramesBytes = 128 << 10;
 
 struct Change {
@@ -39,31 +41,69 @@ bool IsUnder(std::span<const Place> places, std::uint64_t top) {
   return after != places.begin() && std::prev(after)->Contains(top);
 }
 
-Status Search(const Log& log, std::span<const Place> places, Stretch& stretch) {
-  std::vector<std::string_view> keys;
-  std::vector<std::pair<std::optional<std::string_view>, Logged>> rest;
-  std::vector<Hash> hashes;
-  const auto list = [&](const Record& record) {
-    if (!record.is_change()) return;
-    keys.push_back(record.key);
-    rest.emplace_back(
-        record.kind == Record::Kind::kPut ? std::optional(record.value) : std::nullopt,
-        Logged{record.version, record.position, record.replaced});
-  };
-  const auto search = [&](std::span<const Frame> frames) -> Status {
-    keys.clear();
-    rest.clear();
-    for (const Frame& frame : frames) TF_TRY(DecodeFrame(frame, list).status());
-    hashes.resize(keys.size());
-    Sha256Many(keys, hashes);
-    for (std::size_t i = 0; i < keys.size(); ++i) {
-      if (!IsUnder(places, hashes[i].top())) continue;
-      stretch.changes.push_back(
-          {hashes[i], std::string(keys[i]), Value(rest[i].first), rest[i].second});
+// A frame starts with its changes, in order of hash, so only a few are decoded and hashed.
+class FrameSearch {
+ public:
+  explicit FrameSearch(std::span<const Place> places) : places_(places) {}
+
+  Status Run(const Frame& frame, std::vector<Change>& found) {
+    frame_ = &frame;
+    offsets_.clear();
+    Reader reader(frame.payload);
+    for (reader.ReadRaw(kSubtreeBytes); !reader.done(); reader.ReadBytes()) {
+      offsets_.push_back(frame.payload.size() - reader.rest().size());
+    }
+    TF_TRY(reader.Finish("a frame of changes"));
+    if (places_.size() * kRecordsPerLookup > offsets_.size()) {
+      return Collect(places_.front().bits, places_.back().last(), found);
+    }
+    for (const Place& place : places_) TF_TRY(Collect(place.bits, place.last(), found));
+    return {};
+  }
+
+ private:
+  Result<Record> RecordAt(std::size_t index) const {
+    return DecodeRecord(std::string_view(frame_->payload).substr(offsets_[index]),
+                        frame_->info.payload_position() + offsets_[index]);
+  }
+
+  Status Collect(std::uint64_t first, std::uint64_t last, std::vector<Change>& found) const {
+    std::size_t low = 0;
+    for (std::size_t high = offsets_.size(); low < high;) {
+      const std::size_t middle = std::midpoint(low, high);
+      TF_ASSIGN(const Record record, RecordAt(middle));
+      if (record.is_change() && Sha256(record.key).top() < first) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    for (; low < offsets_.size(); ++low) {
+      TF_ASSIGN(const Record record, RecordAt(low));
+      if (!record.is_change()) break;
+      const Hash key_hash = Sha256(record.key);
+      if (key_hash.top() > last) break;
+      if (!IsUnder(places_, key_hash.top())) continue;
+      found.push_back({key_hash,
+                       std::string(record.key),
+                       record.kind == Record::Kind::kPut ? Value(record.value) : std::nullopt,
+                       {record.version, record.position, record.replaced}});
     }
     return {};
-  };
-  return ScanFrames(log, stretch.from, stretch.last, kFramesBytes, search);
+  }
+
+  const std::span<const Place> places_;
+  const Frame* frame_ = nullptr;
+  std::vector<std::size_t> offsets_;
+};
+
+Status Search(const Log& log, std::span<const Place> places, Stretch& stretch) {
+  FrameSearch search(places);
+  return ScanFrames(log, stretch.from, stretch.last, kFramesBytes,
+                    [&](std::span<const Frame> frames) {
+                      for (const Frame& frame : frames) TF_TRY(search.Run(frame, stretch.changes));
+                      return Status();
+                    });
 }
 
 // Takes up to `count` from the start of the frames that are left.
@@ -99,7 +139,7 @@ Status ScanChangesUnder(const StateOptions& options, const Log& log, std::span<c
         stretches[index].status = Search(log, places, stretches[index]);
       }
     };
-    // The caller may be one of the workers, and the others may be waiting for it.
+    // These wait for the disk, so that no worker does.
     std::vector<std::unique_ptr<Thread>> helpers;
     std::ignore = SpawnUpTo(*options.runtime, "mend", stretches.size() - 1, helpers, work);
     work();

@@ -151,8 +151,8 @@ Status Shard::MendLivePages(std::span<BucketHandle* const> handles) {
   const std::lock_guard lock(mend_mutex_);
   const std::string& path = handles[0]->page.file->path();
   if (++live_mends_ % kMendsPerSearch == 0) {
-    options_.on_damage(
-        Blame(Error(Code::kCorrupt, "many of its pages are bad").At({.file = path})));
+    options_.on_damage(Blame(
+        Error(Code::kCorrupt, "{} reads have met bad pages", live_mends_).At({.file = path})));
   }
   const Time began = options_.runtime->Now();
   std::vector<BucketHandle> mended;

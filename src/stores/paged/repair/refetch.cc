@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <deque>
 #include <map>
 #include <memory>
 #include <vector>
@@ -15,6 +16,64 @@ namespace {
 // A shard is fetched in parts that start small, and grow or shrink to be near this size.
 constexpr std::size_t kFetchBytes = 4 << 20;
 constexpr std::size_t kFirstFetchBits = 20;
+constexpr std::uint64_t kMemoryPerRequest = 192 << 20;
+constexpr std::size_t kMostRequests = 8;
+
+std::size_t BytesOf(const EntryList& entries) {
+  return entries.keys.bytes().size() + entries.values.bytes().size();
+}
+
+// Fetches the parts of a place from left to right, and several at a time once they are large.
+class PartFetcher {
+ public:
+  PartFetcher(const StateOptions* options, const Place& whole, Version version,
+              const StateRepair& repair)
+      : options_(options), whole_(whole), version_(version), repair_(&repair) {}
+
+  // As FetchLeftEnd, but it may give any part that starts where this one does.
+  Result<EntryList> Fetch(Place& part) {
+    if (!ahead_.empty() && ahead_.front().first.bits != part.bits) ahead_.clear();
+    if (options_ != nullptr && ahead_.empty() && last_bytes_ >= kFetchBytes / 2)
+      TF_TRY(FetchAhead(part));
+    EntryList entries;
+    if (ahead_.empty()) {
+      TF_ASSIGN(entries, FetchLeftEnd(*repair_, version_, part));
+    } else {
+      std::tie(part, entries) = std::move(ahead_.front());
+      ahead_.pop_front();
+    }
+    last_bytes_ = BytesOf(entries);
+    return entries;
+  }
+
+ private:
+  // It stops before a part that is too large.
+  Status FetchAhead(const Place& first) {
+    const std::size_t most =
+        std::clamp<std::size_t>(options_->memory_bytes / kMemoryPerRequest, 1, kMostRequests);
+    std::vector<Place> parts{first};
+    while (parts.size() < most && parts.back().last() < whole_.last()) {
+      parts.push_back(Place::Of(parts.back().last() + 1, first.depth));
+    }
+    std::vector<Result<EntryList>> fetched(parts.size(), EntryList());
+    options_->workers->ForEach(parts.size(), [&](std::size_t index) {
+      fetched[index] = repair_->fetch(version_, parts[index].ToPrefix());
+    });
+    for (std::size_t i = 0; i < parts.size() && fetched[i].status().code() != Code::kOverloaded;
+         ++i) {
+      TF_TRY(fetched[i].status());
+      ahead_.emplace_back(parts[i], *std::move(fetched[i]));
+    }
+    return {};
+  }
+
+  const StateOptions* options_;
+  Place whole_;
+  Version version_;
+  const StateRepair* repair_;
+  std::size_t last_bytes_ = 0;
+  std::deque<std::pair<Place, EntryList>> ahead_;
+};
 
 // Completes the data files of a base at the floor.
 Status FetchMissingParts(const Shard& shard, const StateRepair& repair) {
@@ -24,14 +83,15 @@ Status FetchMissingParts(const Shard& shard, const StateRepair& repair) {
     if (chunk.length > kMaxBucketDepth) continue;
     held.emplace(chunk.bits.top(), Place::Of(chunk.bits.top(), chunk.length));
   }
+  PartFetcher fetcher(&shard.options(), shard.place(), repair.floor, repair);
   for (Place part = Place::Of(shard.place().bits, kFirstFetchBits);;) {
     std::size_t bytes = kFetchBytes;
     if (const auto found = held.find(part.bits); found != held.end()) {
       part = found->second;
     } else {
-      TF_ASSIGN(const EntryList entries, FetchLeftEnd(repair, repair.floor, part));
+      TF_ASSIGN(const EntryList entries, fetcher.Fetch(part));
       TF_TRY(loader.Append(part.ToPrefix(), entries));
-      bytes = entries.keys.bytes().size() + entries.values.bytes().size();
+      bytes = BytesOf(entries);
     }
     if (part.last() == shard.place().last()) return {};
     part = NextPartToFetch(part, bytes);
@@ -91,7 +151,7 @@ Status RefetchLostFiles(const Shard& shard, const StateRepair& repair) {
     return {};
   const std::atomic<bool> never = false;
   const auto fetch = [&](const Place& place, const SealedShard::Visitor& visit) {
-    return VisitLists(FetchInOrder(place, repair.floor, repair), visit).status();
+    return VisitLists(FetchInOrder(place, repair.floor, repair, &shard.options()), visit).status();
   };
   for (const Base::Share& share : shares) {
     for (TopRange rest = share.tops; share.file == nullptr;) {
@@ -162,15 +222,16 @@ Status Refetch(Shard& shard, const StateRepair& repair) {
 }
 
 std::function<Result<EntryList>()> FetchInOrder(const Place& shard, Version version,
-                                                const StateRepair& repair) {
+                                                const StateRepair& repair,
+                                                const StateOptions* options) {
   std::optional<Place> part = Place::Of(shard.bits, kFirstFetchBits);
-  return [=, &repair]() mutable -> Result<EntryList> {
+  return [shard, part,
+          fetcher = PartFetcher(options, shard, version, repair)]() mutable -> Result<EntryList> {
     EntryList entries;
     while (part && entries.size() == 0) {
-      TF_ASSIGN(entries, FetchLeftEnd(repair, version, *part));
-      const std::size_t bytes = entries.keys.bytes().size() + entries.values.bytes().size();
+      TF_ASSIGN(entries, fetcher.Fetch(*part));
       part = part->last() == shard.last() ? std::nullopt
-                                          : std::optional(NextPartToFetch(*part, bytes));
+                                          : std::optional(NextPartToFetch(*part, BytesOf(entries)));
     }
     return entries;
   };

@@ -23,9 +23,11 @@ Status RefetchBase(const Shard& shard, const StateRepair& repair);
 // Narrows the part to its left end for as long as it is too large to fetch.
 Result<EntryList> FetchLeftEnd(const StateRepair& repair, Version version, Place& part);
 
-// For StackNeed::fetch_next.
+// For StackNeed::fetch_next. With `options`, their workers fetch as much ahead as their memory
+// allows.
 std::function<Result<EntryList>()> FetchInOrder(const Place& shard, Version version,
-                                                const StateRepair& repair);
+                                                const StateRepair& repair,
+                                                const StateOptions* options = nullptr);
 
 // A shard is fetched from left to right. This is the part after one that held so many bytes.
 Place NextPartToFetch(const Place& fetched, std::size_t bytes);

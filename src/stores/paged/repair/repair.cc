@@ -288,7 +288,7 @@ class Repairer {
     if (version == opened->version()) return {};
     const auto scan = [&] { return ScanBase(shard, opened, shard.place().ToPrefix()); };
     return repair_.mend_stack(
-        {index, version, check, scan, FetchInOrder(shard.place(), version, repair_)});
+        {index, version, check, scan, FetchInOrder(shard.place(), version, repair_, &options_)});
   }
 
   // The frames after `keep` stay until the shard is known to do without them.
