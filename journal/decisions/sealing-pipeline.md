@@ -33,6 +33,11 @@ They are of `tallyfold bench` on 25 million accounts of 64 digits in 1 GiB, on a
 |---|---|---|
 | Before, in the study of the main job | 1,341 | 194 |
 | The pipeline alone, following 70,000 a second, with two read-backs | 501 | 182 |
+| With one read-back for sectors and proofs, worked out from that | About 320 | 182 |
+
+In that run of 45 s the lag stayed between 51 and 104 versions, but for two moments near 200 when the machine stalled. Memory peaked at 900 MiB, against 893 in the run that sealed nothing.
+Following from memory and taking marks with the range were not timed apart. The processor time that is left is nearly all in the encoders and proofs: the check of the writes is about a twentieth.
+A model of the brake, whose sealer does 40% of what is offered, settles at one delay, which then varies by under 7%.
 
 ## What went wrong
 
@@ -44,6 +49,6 @@ They are of `tallyfold bench` on 25 million accounts of 64 digits in 1 GiB, on a
 
 ## What is left
 
-- A sealer that has fallen behind reads more than before, about 1,400 to 1,500 B a transfer. Each range's marks end with a whole level, which is found by reading on in the log, and ranges are shorter than marks were.
+- A sealer that has fallen behind reads more than before, about 1,400 to 1,900 B a transfer. Each range's marks end with a whole level, which is found by reading on in the log, and ranges are shorter than marks were.
 - Filling runs in steps that wait for their slowest worker. With five times as much work as cores it sealed 60,000 a second, about as fast as commits went.
 - A version that takes over a quarter of the sealer's memory to read ends the pipeline. One near the network's limit [still takes turns with commits](../bugs/sealing-held-up-a-burst-of-large-blocks.md), until it can be read and checked in parts.
