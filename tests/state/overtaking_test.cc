@@ -80,7 +80,7 @@ TEST_F(Overtaking, ACheckpointGetsADirtyBucketAsItWasCaptured) {
   for (const std::size_t changed_keys : {kLoadedKeys, 2 * kLoadedKeys}) {
     SetFirst(kLoadedKeys, "captured");
     const Subtree captured_root = tree_.summary().root;
-    tree_.CaptureCheckpoint(0, 0);
+    tree_.CaptureCheckpoint({});
     SetFirst(changed_keys, "later");
 
     const std::vector<DirtyBucket> taken = tree_.TakeCaptured(10);

@@ -24,7 +24,7 @@ using Ticket = std::uint16_t;
 struct Standing {
   // How far a dirty bucket is on its way to a page. Any change takes it back to the start.
   enum class Writing : std::uint8_t { kNo, kCaptured, kCopied };
-  // Whether the files of hot keys have a good record of it, and whether a slice has passed it
+  // Whether the files of hot keys have a good record of it, and if Tree::SaveAgain has passed it
   // since.
   enum class Saved : std::uint8_t { kNo, kLately, kLongAgo };
 

@@ -16,6 +16,8 @@ namespace {
 // A lap takes at most about this many checkpoints.
 constexpr std::size_t kSlicesPerLap = 128;
 constexpr std::size_t kSlicesPerHastyLap = 32;
+// Longer slices would write more, and leave a start less to read.
+constexpr std::size_t kChangedPerSliceNode = 2;
 constexpr std::size_t kWholeSliceNodes = 32768;
 constexpr std::size_t kPagesPerRound = 512;
 // Pages are written early once their buckets take this part of the cache, and fill a fair write.
@@ -28,6 +30,9 @@ constexpr std::uint64_t kLeastCleanBytes = 1 << 20;
 // The traffic itself warms a shard with fewer keys than this many full buckets within a moment.
 constexpr std::size_t kLeastWarmedBuckets = 156;
 
+// It is in place of the first node's id, and is more than any can be.
+constexpr std::string_view kAmendmentsTag = "\x80\x80\x80\x80\x10";
+
 void PutHeader(std::string& out, const CheckpointHeader& header) {
   for (const std::uint64_t field :
        {Number(header.tip.version), header.tip.log_position, header.key_count, header.node_count,
@@ -35,6 +40,7 @@ void PutHeader(std::string& out, const CheckpointHeader& header) {
         std::uint64_t{header.next_sweep.node}, header.earlier_files}) {
     PutVarint(out, field);
   }
+  if (!header.amendments.empty()) PutBytes(out.append(kAmendmentsTag), header.amendments);
 }
 
 // Whether the slices from one sweep up to another go all the way round.
@@ -48,12 +54,16 @@ CheckpointHeader ReadCheckpointHeader(Reader& reader) {
   const auto read_sweep = [&] {
     return Checkpoints::Sweep{reader.ReadVarint(), static_cast<NodeId>(reader.ReadVarint())};
   };
-  const CheckpointHeader header{.tip = {Version{reader.ReadVarint()}, reader.ReadVarint()},
-                                .key_count = reader.ReadVarint(),
-                                .node_count = reader.ReadVarint(),
-                                .sweep = read_sweep(),
-                                .next_sweep = read_sweep(),
-                                .earlier_files = reader.ReadVarint()};
+  CheckpointHeader header{.tip = {Version{reader.ReadVarint()}, reader.ReadVarint()},
+                          .key_count = reader.ReadVarint(),
+                          .node_count = reader.ReadVarint(),
+                          .sweep = read_sweep(),
+                          .next_sweep = read_sweep(),
+                          .earlier_files = reader.ReadVarint()};
+  if (reader.rest().starts_with(kAmendmentsTag)) {
+    reader.ReadRaw(kAmendmentsTag.size());
+    header.amendments = reader.ReadBytes();
+  }
   if (header.node_count > UINT32_MAX || header.next_sweep.node >= header.node_count) reader.Fail();
   return header;
 }
@@ -89,8 +99,10 @@ Result<bool> Checkpoints::Restore() {
     }
     Reader reader(number == newest ? newest_bytes : older_bytes);
     const std::size_t size_bytes = reader.rest().size();
-    files.push_back({number, ReadCheckpointHeader(reader).sweep, size_bytes});
-    TF_TRY(tree_.RestoreNodes(last.node_count, reader.rest()).During(family_.PathOf(number)));
+    const CheckpointHeader header = ReadCheckpointHeader(reader);
+    files.push_back({number, header.sweep, size_bytes});
+    TF_TRY(tree_.RestoreNodes(last.node_count, header.amendments, reader.rest())
+               .During(family_.PathOf(number)));
   }
   TF_TRY(tree_.Seal(last.tip, last.key_count).During(family_.PathOf(newest)));
   TF_TRY(tree_.CountPages());
@@ -214,13 +226,16 @@ Result<Checkpoints::Draft> Checkpoints::WriteSlice(std::size_t least_nodes,
 
   // Nodes that are made after this are captured because they changed.
   const std::size_t end =
-      std::min(before.node_count, sweep_.node + std::max({least_nodes, before.changed_nodes,
-                                                          before.node_count / kSlicesPerLap}));
+      std::min(before.node_count,
+               sweep_.node + std::max({least_nodes, before.changed_nodes / kChangedPerSliceNode,
+                                       before.node_count / kSlicesPerLap}));
   const bool saves = warming() == Warming::kFromHotFiles
                          ? before.cached_bytes > 0
                          : warming() == Warming::kFromAllPages && before.cache_outgrown;
-  const auto hot_keys = saves ? Tree::HotKeys::kSaved : Tree::HotKeys::kLeftOut;
-  Draft draft{.capture = tree_.CaptureCheckpoint(sweep_.node, end, hot_keys),
+  Tree::CaptureRequest request{
+      .begin = sweep_.node, .end = static_cast<NodeId>(end), .saves_hot_keys = saves};
+  if (!files_.empty()) request.amended_position = durable().log_position;
+  Draft draft{.capture = tree_.CaptureCheckpoint(request),
               .next_sweep = end == before.node_count ? Sweep{sweep_.lap + 1, 0}
                                                      : Sweep{sweep_.lap, static_cast<NodeId>(end)}};
   while (true) {
@@ -240,16 +255,17 @@ Status Checkpoints::Publish(const Draft& draft) {
   const Capture& capture = draft.capture;
   std::deque<Stored> files = files_;
   const std::uint64_t number = files.empty() ? first_number_ : files.back().number + 1;
-  files.push_back({number, sweep_, capture.nodes.size()});
+  files.push_back({number, sweep_, capture.amendments.size() + capture.nodes.size()});
   while (files.size() > 1 && IsWholeLap(files[1].sweep, draft.next_sweep)) files.pop_front();
   const std::uint64_t oldest = files.front().number;
 
   std::string contents;
+  constexpr std::size_t kMostFramingBytes = 128;
+  contents.reserve(files.back().size_bytes + kMostFramingBytes);
   PutHeader(contents, {capture.tip, capture.key_count, capture.node_count, sweep_, draft.next_sweep,
-                       number - oldest});
-  contents.reserve(contents.size() + capture.nodes.size() + FileFamily::kSealBytes);
+                       number - oldest, capture.amendments});
   contents.append(capture.nodes);
-  const FileSet started = pages_.TakeStarted();
+  const FileSet started = pages_.EndPeriod();
   TF_TRY(capture.hot ? hot_files_.Write({number, Checksum(contents)}, started, *capture.hot)
                      : hot_files_.GiveUp());
   TF_TRY(family_.WriteWhole(number, std::move(contents)));
@@ -261,7 +277,7 @@ Status Checkpoints::Publish(const Draft& draft) {
   }
 
   for (const PageAddress address : capture.freed) pages_.Free(address);
-  TF_TRY(hot_files_.RemoveBefore(oldest - std::min(oldest, number - oldest + 1)));
+  TF_TRY(hot_files_.RemoveBefore(std::max<std::uint64_t>(oldest, 1) - 1));
   return RemoveUnneeded();
 }
 

@@ -2,7 +2,8 @@
 
 // One shard's checkpoints. Each writes the dirty buckets as pages, and then one file of nodes:
 // those that changed, and the next slice of the rest. The slices go round the tree, so the files
-// of the last lap hold every node, and no checkpoint ever has to copy the whole tree.
+// of the last lap hold every node, and no checkpoint ever has to copy the whole tree. A changed
+// bucket that keeps its page is only amended, with its root and what is new in its delta.
 //
 // When memory is short, pages are also written early, between checkpoints, so that their buckets
 // can be packed. No checkpoint names those pages until the next, so a crash only leaves them dead.
@@ -125,6 +126,7 @@ struct CheckpointHeader {
   Checkpoints::Sweep sweep;
   Checkpoints::Sweep next_sweep;
   std::uint64_t earlier_files = 0;  // How many before this one recovery needs.
+  std::string_view amendments;
 };
 CheckpointHeader ReadCheckpointHeader(Reader& reader);
 

@@ -215,6 +215,13 @@ Status PageFiles::Sync() {
   return std::exchange(names_unsynced_, false) ? family_.SyncNames() : Status();
 }
 
+FileSet PageFiles::EndPeriod() {
+  period_start_ = current_ == nullptr
+                      ? PageAddress{UINT64_MAX}
+                      : PageAddress::Of(current_number_, current_->size_bytes, false, 0);
+  return std::exchange(lately_started_, {});
+}
+
 FileSet PageFiles::ChooseForCleaning(std::uint64_t budget_bytes) const {
   std::vector<std::pair<double, std::size_t>> by_fullness;
   for (const auto& [number, held] : files_) {

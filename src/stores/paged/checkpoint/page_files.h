@@ -13,7 +13,6 @@
 #include <mutex>
 #include <span>
 #include <string_view>
-#include <utility>
 #include <vector>
 
 #include "stores/paged/format/files.h"
@@ -97,8 +96,12 @@ class PageFiles {
   // The pages can be read on return, and are durable after Sync.
   Result<std::vector<PageAddress>> Write(std::span<const Page> pages);
   Status Sync();
-  // The files that have been started since the last call.
-  FileSet TakeStarted() { return std::exchange(lately_started_, {}); }
+  // Begins a new period, and returns the files that were started in the last.
+  FileSet EndPeriod();
+  bool IsOfThisPeriod(PageAddress address) const {
+    return lately_started_[address.file()] ||
+           (address.file() == period_start_.file() && address.offset() >= period_start_.offset());
+  }
 
   // The emptiest files, whose pages should be written again so that their space comes back. Stops
   // once they hold `budget_bytes` of live pages.
@@ -126,6 +129,8 @@ class PageFiles {
   std::vector<std::shared_ptr<File>> table_;  // Guarded by mutex_. The files by number.
   FileSet started_;                           // Guarded by mutex_.
   FileSet lately_started_;
+  // Where the next page would have gone, or else past all that there can be.
+  PageAddress period_start_{UINT64_MAX};
   std::map<std::size_t, Held> files_;
   std::atomic<std::uint64_t> total_bytes_ = 0;
   std::atomic<std::uint64_t> live_bytes_ = 0;

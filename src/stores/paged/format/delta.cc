@@ -1,6 +1,7 @@
 #include "stores/paged/format/delta.h"
 
 #include <algorithm>
+#include <utility>
 #include <vector>
 
 #include "base/coding.h"
@@ -13,15 +14,18 @@ struct DeltaRecord {
   std::uint16_t mark = 0;
   bool has_key = false;
   std::string_view bytes;
+  std::string_view encoded;  // All of it.
 };
 
 DeltaRecord ReadRecord(Reader& reader) {
+  const std::string_view start = reader.rest();
   DeltaRecord record;
   record.mark = reader.ReadByte() << 8;
   record.mark |= reader.ReadByte();
   const std::uint64_t word = reader.ReadVarint();
   record.has_key = word % 2 == 1;
   record.bytes = reader.ReadRaw(word / 2);
+  record.encoded = start.substr(0, start.size() - reader.rest().size());
   return record;
 }
 
@@ -62,6 +66,32 @@ void AmendDelta(std::string& delta, const DeltaChange& change) {
   }
 }
 
+bool AppendRecordsSince(std::string_view delta, std::uint64_t position, std::string& out) {
+  int last_mark = -1;
+  for (Reader reader(delta); !reader.done();) {
+    const DeltaRecord record = ReadRecord(reader);
+    if (std::exchange(last_mark, record.mark) == record.mark) return false;
+    if (HeadOf(ChainOfEntry(record.bytes)) >= position) out.append(record.encoded);
+  }
+  return true;
+}
+
+std::string WithRecords(std::string_view delta, std::string_view newer) {
+  std::string merged;
+  merged.reserve(delta.size() + newer.size());
+  Reader older(delta);
+  for (Reader reader(newer); !reader.done();) {
+    const DeltaRecord record = ReadRecord(reader);
+    for (Reader ahead = older; !ahead.done(); older = ahead) {
+      const DeltaRecord old = ReadRecord(ahead);
+      if (old.mark > record.mark) break;
+      if (old.mark < record.mark) merged.append(old.encoded);
+    }
+    merged.append(record.encoded);
+  }
+  return merged.append(older.rest());
+}
+
 std::size_t CountKeyedRecords(std::string_view delta) {
   std::size_t count = 0;
   for (Reader reader(delta); !reader.done();) count += ReadRecord(reader).has_key ? 1 : 0;
@@ -71,9 +101,8 @@ std::size_t CountKeyedRecords(std::string_view delta) {
 void AppendRecordsIf(std::string_view delta, const std::function<bool(std::uint16_t)>& is_wanted,
                      std::string& out) {
   for (Reader reader(delta); !reader.done();) {
-    const std::string_view bytes = reader.rest();
-    if (is_wanted(ReadRecord(reader).mark))
-      out.append(bytes, 0, bytes.size() - reader.rest().size());
+    const DeltaRecord record = ReadRecord(reader);
+    if (is_wanted(record.mark)) out.append(record.encoded);
   }
 }
 

@@ -34,6 +34,13 @@ struct DeltaChange {
 };
 void AmendDelta(std::string& delta, const DeltaChange& change);
 
+// Appends the records that were made from this position of the log on, which make a delta too.
+// Returns false, with some of them appended, if two of the delta's records share a mark.
+[[nodiscard]] bool AppendRecordsSince(std::string_view delta, std::uint64_t position,
+                                      std::string& out);
+// The delta with those in place of its own records of the same marks.
+std::string WithRecords(std::string_view delta, std::string_view newer);
+
 std::size_t CountKeyedRecords(std::string_view delta);
 // Appends the records that have these marks, which make a delta too.
 void AppendRecordsIf(std::string_view delta, const std::function<bool(std::uint16_t)>& is_wanted,

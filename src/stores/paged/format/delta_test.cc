@@ -94,5 +94,33 @@ TEST_F(DeltaTest, AKeyOfThePageTakesOneShortRecordAndFitsNoOtherPage) {
   EXPECT_EQ(ApplyDelta(kPlace, page, delta_.substr(0, delta_.size() - 1)), std::nullopt);
 }
 
+// Each change is to the key of that mark, at the next position of the log.
+TEST(Delta, AnOlderOneAndTheRecordsSinceGiveTheNewer) {
+  constexpr std::uint64_t kFirstPosition = 1000;
+  const std::vector<std::uint16_t> marks{500, 7, 900, 500, 8, 65'535, 7, 0, 900};
+  std::map<std::uint16_t, std::string> entries;
+  std::vector<std::string> deltas{""};
+  const auto change = [&](std::uint16_t mark, std::string_view key, std::string_view before) {
+    std::string chain;
+    ExtendChain(chain, kFirstPosition + deltas.size() - 1, 0, 0);
+    std::string after;
+    PutEntry(after, chain, Sha256(key), key, "value", Sha256("value"));
+    deltas.push_back(deltas.back());
+    AmendDelta(deltas.back(), {.mark = mark, .before = before, .after = after});
+    return after;
+  };
+  for (const std::uint16_t mark : marks) entries[mark] = change(mark, "key", entries[mark]);
+
+  for (std::size_t older = 0; older < deltas.size(); ++older) {
+    std::string since;
+    ASSERT_TRUE(AppendRecordsSince(deltas.back(), kFirstPosition + older, since));
+    EXPECT_EQ(WithRecords(deltas[older], since), deltas.back());
+    EXPECT_LE(CountKeyedRecords(since), marks.size() - older);
+  }
+  change(500, "another key", "");
+  std::string since;
+  EXPECT_FALSE(AppendRecordsSince(deltas.back(), 0, since));
+}
+
 }  // namespace
 }  // namespace tallyfold::paged

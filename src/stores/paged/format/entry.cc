@@ -137,6 +137,13 @@ std::string_view ReadEntryStart(Reader& reader) {
   return bytes.substr(0, bytes.size() - reader.rest().size());
 }
 
+std::string_view ChainOfEntry(std::string_view encoded) {
+  Reader reader(encoded);
+  std::string_view chain;
+  ReadStart(reader, chain);
+  return chain;
+}
+
 [[gnu::flatten]] EntryParts CutEntry(std::string_view encoded) {
   Reader reader(encoded);
   EntryView entry;

@@ -88,6 +88,8 @@ struct EntryParts {
 };
 EntryParts CutEntry(std::string_view encoded);
 std::string_view ReadEntryStart(Reader& reader);
+// It reads no further than that start.
+std::string_view ChainOfEntry(std::string_view encoded);
 
 // The same entries without their heat, which depends on the node's memory.
 std::string WithoutHeat(std::string_view body);

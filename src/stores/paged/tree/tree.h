@@ -54,7 +54,8 @@ struct Capture {
   Tip tip;
   std::uint64_t key_count = 0;
   std::size_t node_count = 0;
-  std::string nodes;               // The records of all but the dirty buckets.
+  std::string amendments;  // Of the buckets whose last records name the pages that they still have.
+  std::string nodes;       // The records of the other nodes, but for the dirty buckets.
   std::optional<std::string> hot;  // The cached buckets that it saves, if it saves any.
   std::vector<PageAddress> freed;  // Pages that this checkpoint no longer names.
   // What the tree takes back if the checkpoint is abandoned.
@@ -209,7 +210,8 @@ class Tree {
   // Gives that node a page with this root, or a whole bucket, which is dirty.
   void Plant(NodeId id, const Subtree& root, PageAddress page);
   void Plant(NodeId id, const HashedBucket& bucket);
-  Status RestoreNodes(std::size_t node_count, std::string_view encoded);
+  Status RestoreNodes(std::size_t node_count, std::string_view amendments,
+                      std::string_view records);
   // Ends planting or restoring.
   Status Seal(const Tip& tip, std::uint64_t key_count);
   // Tells the page files which pages the restored nodes name.
@@ -230,9 +232,15 @@ class Tree {
 
   // For the checkpointer, which reports each bucket that it takes as written before it takes more.
 
-  // Includes the nodes from `begin` to `end` even if they have not changed.
-  enum class HotKeys : std::uint8_t { kLeftOut, kSaved };
-  Capture CaptureCheckpoint(NodeId begin, NodeId end, HotKeys hot_keys = HotKeys::kLeftOut);
+  struct CaptureRequest {
+    // The slice, whose nodes get whole records even if they have not changed.
+    NodeId begin = 0;
+    NodeId end = 0;
+    // That of the last published checkpoint, with which the pages' period began.
+    std::optional<std::uint64_t> amended_position;
+    bool saves_hot_keys = false;
+  };
+  Capture CaptureCheckpoint(const CaptureRequest& request);
   // The next capture will hold all that this one did.
   void Abandon(const Capture& capture);
   // The next of the buckets that were dirty at the capture, as they were then.
@@ -312,6 +320,8 @@ class Tree {
   void ForEachFetched(std::span<const NodeId> ids, const Visit& visit) const;
   // Appends its record, unless it is dirty.
   void EncodeNode(NodeId id, std::string& out) const;
+  // Returns false, and does nothing, if the node needs a whole record.
+  bool Amend(NodeId id, std::uint64_t position, std::string& scratch, std::string& out) const;
   DirtyBucket CopyDirty(NodeId id) const;
   // What is left beside the nodes and this much more.
   std::size_t MemoryBeside(std::size_t bytes) const;
@@ -352,6 +362,8 @@ class Tree {
   // Returns those that it ends.
   std::vector<Undo> KeepRecent(Undo undo, bool can_undo, Version committed);
 
+  // Saves what has waited longest, as the slice moves on. It takes the readers' lock.
+  void SaveAgain(const CaptureRequest& request, std::size_t budget_bytes, std::string& out);
   // Brings the cache within its limit. It needs the layout lock, and takes the other.
   void Trim();
 

@@ -4,6 +4,8 @@
 #include <utility>
 
 #include "stores/paged/cache/saved_bucket.h"
+#include "stores/paged/format/delta.h"
+#include "stores/paged/format/record.h"
 #include "stores/paged/tree/tree.h"
 
 namespace tallyfold::paged {
@@ -15,7 +17,7 @@ constexpr std::size_t kNodesPerSliceStep = 512;
 constexpr std::size_t kNodesPerFetch = 32;
 // A slice saves cached buckets again until they take as much as its nodes, and this much more.
 constexpr std::size_t kLeastResavedBytes = 256 << 10;
-constexpr std::size_t kUsualNodeBytes = 96;
+constexpr std::size_t kUsualNodeBytes = 80;
 
 }  // namespace
 
@@ -49,47 +51,75 @@ void Tree::Save(NodeId id, std::string& out) {
   PutSavedBucket(out, id, nodes_.PageOf(node), *cache_.Find(node));
 }
 
-// The files of hot keys go back two laps, so every second slice that passes a bucket saves it
-// again.
-Capture Tree::CaptureCheckpoint(NodeId begin, NodeId end, HotKeys hot_keys) {
-  std::string nodes;
-  nodes.reserve((end - begin + summary().changed_nodes) * kUsualNodeBytes);
-  std::string hot;
-  const bool saves = hot_keys == HotKeys::kSaved;
-  const auto take_unchanged = [&](NodeId id) {
-    EncodeNode(id, nodes);
-    if (!saves || !nodes_[id].has_cells) return;
-    Standing& standing = cache_.StandingOf(nodes_[id]);
-    using enum Standing::Saved;
-    standing.saved = standing.saved == kLately ? kLongAgo : kNo;
-    if (hot.size() < nodes.size() + kLeastResavedBytes) Save(id, hot);
-  };
-  // The slice need not be taken in one step. A node that changes meanwhile is taken again below.
-  for (std::vector<NodeId> unchanged; begin < end; unchanged.clear()) {
+// The files of hot keys go back one lap. So this goes round twice as fast as the slices, and saves
+// a bucket again on every second pass.
+void Tree::SaveAgain(const CaptureRequest& request, std::size_t budget_bytes, std::string& out) {
+  const std::uint64_t end = std::uint64_t{2} * request.end;
+  std::vector<NodeId> cached;
+  for (std::uint64_t next = std::uint64_t{2} * request.begin; next < end; cached.clear()) {
     const std::lock_guard lock(mutex_);
-    for (; begin < end && unchanged.size() < kNodesPerSliceStep; ++begin) {
-      const Node& node = nodes_[begin];
-      if (!node.changed) {
-        unchanged.push_back(begin);
-      } else if (saves && node.has_cells) {
-        cache_.StandingOf(node).saved = Standing::Saved::kNo;
-      }
+    for (; next < end && cached.size() < kNodesPerSliceStep; ++next) {
+      const NodeId id = next % nodes_.size();
+      if (nodes_[id].has_cells) cached.push_back(id);
     }
-    ForEachFetched(unchanged, take_unchanged);
+    for (const NodeId id : cached) PrefetchLine(&cache_.StandingOf(nodes_[id]));
+    for (const NodeId id : cached) {
+      Standing& standing = cache_.StandingOf(nodes_[id]);
+      using enum Standing::Saved;
+      standing.saved = standing.saved == kLately ? kLongAgo : kNo;
+      if (!nodes_[id].changed && out.size() < budget_bytes) Save(id, out);
+    }
+  }
+}
+
+bool Tree::Amend(NodeId id, std::uint64_t position, std::string& scratch, std::string& out) const {
+  const Node& node = nodes_[id];
+  if (node.inner || nodes_.IsDirty(node) || pages_.IsOfThisPeriod(nodes_.PageOf(node)))
+    return false;
+  scratch.clear();
+  if (!AppendRecordsSince(cache_.DeltaOf(node), position, scratch)) return false;
+  PutVarint(out, id);
+  PutSubtree(out, nodes_.SubtreeOf(node));
+  PutBytes(out, scratch);
+  return true;
+}
+
+Capture Tree::CaptureCheckpoint(const CaptureRequest& request) {
+  const std::size_t changed_nodes = summary().changed_nodes;
+  Capture capture;
+  capture.nodes.reserve((request.end - request.begin + changed_nodes / 2) * kUsualNodeBytes);
+  capture.amendments.reserve(changed_nodes * kUsualNodeBytes);
+  // The slice need not be taken in one step. A node that changes meanwhile is taken again below.
+  std::vector<NodeId> unchanged;
+  for (NodeId next = request.begin; next < request.end; unchanged.clear()) {
+    const std::lock_guard lock(mutex_);
+    for (; next < request.end && unchanged.size() < kNodesPerSliceStep; ++next) {
+      if (!nodes_[next].changed) unchanged.push_back(next);
+    }
+    ForEachFetched(unchanged, [&](NodeId id) { EncodeNode(id, capture.nodes); });
+  }
+  if (request.saves_hot_keys) {
+    capture.hot.emplace().reserve(changed_nodes * kUsualNodeBytes);
+    SaveAgain(request, capture.nodes.size() + kLeastResavedBytes, *capture.hot);
   }
 
   const BothLocks locks(*this);
-  ForEachFetched(std::exchange(unsaved_, {}), [&](NodeId id) { Save(id, hot); });
+  const std::vector<NodeId> unsaved = std::exchange(unsaved_, {});
+  if (capture.hot) ForEachFetched(unsaved, [&](NodeId id) { Save(id, *capture.hot); });
+  std::string scratch;
   ForEachFetched(changed_, [&](NodeId id) {
-    EncodeNode(id, nodes);
+    const bool may_amend = request.amended_position && (id < request.begin || id >= request.end);
+    if (!may_amend || !Amend(id, *request.amended_position, scratch, capture.amendments)) {
+      EncodeNode(id, capture.nodes);
+    }
     const Node& node = nodes_[id];
-    if (!saves || !node.has_cells) return;
-    cache_.StandingOf(node).visiting || nodes_.IsDirty(node) ? unsaved_.push_back(id)
-                                                             : Save(id, hot);
+    if (!capture.hot || !node.has_cells) return;
+    const bool will_be_thinned = cache_.StandingOf(node).visiting || nodes_.IsDirty(node);
+    will_be_thinned ? unsaved_.push_back(id) : Save(id, *capture.hot);
   });
-  Capture capture{
-      .tip = tip_, .key_count = key_count_, .node_count = nodes_.size(), .nodes = std::move(nodes)};
-  if (saves) capture.hot = std::move(hot);
+  capture.tip = tip_;
+  capture.key_count = key_count_;
+  capture.node_count = nodes_.size();
   capture.freed.swap(freed_);
   for (const NodeId id : changed_) {
     Node& node = nodes_[id];

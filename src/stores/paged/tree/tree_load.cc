@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "stores/paged/format/chain.h"
+#include "stores/paged/format/delta.h"
 #include "stores/paged/format/record.h"
 #include "stores/paged/tree/bucket_builder.h"
 #include "stores/paged/tree/tree.h"
@@ -26,10 +27,24 @@ void Tree::Plant(NodeId id, const HashedBucket& bucket) {
   PutDirty(id, bucket);
 }
 
-Status Tree::RestoreNodes(std::size_t node_count, std::string_view encoded) {
+Status Tree::RestoreNodes(std::size_t node_count, std::string_view amendments,
+                          std::string_view records) {
   const BothLocks locks(*this);
   nodes_.Grow(node_count);
-  Reader reader(encoded);
+  // The record that one amends may be in a file that has gone. A later slice then has the node.
+  Reader amending(amendments);
+  while (!amending.done()) {
+    const std::uint64_t id = amending.ReadVarint();
+    if (id >= nodes_.size() || nodes_[id].inner) {
+      return Error(Code::kCorrupt, "a checkpoint amends a bucket that it does not have");
+    }
+    nodes_.SetSubtree(nodes_[id], ReadSubtree(amending));
+    const std::string delta = WithRecords(cache_.DeltaOf(nodes_[id]), amending.ReadBytes());
+    if (delta.size() > UINT16_MAX) return Error(Code::kCorrupt, "a delta is too long");
+    cache_.PutBare(id, delta);
+  }
+  TF_TRY(amending.Finish("a checkpoint's amendments"));
+  Reader reader(records);
   while (!reader.done()) {
     const std::uint64_t id = reader.ReadVarint();
     if (id >= nodes_.size()) return Error(Code::kCorrupt, "a checkpoint has a node too many");
