@@ -393,6 +393,9 @@ class Tree {
   std::vector<PageAddress> freed_;
   // The last capture did not save these, since they had yet to be thinned.
   std::vector<NodeId> unsaved_;
+  // Since the last capture: how often a bucket has changed, and how often one was read for that.
+  std::size_t bucket_changes_ = 0;
+  std::size_t reads_for_changes_ = 0;
 
   // Each dirty bucket is in one of these two lists, or is being written. They may name others too.
   std::deque<NodeId> dirty_;

@@ -17,6 +17,8 @@ constexpr std::size_t kNodesPerSliceStep = 512;
 constexpr std::size_t kNodesPerFetch = 32;
 // A slice saves cached buckets again until they take as much as its nodes, and this much more.
 constexpr std::size_t kLeastResavedBytes = 256 << 10;
+// A cache that spares a smaller part of the reads, as under uniform traffic, is not worth saving.
+constexpr std::size_t kChangesPerSparedRead = 6;
 constexpr std::size_t kUsualNodeBytes = 80;
 
 }  // namespace
@@ -85,8 +87,14 @@ bool Tree::Amend(NodeId id, std::uint64_t position, std::string& scratch, std::s
 }
 
 Capture Tree::CaptureCheckpoint(const CaptureRequest& request) {
-  const std::size_t changed_nodes = summary().changed_nodes;
+  std::unique_lock counting(mutex_);
+  const std::size_t changed_nodes = changed_.size();
+  const bool saves =
+      request.saves_hot_keys &&
+      reads_for_changes_ <= bucket_changes_ - bucket_changes_ / kChangesPerSparedRead;
+  counting.unlock();
   Capture capture;
+  if (request.saves_hot_keys) capture.hot.emplace();
   capture.nodes.reserve((request.end - request.begin + changed_nodes / 2) * kUsualNodeBytes);
   capture.amendments.reserve(changed_nodes * kUsualNodeBytes);
   // The slice need not be taken in one step. A node that changes meanwhile is taken again below.
@@ -98,14 +106,14 @@ Capture Tree::CaptureCheckpoint(const CaptureRequest& request) {
     }
     ForEachFetched(unchanged, [&](NodeId id) { EncodeNode(id, capture.nodes); });
   }
-  if (request.saves_hot_keys) {
-    capture.hot.emplace().reserve(changed_nodes * kUsualNodeBytes);
+  if (saves) {
+    capture.hot->reserve(changed_nodes * kUsualNodeBytes);
     SaveAgain(request, capture.nodes.size() + kLeastResavedBytes, *capture.hot);
   }
 
   const BothLocks locks(*this);
   const std::vector<NodeId> unsaved = std::exchange(unsaved_, {});
-  if (capture.hot) ForEachFetched(unsaved, [&](NodeId id) { Save(id, *capture.hot); });
+  if (saves) ForEachFetched(unsaved, [&](NodeId id) { Save(id, *capture.hot); });
   std::string scratch;
   ForEachFetched(changed_, [&](NodeId id) {
     const bool may_amend = request.amended_position && (id < request.begin || id >= request.end);
@@ -113,10 +121,11 @@ Capture Tree::CaptureCheckpoint(const CaptureRequest& request) {
       EncodeNode(id, capture.nodes);
     }
     const Node& node = nodes_[id];
-    if (!capture.hot || !node.has_cells) return;
+    if (!saves || !node.has_cells) return;
     const bool will_be_thinned = cache_.StandingOf(node).visiting || nodes_.IsDirty(node);
     will_be_thinned ? unsaved_.push_back(id) : Save(id, *capture.hot);
   });
+  bucket_changes_ = reads_for_changes_ = 0;
   capture.tip = tip_;
   capture.key_count = key_count_;
   capture.node_count = nodes_.size();

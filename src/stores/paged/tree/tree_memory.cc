@@ -80,6 +80,7 @@ std::vector<BucketHandle*> Tree::Admit(std::span<BucketHandle* const> handles,
 
   std::unique_lock lock(mutex_);
   const std::size_t limit_bytes = CacheLimit();
+  if (admission == Admission::kReserved) reads_for_changes_ += handles.size();
   for (BucketHandle* handle : handles) {
     const NodeId id = handle->page.node;
     const Node& node = nodes_[id];

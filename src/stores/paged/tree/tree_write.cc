@@ -69,6 +69,7 @@ void Tree::Publish(Located located, Revision revision, const Tip& tip, Version c
     Graft(one);
     one.parts.clear();
   }
+  bucket_changes_ += targets.size();
   key_count_ += revision.rewritten.added_keys;
   tip_ = tip;
   const std::vector<Undo> ended = KeepRecent(std::move(undo), revision.can_undo, committed);
