@@ -14,6 +14,9 @@ each design decision, with the options that lost and their figures. Both record 
 - [Deltas and hot keys](decisions/deltas-and-hot-keys.md)
 - [Room for hot keys](decisions/room-for-hot-keys.md)
 - [Saving the hot keys](decisions/saving-hot-keys.md)
+- [What a cold page costs](decisions/cold-pages.md)
+- [Amending checkpoints](decisions/amending-checkpoints.md)
+- [Loading the tree on demand](decisions/tree-on-demand.md), a design that is not built
 - [One state layout, taken up in place](decisions/one-state-layout.md)
 - [Small changes to the large case, each by itself](decisions/small-speed-changes.md)
 - [Rebuilding the tree and the cache](decisions/rebuilt-tree.md)

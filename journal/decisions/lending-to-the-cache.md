@@ -70,4 +70,4 @@ A throwaway switch took back 64 of 128 MiB beside transfers flat out, with 25 mi
 | Each tree's part at once | 258, and then the purge, which took 33 | 2,880 |
 | **64 KiB at a time, shard after shard, and one purge with no lock** | 8 | 1,880 |
 
-That cache was young, and mostly whole buckets, which are the dearest to weigh. That this was the cause of those blocks fits their shape, but was not shown on them.
+That cache was young, and mostly whole buckets, which are the dearest to weigh. On [a quiet machine](saving-hot-keys.md#what-it-gave), with other changes beside it, the worst block's executing fell from 193 to 419 ms to 18.
