@@ -82,13 +82,14 @@ TEST(HotKeysBesideCommits, ARecentVersionOfAThinBucketOutlivesItsPage) {
   }
   StateDriver driver({.open = OpenPagedState, .memory_bytes = 2 << 20});
   ASSERT_OK(driver.Load(genesis));
-  // A key is hot once it has changed twice.
-  ASSERT_OK(driver.Apply(BlockOf({{together[0], "01010101"}})));
+  // It must be hotter than the buckets that are read below, each of which is read about 30 times.
+  for (int i = 0; i < 100; ++i) ASSERT_OK(driver.Apply(BlockOf({{together[0], "01010101"}})));
   const Result<Hash> root = driver.Apply(BlockOf({{together[0], "11111111"}}));
-  ASSERT_OK(driver.Commit(Version{2}));
+  const Version committed = driver.tip();
+  ASSERT_OK(driver.Commit(committed));
   // These push the bucket out, all but its one hot key.
   for (const std::string& key : elsewhere)
-    ASSERT_OK(driver.state().Get(Version{2}, HashesOf({key})));
+    ASSERT_OK(driver.state().Get(committed, HashesOf({key})));
 
   const std::uint64_t reads_before = driver.disk().counters().reads;
   ASSERT_OK(driver.Apply(BlockOf({{together[0], "22222222"}})));
@@ -97,8 +98,9 @@ TEST(HotKeysBesideCommits, ARecentVersionOfAThinBucketOutlivesItsPage) {
   writes.reserve(together.size());
   for (const std::string& key : together) writes.push_back({key, "33333333"});
   ASSERT_OK(driver.Apply(BlockOf(writes)));
+  ASSERT_GT(driver.disk().counters().reads, reads_before);
 
-  const auto proofs = driver.state().Prove(Version{2}, HashesOf({together[1]}));
+  const auto proofs = driver.state().Prove(committed, HashesOf({together[1]}));
   ASSERT_OK(proofs);
   EXPECT_EQ(*VerifyStateProof(*root, together[1], proofs->front()), "00000000");
 }
