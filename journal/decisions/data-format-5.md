@@ -24,3 +24,5 @@ Beside commits it is copied into new files, each of which is read back and compa
 
 ## Other changes in this format
 
+
+Format 5 also has [amendments in checkpoints](amending-checkpoints.md), and [files of hot keys](saving-hot-keys.md) beside them. Neither needs a migration.

@@ -130,6 +130,7 @@ TEST_F(ThinBucketTest, AColdKeyBesideAHotOneIsCheckedByItsCellAlone) {
   const HashedBucket hot = Thin(SpotsOf({3}));
   const auto recut = [&](std::optional<std::size_t> wrong) {
     std::vector<EntryView> entries;
+    entries.reserve(48);
     for (std::size_t index = 0; index < 48; ++index) entries.push_back(entry(index));
     const Hash other = Sha256("another balance");
     if (wrong) entries[*wrong].value_hash = &other;
