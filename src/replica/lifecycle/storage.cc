@@ -228,7 +228,10 @@ Status Storage::RepairBesideCommits(const std::vector<NodeId>& peers) {
 // The block that stopped may have needed only one value, and then the state need not be searched.
 Status Storage::RepairForABlock(const std::vector<NodeId>& peers, Version newest) {
   const EngineStatistics found = engine()->statistics();
-  const bool may_suffice = found.phase == Phase::kLive && found.error.ok() && !found.damage.empty();
+  // Damage that stops a block again is of a kind that no checksum shows.
+  const bool may_suffice =
+      found.phase == Phase::kLive && found.error.ok() && !found.damage.empty() &&
+      std::exchange(last_to_stop_a_block_, found.damage.back().cause) != found.damage.back().cause;
   if (may_suffice && RepairBesideCommits(peers).ok() && !IsDamaged(*engine())) {
     const Status aborted = engine()->Abort();
     if (aborted.code() != Code::kCorrupt) return aborted;

@@ -164,6 +164,8 @@ class Storage {
   int postponements_ = 0;
   int marks_attempts_ = 0;
   Time backfill_at_ = Time::min();
+
+  std::string last_to_stop_a_block_;  // For the thread that repairs.
 };
 
 }  // namespace tallyfold::replica
