@@ -29,6 +29,7 @@ constexpr std::uint64_t kLeastBytesPerPass = 256 << 20;
 constexpr std::uint64_t kLongestStepBytes = 4 << 20;
 constexpr Duration kLongPass = std::chrono::minutes(1);
 constexpr std::size_t kMostBaseFiles = 65 * kShardCount;
+constexpr std::uint64_t kLeastCutBytes = 256 << 10;
 // The stages of a pass over one set of stores.
 enum ScrubStage : std::uint8_t { kLedgerStage, kStateStage, kSealedStage, kScrubStages };
 
@@ -388,20 +389,22 @@ Status Upkeep::DropFiles() {
 }
 
 // A log keeps the size of segment that it began with. If that is larger than the configured one,
-// a horizon frees what pruning has passed of its first segment.
+// or the disk has been full, a horizon frees what pruning has passed of its first segment.
 Status Upkeep::CutLargeSegments(Version floor) {
   std::array<Horizon, kStoreCount> horizons;
   bool is_any_cut = false;
   for (std::size_t store = 0; store < kStoreCount; ++store) {
     const Log* const log = stores_.stores()[store]->commit_log();
-    if (log == nullptr || log->segment_bytes() <= log->options().segment_bytes) continue;
+    if (log == nullptr) continue;
+    std::uint64_t least_bytes = log->options().segment_bytes;
+    if (in_a_hurry_ || freeing_space_) least_bytes = std::min(least_bytes, kLeastCutBytes);
+    if (log->segment_bytes() <= least_bytes) continue;
     constexpr std::size_t kFirstShard = kStoreCount - kShardCount;
     const Version kept = store < kFirstShard
                              ? floor
                              : stores_.state().HistoryOf(store - kFirstShard)->base_version();
     const Result<FrameInfo> frame = log->Find(kept);
-    if (!frame.ok() || frame->position < log->begin_position() + log->options().segment_bytes)
-      continue;
+    if (!frame.ok() || frame->position < log->begin_position() + least_bytes) continue;
     horizons[store] = {kept, frame->position, frame->previous_checksum};
     is_any_cut = true;
   }

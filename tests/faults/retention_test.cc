@@ -199,7 +199,6 @@ TEST(Retention, AFullDiskIsNotSpentOnSealingALargeVersionThatTheLogsKeep) {
                 [](CrashRig& rig) { EXPECT_EQ(FillDiskBehindALargeVersion(rig, 64), 0); });
 }
 
-// Known issue: Retention can leave a disk full of logs
 TEST(Retention, AWindowThatIsSetOnADiskFullOfLogsFreesIt) {
   CrashRig::Run({.history = kSmallHistory}, [](CrashRig& rig) {
     EngineOptions& options = rig.engine_options();
@@ -211,8 +210,9 @@ TEST(Retention, AWindowThatIsSetOnADiskFullOfLogsFreesIt) {
     rig.Stop();
     options.retained_versions = 60;
     options.tuning.seal_interval_ms = 5000;
-    const Status freed = FreeFullDisk(rig);
-    EXPECT_NONFATAL_FAILURE(EXPECT_OK(freed), "commits resume when");
+    ASSERT_OK(FreeFullDisk(rig));
+    rig.CutPower();
+    rig.RecoverAndCheck();
   });
 }
 

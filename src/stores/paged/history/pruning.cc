@@ -33,6 +33,7 @@ constexpr std::uint64_t kBasesOfRoom = 4;
 constexpr std::uint64_t kBucketsForMarks = 2 << kTierLevels;
 constexpr std::size_t kDeepestWithoutMarks = kShardBits + 2;
 constexpr std::uint64_t kLeastFileBytes = 2 * parity::RunBytes(1);  // With its index.
+constexpr std::uint64_t kLeastCutBytes = 256 << 10;
 constexpr int kLotsPerMeasuring = 4;
 constexpr std::uint64_t kLengthBytesPerKey = 2;
 
@@ -136,7 +137,14 @@ Result<bool> Shard::WorthRebasing(Version version) const {
   const SealedShard sealed = SealedAt(*this, version);
   if (sealed.holds_logs_back) return true;
   std::uint64_t freed_bytes = sealed.replaced_bytes;
-  const std::uint64_t first_end = log().begin_position() + log().options().segment_bytes;
+  const auto free_bytes = [&] { return disk().FreeBytes(log().options().directory); };
+  // A log is freed by the segment, unless the disk is so full that the engine cuts into one.
+  std::uint64_t least_bytes = log().options().segment_bytes;
+  if (least_bytes > kLeastCutBytes && log().disk_bytes() > kLeastCutBytes) {
+    TF_ASSIGN(const std::uint64_t room_bytes, free_bytes());
+    if (room_bytes < kShardCount * log().disk_bytes()) least_bytes = kLeastCutBytes;
+  }
+  const std::uint64_t first_end = log().begin_position() + least_bytes;
   if (log().flushed_position() >= first_end) {
     const Result<FrameInfo> frame = log().Find(version);
     if (frame.status().code() != Code::kPruned) TF_TRY(frame.status());
@@ -160,8 +168,8 @@ Result<bool> Shard::WorthRebasing(Version version) const {
   if (freed_bytes >= price_bytes || freed_bytes * earned_share >= price_bytes * next_share) {
     return true;
   }
-  TF_ASSIGN(const std::uint64_t free_bytes, disk().FreeBytes(log().options().directory));
-  return free_bytes < current->data_bytes() * kBasesOfRoom;
+  TF_ASSIGN(const std::uint64_t room_bytes, free_bytes());
+  return room_bytes < current->data_bytes() * kBasesOfRoom;
 }
 
 Result<Place> Shard::Rebase(Version version, const std::atomic<bool>& interrupted) {
