@@ -15,4 +15,4 @@ If a quorum has the block, the stub waits a minute.
 
 **Wrong guess.** At first a stub whose claim had timed out claimed again at once. With syncs of 20 s that took five claims, since its own second claim let the standby in. With the standby's turn it takes three.
 
-**Tests.** `SlowDisks.*` and `SlowLinks.*` in the simulation, which count the grants: one with syncs of 3 s, and one over a round trip of 1.5 s.
+**Tests.** `SlowDisks.*` and `SlowLinks.*` in the simulation, which count the grants: one with syncs of 3 s, and one over a round trip of 1.5 s. On real processes with syncs of 3 s, 50 s now bring five versions and no term.

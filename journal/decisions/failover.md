@@ -51,6 +51,9 @@ A copy of a request that was already ordered shares its place, which takes one r
 C++ and Python keep the first attempt going. Go has one attempt at a time, so it gives the first up, which turns a refusal that was on its way into a doubt. So its patience doubles each time, and it leaves no node to which 64 KiB are on their way.
 Python's statements and every client's streams still wait for an attempt's time.
 
+With default settings, four validators on one busy machine were paused in turn, twelve times for each client. A call that met the paused node took 241 to 619 ms in Go, and 119 to 613 ms in Python.
+The longest fit the wait for a node whose ping has never been timed, which is taken to need 130 ms.
+
 ## The window
 
 A study blamed the window's 8 MiB, or 53,000 transfers, for a backlog once a commit takes 0.53 s. **The cost of the blocks under way is a tighter bound** at the usual 512 MiB: 31,000 transfers, or 0.31 s. At 1 GiB it allows 69,000.
@@ -68,6 +71,8 @@ With disk calls of 80 ms in place of 35, the larger window carried only 47,500. 
 The machine had four times as much work as it had cores, so the worst waits mostly show that. With no failure they were 390 to 700 ms before, and 820 to 1,540 ms in the later, busier runs.
 The time with no acknowledgement is steadier. For a stub that was stopped it fell from 1,265 to 1,378 ms (three runs) to 260 and 361 ms, and for one that was killed or paused from 1,291 to 1,433 ms to 571 to 846 ms.
 A run that was starved so far that its median was 3 s had 1,160 to 1,180 ms for both. Two of its events that should cost no term cost one each.
+
+Between sites, a paused or dead node still gave worst waits of 1,550 to 2,380 ms on that machine, against 1,620 to 2,700 ms before. So those runs show neither the goal nor a clear gain.
 
 ## What stands in the way
 

@@ -16,7 +16,7 @@ Python then reported that another sender had taken the number, for a payment tha
 Until then the owner could change to those keys. An expired cover of the right keys is signed again. A replay never ends so, since an earlier process's cover has an unknown expiry.
 Giving up a refusal ends by the same proof. The first draft insisted on using its numbers up, so a sender without the owner's keys stayed blocked for good.
 
-**One attempt at a time.** Python asks a second node when the first is late, which needed rules against crowding a thin link. Here a paused node costs one `AttemptTimeout`.
+**One attempt at a time.** Python asks a second node when the first is late, which needed rules against crowding a thin link. Here a paused node cost one `AttemptTimeout`, until [pings](failover.md#clients) were added.
 The first draft stayed with a node until another answered, so calls with shorter deadlines would never have left a paused one.
 
 **Libraries.** Proofs use `cosmos/ics23` and `transparency-dev/merkle`, whose compact ranges are exactly a filtered stream's skipped runs.
