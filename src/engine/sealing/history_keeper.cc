@@ -71,7 +71,8 @@ void HistoryKeeper::Run() {
                                     {&HistoryKeeper::SealMarks},
                                     {&HistoryKeeper::RaiseHorizons},
                                     {&HistoryKeeper::AddDigests},
-                                    {&HistoryKeeper::Merge, merge_at},
+{&HistoryKeeper::Trim},
+                                    {&HistoryKeeper::Merge},
                                     {&HistoryKeeper::KeepSeams},
                                     {&HistoryKeeper::MergeMarks, merge_at},
                                     {&HistoryKeeper::TakeSnapshot},
@@ -384,6 +385,12 @@ Status HistoryKeeper::Drop() {
     }
   }
   return change.retired.empty() ? Status() : publisher_.Expire(change);
+}
+
+Status HistoryKeeper::Trim() {
+  TF_ASSIGN(const bool has_worked, trimmer_.Step(BytesToMerge()));
+  if (has_worked) has_more_ = true;
+  return {};
 }
 
 Status HistoryKeeper::KeepSeams() {
