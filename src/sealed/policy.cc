@@ -35,8 +35,11 @@ bool MayJoin(Files files, const MergeLimits& limits) {
       std::ranges::any_of(limits.records, is_cold_proof)) {
     return false;
   }
+  // Records, tables and marks each take about a third of history.
+  const std::uint64_t shares =
+      files.front().description.kind == Kind::kRecords ? 3 : 3 * kShardCount;
   if (limits.retained_bytes && files.back().description.last >= limits.floor &&
-      BytesOf(files) > ShareOfSize(files.front().description.kind, *limits.retained_bytes) / 4) {
+      BytesOf(files) > *limits.retained_bytes / shares / 4) {
     return false;
   }
   const Version first = std::max(files.front().description.first, limits.floor);
@@ -221,11 +224,6 @@ std::vector<ListedFile> Outside(const Catalog& part, Version first, Version last
 const ListedFile* ColdCopyOf(const Catalog& catalog, const ListedFile& retired) {
   const ListedFile* const cover = catalog.CoverOf(retired);
   return cover != nullptr && cover->is_cold() ? cover : nullptr;
-}
-
-// Records, tables and marks each take about a third of history.
-std::uint64_t ShareOfSize(Kind kind, std::uint64_t retained_bytes) {
-  return retained_bytes / (kind == Kind::kRecords ? 3 : 3 * kShardCount);
 }
 
 std::uint64_t MergingBytes(Files files) {

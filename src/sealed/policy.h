@@ -105,8 +105,6 @@ struct MergeLimits {
   // Twice will do if it could not grow. Above one, a window of few records or marks is left alone.
   std::uint64_t least_growth = 1;
 };
-// About what one series takes of a retained size.
-std::uint64_t ShareOfSize(Kind kind, std::uint64_t retained_bytes);
 // About the most memory that merging these files takes.
 std::uint64_t MergingBytes(std::span<const ListedFile> files);
 // The files of a series that should become one, or none. A table absorbs each older neighbour that

@@ -71,8 +71,7 @@ void HistoryKeeper::Run() {
                                     {&HistoryKeeper::SealMarks},
                                     {&HistoryKeeper::RaiseHorizons},
                                     {&HistoryKeeper::AddDigests},
-{&HistoryKeeper::Trim},
-                                    {&HistoryKeeper::Merge},
+                                    {&HistoryKeeper::Merge, merge_at},
                                     {&HistoryKeeper::KeepSeams},
                                     {&HistoryKeeper::MergeMarks, merge_at},
                                     {&HistoryKeeper::TakeSnapshot},
@@ -385,12 +384,6 @@ Status HistoryKeeper::Drop() {
     }
   }
   return change.retired.empty() ? Status() : publisher_.Expire(change);
-}
-
-Status HistoryKeeper::Trim() {
-  TF_ASSIGN(const bool has_worked, trimmer_.Step(BytesToMerge()));
-  if (has_worked) has_more_ = true;
-  return {};
 }
 
 Status HistoryKeeper::KeepSeams() {

@@ -17,7 +17,6 @@
 #include "engine/sealing/range_keeper.h"
 #include "engine/sealing/sealer.h"
 #include "engine/sealing/seams.h"
-#include "engine/sealing/trimmer.h"
 
 namespace tallyfold {
 
@@ -58,7 +57,6 @@ class HistoryKeeper {
   Status RunSparing(std::span<const sealed::ListedFile> files, const std::function<Status()>& work);
   Status RunBesideSealing(const std::function<Status()>& work);
   Status Drop();
-  Status Trim();
   Status JoinRanges() { return ranges_.Join(); }
   Status DropRanges() { return ranges_.Drop(); }
   Status Seal() { return sealer_.Seal(); }
@@ -133,7 +131,6 @@ class HistoryKeeper {
   DigestAdder digests_{stores_, workshop_, publisher_,
                        [this](std::uint64_t bytes) { return room_.Has(bytes); },
                        std::bind_front(&HistoryKeeper::RunSparing, this)};
-  Trimmer trimmer_{stores_, workshop_, publisher_, pace_, room_, std::bind_front(&HistoryKeeper::RunSparing, this)};
   RangeKeeper ranges_{stores_,
                       gate_,
                       committer_,

@@ -3,7 +3,6 @@
 #include "base/check.h"
 #include "engine/repair/stack_repair.h"
 #include "engine/sealing/horizons.h"
-#include "engine/sealing/trimmer.h"
 #include "sealed/policy.h"
 #include "sealed/state/state_tree.h"
 
@@ -92,11 +91,6 @@ SealedShard SealedShardAt(StoreSet& stores, std::size_t shard, Version version) 
     for (const sealed::ListedFile& file : sealed::Expired(series, version, version)) {
       if (file.description.last > base) found.replaced_bytes += file.file_bytes;
     }
-  }
-  const sealed::ListedFile* const passed = catalog->Find(Kind::kTable, shard, version);
-  if (passed != nullptr && Trimmer::IsOverdue(stores.site().options, *passed, version) &&
-      !Trimmer::IsOverdue(stores.site().options, *passed, Next(base))) {
-    found.replaced_bytes += passed->file_bytes / 2;
   }
   // Sealing starts at the floor, which may lie above the base. A short window overtakes it again
   // and again, so that is worth a base only once the logs are long.
