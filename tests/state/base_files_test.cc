@@ -122,7 +122,7 @@ TEST(BaseFiles, AFloorThatMovesSteadilyRenewsThemOneAtATime) {
       EXPECT_LE(fresh.size(), 2) << round;
       renewed += fresh.size();
     }
-    EXPECT_GT(renewed, 12);
+    EXPECT_GE(renewed, 2 * rig.Files(kData).size());
     EXPECT_THAT(rig.Files("state_00/base_000000"), IsEmpty());
     ExpectSound(rig);
   });
