@@ -28,6 +28,8 @@ It is in `src/lab/thin`, and lies beneath the disk that injects faults.
 | How a node gets it | With `--allow-faults`. That layer remembers every unsynced sector, and a genesis leaves whole bases unsynced | An option of its own. The run allows faults only after the genesis and the sync |
 | Free space | A fixed figure | 200 times the real one, so that it falls as the real disk fills |
 
+Since [format 5](data-format-5.md) a base is runs of sectors with parity. Its codec stores each sector's checksum, which adds about a byte for each record of 512, and works the parity out again. The run below is from before that.
+
 ## The largest run so far
 
 One run, of 40 million records and a million accounts, with 2 GiB a node. All processes shared four cores with other work, at a load average of
