@@ -43,6 +43,7 @@ A model of the brake, whose sealer does 40% of what is offered, settles at one d
 It then held at 580 to 750, even from a start of 1,430. So sealing is level, where it had lost 700 to 1,000 versions in 50 s, but it read 1,550 to 1,840 B a transfer, and the goal of 400 is missed there.
 The likely cause, which no run has tested: the disk's scheduler gives sealing its least allowance until 192 MiB are unsealed, though the stores keep only about 10 MiB in memory.
 So the pipeline falls out of memory, needs several times the reads, and settles at the backlog whose allowance gives them.
+The next step is to give the pipeline an `IoBacklog` of its own, always at its highest level, and to time that flat out and at a fixed rate, since it may cost the p99.
 
 ## What went wrong
 
