@@ -88,3 +88,5 @@ A value is read from the frame that wrote it, so a lost frame also costs later v
 - **A block that needs a value from a base's lost blocks** is rolled back, with its cache kept, and reads wait with it until the fetch is done.
 - **A failed write still costs a start.** Keeping the trees through it would be a second way out of an error, and one that trusts memory. Loading the tree on demand would make both quick, and was not built.
 - **A read that hangs still stops pruning.** It holds a pass that keeps its files, and only a read that can be abandoned would end that. The cold volume has such reads, at the price of a thread and a copy for each.
+- **The logs still grow above records that nobody can supply.** That needs [a new range above the hole](one-map-of-history.md#sealing-past-a-hole-built-and-taken-out) on a running node.
+- **No test has a block meet a base's lost value,** and the state's list of damaged files is still apart from that of lost sealed files.
