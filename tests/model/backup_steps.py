@@ -1,5 +1,6 @@
 """What operators do with backups, short of restoring a member."""
 
+import re
 import shutil
 from pathlib import Path
 from random import Random
@@ -111,9 +112,11 @@ def create(world: World, node: str | None, *options: object) -> Result:
     """It may fail only over damage, or over versions that the node no longer has."""
     shelf, known = world.shelf, world.witness.acknowledged
     result = world.program.insist(*_creating(world, node), *options)
-    # No gap may span two eras.
-    is_of_old_era = shelf.folders[-1:] == [shelf.before_permits]
-    if result.code == (Exit.MISMATCH if is_of_old_era else Exit.PRUNED):
+    # No gap may span two eras. One does not if the node still had the new era's first versions.
+    gap = re.search(r"versions (\d+) .*are not backed up", result.errors)
+    is_bridged = gap is not None and int(gap[1]) > shelf.newest + 1
+    spans_eras = shelf.folders[-1:] == [shelf.before_permits] and not is_bridged
+    if result.code == (Exit.MISMATCH if spans_eras else Exit.PRUNED):
         floors = [world.floor(each) for each in ([node] if node else world.well())]
         require(max(floors) > shelf.unbroken, "backup", f"the floors are {floors}: {result}")
         shelf.clear()
