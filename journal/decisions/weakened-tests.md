@@ -65,3 +65,30 @@ A model's review of 0.4.1 found three tests that had been loosened with no reaso
 | `SealingBacklog.EvenIfOneBlockTakesTheSealerManyIntervals`, 1 MB raised to 4 | Ends with 2.55 MB | 1 MB, since [commits are slowed sooner](../bugs/large-blocks-outrun-a-slow-sealer.md). Slowing them more instead also met it, but left the peak at 3.1 MB, where it is now 1.4 |
 | `test_the_ledger_goes_on_after_a_resync`, 15 s raised to 60 | Passed, in 11 s. Ten of those are the rounds in which validators make sure that nobody holds the certificate | 15 s. A case that was added later holds the resync up for 5 s and misses 15 s by that, so it gets those 5 s more |
 | `WithoutLogs.NoReadTakesALargeValueThatItDoesNotGive`, `Get` replaced by `Peek` | Failed, with 2.0 MB read where 0.3 is allowed | A known issue, with the old bound. A [checked value](../bugs/a-changed-sealed-value-is-served.md) is hashed with its neighbours, and tables hold no hash of a large value, so the fix needs a new format. Another test bounds `Get` to one read of each |
+
+## After 0.4.1
+
+A model that had made none of the changes read those to existing tests, and traced two simulated tests that had been changed after they failed. Both are back in their old form, and pass.
+
+**`WideArea.WeakHostsDoNotCollapse`** had been lengthened from 4 s to 8, after a p99 of 1,011 ms against its bound of 1 s. That run was repeated with every message logged.
+The seven longest waits were all at one validator, whose host stood still for 567 ms. It then worked off its backlog of blocks at 1.6 times the ledger's rate, which is all that its link of 11 Mbit/s allows, and that took 700 ms more.
+No term changed, it asked for no block again, and the quorum committed those submissions 350 ms after they were cut. The test's clients never leave a node that keeps them waiting, as real ones do.
+Of 17 seeds on later code one misses, with 1,001 ms, and there too one host had paused, for 638 ms. The test's own seed gives 665 ms.
+
+**`WideArea.ABareQuorumsStallsDoNotSpaceItsBlocksOut`** had been changed to the median of three seeds. It counts the blocks that are certified in 3 s, and needs over 84.
+Of 16 seeds three miss, with 81, 84 and 84. In those the stub cut 85, 90 and 87, never more than 49 ms apart, and no term changed. A pause held up the last certificates, so that 6 to 9 blocks lacked one at the end, where 3 did at the start.
+With the fault put back, which is an interval that leaves nothing out for stragglers, eight seeds certify 62 to 76. The test's own seed gives 89, and 69 with the fault.
+
+So neither miss was the system's fault, and both tests remain tight. Pauses and losses are drawn from one generator, so any added message or disk call can deal them again.
+
+| Other test | How it had been loosened | Now |
+|---|---|---|
+| `test_a_node_answers_while_it_repairs_its_state` | It went when its known issue was narrowed to lost files, and no test read from a node whose repair of the state was held up | Back, and passing |
+| `BadPages.EmptyTheCacheAtARollbackOfTheVersionThatMetThem` | It was given a peer to mend from | It needs none, and has none |
+| `Retention.ASizeKeepsAboutThatMuchHistory` | Bases no longer counted, so one that leaked would pass | They may grow only by the state's size. The old form misses by 1.5%, since 16 tiny bases take 459 KB in format 5 |
+| `PagedCosts.PruningFreesDeletedKeysAndTheirHistory` | Their indexes no longer counted | They may not grow |
+| `SnapshotCrash.Gap30_AChunkDamagedOnDiskIsFetchedAgain` | Nothing was read until a scrub had run | The state is compared before it too. The old form fails: a sync can end with a bad sector that parity can mend, which `verify` reports until the scrub has mended it |
+
+These changes stand. `Shrinking.AMergeThatFillsTheDiskStopsNoStart` no longer fails the write of an index, since a merge writes none. `PruningSweep` leaves bases out only of its check that pruning frees something, and still counts their files.
+`HardRepair` waits in its set-up for the scrub to name both stores. Tests that damage a base spoil two sectors, since parity mends one. The test of a thin bucket heats its key more, and now also checks that the page had to be read.
+The former tests of the seven known issues that were removed pass with their assertions, and three have gained some.

@@ -215,6 +215,12 @@ def test_a_key_of_very_many_parts_is_refused_with_its_line(tmp_path):
     assert "line 2: a key has too many parts" in refused.stderr
 
 
+def read_while_a_repair_is_held(cluster):
+    until = time.monotonic() + 3  # A repair begins within a second.
+    while time.monotonic() < until:
+        assert cluster.balance("bob", "--node", "v0") == 40
+
+
 def test_a_node_answers_while_it_repairs_an_old_version(make_cluster):
     cluster = make_cluster("--allow-faults", "--segment-size", "64KiB")
     cluster.forbid_sealing("v0")
@@ -228,9 +234,7 @@ def test_a_node_answers_while_it_repairs_an_old_version(make_cluster):
         file.seek(len(whole) // 3)
         file.write(b"damage")
     wait_for(lambda: "damage in transactions" in cluster.log("v0"), "the scrub")
-    until = time.monotonic() + 3  # A repair begins within a second.
-    while time.monotonic() < until:
-        assert cluster.balance("bob", "--node", "v0") == 40
+    read_while_a_repair_is_held(cluster)
     cluster.fault("v0", "release")
     wait_for(lambda: "repaired versions" in cluster.log("v0"), "the repair")
     assert segment.read_bytes() == whole
@@ -257,3 +261,18 @@ def test_bad_sectors_of_the_state_are_mended_with_no_rollback(make_cluster):
     assert int(status["counters"]["rollbacks"]) == 0
     cluster.stop("v0")
     tallyfold("verify", "--data", data)
+
+
+def test_a_node_answers_while_it_repairs_its_state(make_cluster):
+    cluster = make_cluster("--allow-faults", "--segment-size", "64KiB")
+    cluster.forbid_sealing("v0")
+    open_accounts(cluster)
+    pay_bob(cluster, 40)
+    cluster.converge()
+    cluster.fault("v0", "hold op=write store=merkle")
+    flip_middle(segments(cluster, "v0", "merkle")[0])
+    wait_for(lambda: status_of(cluster, "v0")["storage"]["damage"], "the scrub")
+    read_while_a_repair_is_held(cluster)
+    cluster.fault("v0", "release")
+    wait_for(lambda: "beside commits" in cluster.log("v0"), "the repair")
+    cluster.converge()

@@ -1003,7 +1003,6 @@ TEST(BadPages, EmptyTheCacheAtARollbackOfTheVersionThatMetThem) {
       rig.observe = nullptr;
       EXPECT_NE(loaded, is_met_earlier);
       ExpectEngineMatches(rig.engine(), rig.model());
-      ASSERT_OK(MendWithPeer(rig));
       ExpectMended(rig);
     });
   }

@@ -92,6 +92,8 @@ TEST(Retention, ASizeKeepsAboutThatMuchHistory) {
     constexpr std::uint64_t kLimitBytes = 6 << 20;
     rig.engine_options().retained_bytes = kLimitBytes;
     ASSERT_OK(SealInRounds(rig, 0));
+    constexpr std::uint64_t kStateBytes = 24 * 4000;
+    const std::uint64_t first_base_bytes = BytesUnder(rig, CrashRig::kDirectory, "/base_");
     for (int version = 1; version <= 64; ++version) {
       ASSERT_OK(rig.Commit(NoisyBlock(rig)));
       if (version % 2 == 0) {
@@ -99,8 +101,9 @@ TEST(Retention, ASizeKeepsAboutThatMuchHistory) {
       }
       rig.Settle();
       // Bases so small are mostly parity and padding, so the state counts at its plain size.
-      const std::uint64_t bytes = BytesUnder(rig, CrashRig::kDirectory) -
-                                  BytesUnder(rig, CrashRig::kDirectory, "/base_") + 24 * 4000;
+      const std::uint64_t base_bytes = BytesUnder(rig, CrashRig::kDirectory, "/base_");
+      EXPECT_LT(base_bytes, first_base_bytes + kStateBytes) << version;
+      const std::uint64_t bytes = BytesUnder(rig, CrashRig::kDirectory) - base_bytes + kStateBytes;
       EXPECT_LT(bytes, kLimitBytes * 4 / 3) << version;
       EXPECT_TRUE(rig.engine().floor() == Version{0} || bytes > kLimitBytes * 2 / 3) << version;
     }

@@ -32,7 +32,9 @@ WideAreaFigures Measure(WideAreaCase given) {
 }
 
 TEST(WideArea, WeakHostsDoNotCollapse) {
-  const WideAreaFigures figures = Measure(WeakHosts());
+  WideAreaCase given = WeakHosts();
+  given.measured = 4s;
+  const WideAreaFigures figures = Measure(given);
   EXPECT_GT(figures.transfers_per_second, 2'800);
   EXPECT_LT(figures.p99, 1s);
   EXPECT_LT(figures.stub_repairs, 1);
@@ -72,20 +74,16 @@ TEST(WideArea, AThirdLosePowerAndReturn) {
   EXPECT_LT(figures.until_all_serve, 20s);
 }
 
-// Where the pauses fall decides one run in six, so this takes the middle of three.
 TEST(WideArea, ABareQuorumsStallsDoNotSpaceItsBlocksOut) {
-  WideAreaCase given{.validators = 16,
-                     .fan_out = 4,
-                     .is_harsh = true,
-                     .validator = {.pause = 60ms, .between_pauses = 400ms},
-                     .transfers_per_second = 4'000,
-                     .dying_validators = 5,
-                     .warm_up = 200ms,
-                     .measured = 3s};
-  std::vector<double> rates;
-  for (; rates.size() < 3; ++given.seed) rates.push_back(Measure(given).blocks_per_second);
-  std::ranges::sort(rates);
-  EXPECT_GT(rates[1], 28);
+  const WideAreaFigures figures = Measure({.validators = 16,
+                                           .fan_out = 4,
+                                           .is_harsh = true,
+                                           .validator = {.pause = 60ms, .between_pauses = 400ms},
+                                           .transfers_per_second = 4'000,
+                                           .dying_validators = 5,
+                                           .warm_up = 200ms,
+                                           .measured = 3s});
+  EXPECT_GT(figures.blocks_per_second, 28);
 }
 
 TEST(WideArea, StartsThatAreSpreadOutShareOneChangeOfTerm) {

@@ -115,6 +115,7 @@ TEST_F(PagedCosts, UpdatesToAFixedSetOfKeysGrowOnlyTheHistory) {
 
 TEST_F(PagedCosts, PruningFreesDeletedKeysAndTheirHistory) {
   const std::uint64_t loaded_bytes = BytesIn("/base_0");
+  const std::uint64_t index_bytes = BytesIn("/base_index_");
   std::vector<std::string> most(kAccounts - 100);
   for (std::size_t i = 0; i < most.size(); ++i) most[i] = Account(i);
   ASSERT_NO_FATAL_FAILURE(Commit(most, std::nullopt));
@@ -123,6 +124,8 @@ TEST_F(PagedCosts, PruningFreesDeletedKeysAndTheirHistory) {
   while (BytesIn("/base_000000") > 0) ASSERT_OK(driver_.Prune(driver_.tip()));
   EXPECT_EQ(driver_.state().key_count(), 101);
   EXPECT_LT(BytesIn("/base_0") + BytesIn(".log"), loaded_bytes / 2);
+  // Indexes so small are mostly parity and padding, which no pruning frees.
+  EXPECT_LE(BytesIn("/base_index_"), index_bytes);
   EXPECT_EQ(*driver_.state().Verify(driver_.tip()), root_);
 }
 

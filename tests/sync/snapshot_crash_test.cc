@@ -285,6 +285,7 @@ TEST(SnapshotCrash, Gap30_AChunkDamagedOnDiskIsFetchedAgain) {
         ASSERT_OK(node.Recover());
         ASSERT_OK(SyncUpTo(node, ledger.Peers(1), ledger.newest()));
       }
+      EXPECT_TRUE(MatchesAt(node.engine(), ledger.model(), ledger.model().tip()));
       // A load reads no parity that it does not need, and leaves that to the scrub.
       node.options().scrub_bytes_per_second = 64 << 20;
       ASSERT_OK(node.PowerCycle());
