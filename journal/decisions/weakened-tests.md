@@ -91,4 +91,5 @@ So neither miss was the system's fault, and both tests remain tight. Pauses and 
 
 These changes stand. `Shrinking.AMergeThatFillsTheDiskStopsNoStart` no longer fails the write of an index, since a merge writes none. `PruningSweep` leaves bases out only of its check that pruning frees something, and still counts their files.
 `HardRepair` waits in its set-up for the scrub to name both stores. Tests that damage a base spoil two sectors, since parity mends one. The test of a thin bucket heats its key more, and now also checks that the page had to be read.
+The model test expects `pruned` for a backup whose gap begins above the first version after the permits. Permits are given at the newest version backed up, so it accepts no gap that spans two eras.
 The former tests of the seven known issues that were removed pass with their assertions, and three have gained some.

@@ -75,6 +75,30 @@ TEST(DeadEnds, AResyncGivesUpAContradictedValidatorsCommitPointThroughAnyPowerCu
   }
 }
 
+TEST(DeadEnds, AStubThatIsShownACertificateAfterAllHaveGivenItUpLosesItsTerm) {
+  Scenario::Run([](Scenario& s) {
+    const auto late = std::make_shared<wire::Ballot>();
+    s.network().SetFilter([late](NodeId from, NodeId /*to*/, const wire::Message* message) {
+      if (const auto* ballot = std::get_if<wire::Ballot>(message)) {
+        if (from == kA) late->seat = ballot->seat;
+        if (ballot->certificate && ballot->certificate->header.version == Version{20})
+          late->certificate = ballot->certificate;
+      }
+      return true;
+    });
+    MeetALongerRun(s);
+    ASSERT_TRUE(late->certificate);
+    ASSERT_OK(s.replica(kD)->Resync({.last_copy = true}));
+    s.AwaitServing(s.replicas(), Version{10});
+    s.Await([&] { return s.StubStatusOf(kStub).certified == Version{10}; });
+    s.Sleep(1s);
+
+    s.network().Inject(kA, kStub, wire::Encode(*late, Epoch{0}));
+    s.Await([&] { return s.StubStatusOf(kStub).certified == Version{20}; });
+    EXPECT_EQ(Write(s, kA), Version{11});
+  });
+}
+
 // The follower runs on, cut off, with 21 versions. The validators are put back, and commit a
 // second.
 void LeaveAStray(Scenario& s) {

@@ -106,6 +106,11 @@ void Committer::DisownNewest() {
   Adopt(committed_);
 }
 
+bool Committer::IsOrderDisowned() const {
+  return order_.certified > certified() &&
+         std::ranges::count(disowned_, order_.certified, &Header::version) > 0;
+}
+
 void Committer::Attach(Engine& engine) {
   const auto report = [this, number = ++pipelines_](EventLoop::Task task) {
     context_.loop.Post([this, number, task = std::move(task)] {

@@ -130,6 +130,10 @@ class Committer {
   // Gives up the certificates beyond its blocks, but not that one if a later one is known. Each is
   // ignored until its block comes, or a member shows it as that of its own commit point.
   void DisownNewest();
+  // Whether the last stub that it heard stands on a certificate that it has given up.
+  bool IsOrderDisowned() const;
+  // Has the node heal again, as giving a certificate up does.
+  void DisownOrder() { ++disownings_; }
   std::uint64_t disownings() const { return disownings_; }
 
  private:

@@ -7,10 +7,13 @@ namespace tallyfold::replica {
 namespace {
 
 constexpr int kRounds = 10;
+// In takeover times. The others give a certificate up at about the same time, and so end the term.
+constexpr int kLongestDisownedTerm = 3;
 
 }  // namespace
 
 void DeadEndWatch::Drive(Time now) {
+  WatchOrder(now);
   const Duration takeover = context_.timing.takeover;
   const bool has_risen = std::exchange(certified_, committer_.certified()) < committer_.certified();
   if (saw_given_up_ <= committer_.chain().tip().version) saw_given_up_ = Version{0};
@@ -32,6 +35,22 @@ void DeadEndWatch::Drive(Time now) {
     return committer_.DisownNewest();
   }
   for (const NodeId member : census_.Members()) census_.Ask(member);
+}
+
+// A stub that was shown the certificate just before may begin its next term from it, and healing
+// closes only the terms that its first round has seen.
+void DeadEndWatch::WatchOrder(Time now) {
+  const Term term = committer_.order().term;
+  if (!context_.is_validator() || !committer_.IsOrderDisowned()) {
+    watched_term_ = {};
+  } else if (std::exchange(watched_term_, term) != term) {
+    end_term_at_ = now + kLongestDisownedTerm * context_.timing.takeover;
+  } else if (now >= end_term_at_) {
+    end_term_at_ = Time::max();
+    context_.Log(Severity::kWarning, "ending term {}, which began from a certificate given up",
+                 Number(term));
+    committer_.DisownOrder();
+  }
 }
 
 bool DeadEndWatch::WasGivenUp(Time since) {

@@ -27,6 +27,7 @@ class DeadEndWatch {
  private:
   // Goes by the answers to questions that were sent after that time.
   bool WasGivenUp(Time since);
+  void WatchOrder(Time now);
 
   Context& context_;
   Census& census_;
@@ -37,6 +38,8 @@ class DeadEndWatch {
   Time ask_at_ = Time::min();
   std::set<NodeId> halted_holders_;
   int rounds_gone_ = 0;
+  Term watched_term_{};
+  Time end_term_at_ = Time::max();
 };
 
 }  // namespace tallyfold::replica
