@@ -46,6 +46,7 @@ On the main job, at 120,000 a second for 60 s, three runs before took turns with
 
 Those runs suggested that a node rewrites its stacks after each start, before it finds that it is pressed. A node whose logs show that it was busy now waits 15 s. That has not been timed.
 One run of 240 s with the sealer's pipeline, on 10 million accounts and a memory disk, **read 61 bytes and wrote 25 for merging.** It fell 1,250 versions behind on a crowded machine, and merged only one level. By the table above, that is under 1 µs.
+**The main job does less well.** In [later runs](where-the-time-goes.md) of 30 and 50 s, each after a start, merging read 190 to 361 bytes and wrote 94 to 149, against 323 to 636 and 105 to 173 before. Its processor time was not timed apart from sealing's.
 
 ## When to merge
 
@@ -58,6 +59,7 @@ A pressed sealer merges only for a tenfold growth. That rule had three holes, fo
 | Records and marks were copied a minute before the window dropped them | A pressed sealer leaves a window of under 128 such files alone |
 
 **The last costs files.** That run had 1,650, against about 1,000 before, partly because the pipeline's ranges are shorter. Merging them would move 450 bytes a transfer on a full device. Their larger catalog costs about 3.
+The later runs had 3,100 to 3,800 files, against 1,300 to 2,000. How much of that is this rule, and how much the shorter ranges, was not found.
 Both kinds are found by version, so no read visits more of them.
 
 ## The catalog

@@ -34,6 +34,40 @@ and four syncs in series at about 1 ms each.
 - **The tail is waiting for the device.** Slow blocks spend four times as long on their reads, and the queue grows behind them. The worst also stall in `execute`, for 47 to 135 ms, which a younger state did not show. It began when pruning began to rewrite bases.
 - **Chosen from this:** sealing from memory, one read-back, fewer merges, bases rewritten a small file at a time, and then the commit's own processor time.
 
+## After the pipeline, cheaper merges and bases in files: fcac1a20
+
+e236115c and fcac1a20 took turns three times on another such machine. Each had its own copy of a state that had had 95 million transfers, and 136 and 152 million at the end. **So this state is younger than the one above,** and the older
+build's pruning had hardly begun to write. The newer build first migrated its copy for 90 s flat out, at 156,000 a second. A turn was 50 s at 140,000 and then 30 s flat out, each after a start and 8 s flat out.
+Cells with one figure give the median, and the others give the runs in order.
+
+| | e236115c at 140,000 | fcac1a20 at 140,000 | e236115c flat out | fcac1a20 flat out |
+|---|---|---|---|---|
+| Thousands a second | 140 | 140 | 163, 162, 150 | 169, 152, 151 |
+| Versions unsealed at the end | 2,641, 2,304, 2,396 | 90, 537, 347 | 3,063, 2,691, 2,866 | 709, 710, 642 |
+| Their change in the run | −574, −409, −79 | −540, −125, −62 | **+585, +661, +558** | +58, +87, −18 |
+| The slowest 1%, ms | 154, 223, 419 | **69, 298, 116** | 242, 206, 286 | 181, 214, 215 |
+| The worst block, ms | 276, 371, 489 | 81, 339, 157 | 471, 333, 624 | 196, 300, 257 |
+| The disk's own reads a second, thousands | 183, 175, 160 | 185, 154, 162 | 180, 157, 140 | 168, 155, 158 |
+| The disk's limit; the processors' | 337,000; 225,000 | 300,000; 258,000 | 296,000; 258,000 | 292,000; 262,000 |
+| Processor time for a transfer, µs | 71 | 62 | 62 | 61 |
+| Typical: queue, read and hash, execute, 22 syncs, certificate, marker | 2, 26, 7, 9, 3, 7 | 2, 25, 7, 9, 3, 7 | 66, 48, 7, 11, 5, 9 | 70, 52, 7, 12, 4, 10 |
+| The slowest fiftieth, likewise | 94, 67, 44, 15, 7, 11 | 22, 58, 9, 12, 5, 11 | 130, 87, 37, 15, 5, 12 | 107, 70, 8, 15, 5, 14 |
+| Processors idle; the sealer's cores | 38%; 3.6 | 46%; 2.4 | 37%; 2.5 | 40%; 2.7 |
+| The device: busy, and requests under way | 92%, 92 | 95%, 94 | 98%, 120 | 99%, 122 |
+| Bytes read and written for a transfer: sealing | 1,897, 221 | 1,412, 205 | 1,275, 150 | 1,354, 180 |
+| Merging | 627, 171 | 280, 114 | 383, 123 | 238, 101 |
+| Checkpoints | 231, 396 | 235, 507 | 220, 395 | 225, 504 |
+| Pruning | 11, 0 | 170, 44 | 9, 0 | 45, 14 |
+| Sealed files | 1,390 | 3,397 | 1,913 | 3,585 |
+| Peak memory, the worst run, MiB | 899 | 924 | 901 | 914 |
+
+- **The rate flat out has not risen, but sealing now nearly keeps up with it.** The stalls in `execute` are gone, and the worst block is about half as long.
+- **140,000 within 100 ms held in one run of three.** The p99 followed the disk's own rate: 69 ms when that was 185,000, and 298 ms when it was 154,000. The older build was clearing a backlog throughout, which lengthens its tail.
+- **The device still stands in the way,** while two fifths of the processors' time is idle. The largest share that could go is sealing's. It read about 1,400 bytes a transfer, and once 784, where it reads 306 when it follows commits in memory.
+  So in these short runs it mostly read the logs, perhaps because each began behind. Next come checkpoints, which write a quarter more than before, for a reason that was not found.
+- **On a memory disk** one run of 25 s, on a young state of 25 million accounts, gave 225,000 a second with sealing level, at 49 µs and a p99 of 258 ms. The older build gave 281,000, and fell 2,800 versions further behind.
+  Another process was busy on the other 16 cores. The goal of 300,000 is missed.
+
 ## An earlier timing against 0.4.1
 
 01231e9d and 28d90345, whose engine is that of the table, took turns on one state of the same size. It had had only 42 million transfers at first, and passed 150 million in the fifth run.
