@@ -74,6 +74,10 @@ A run that was starved so far that its median was 3 s had 1,160 to 1,180 ms for 
 
 Between sites, a paused or dead node still gave worst waits of 1,550 to 2,380 ms on that machine, against 1,620 to 2,700 ms before. So those runs show neither the goal nor a clear gain.
 
+On a quieter machine, with 16 cores and a memory disk, the benchmark then ran once on e236115c and three times on fcac1a20, whose waits are [in the manual](../../docs/evidence/network-runs.md#failures-among-ten-validators).
+The older build's worst waits were 292 ms with no failure, 603 and 608 for a restart and a kill, 1,094 for all in turn, 1,140 for a paused or dead node, 1,860 for a stopped stub, 1,774 to 1,804 for a killed or paused one, and 1,144 when three died.
+So the goals for stubs and silent nodes are met, and those for restarts are not. The time with no acknowledgement fell from 1,373 to about 185 ms for a stopped stub, and from 1,340 to about 575 for a killed one.
+
 ## What stands in the way
 
 A validator's start still ends the term, which is two round trips with no votes. Only healing without closing the term removes that, and it needs the model first.
