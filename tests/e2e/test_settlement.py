@@ -387,3 +387,13 @@ def test_a_load_says_that_it_cannot_mint_under_a_registrar(make_cluster):
     cluster = make_cluster(*RULES, validators=1)
     refused = cluster.run("load", "--accounts", 10, "--clients", 1, code=DENIED)
     assert "a load signs nothing" in refused.stderr
+
+
+def test_a_load_signs_its_requests_with_the_registrars_key(make_cluster, keys):
+    cluster = make_cluster(*RULES, validators=1)
+    load = ("load", "--accounts", 10, "--clients", 2, "--batch", 7, "--seconds", 0.3, "--json")
+    summary = json.loads(cluster.run(*load, "--sign", keys["R"]).stdout)
+    assert summary["transactions"] >= 7
+    assert summary["failed"] == 0
+    refused = cluster.run(*load, "--sign", keys["A"], code=DENIED)
+    assert "the registrar's keys" in refused.stderr

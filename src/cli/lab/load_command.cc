@@ -12,6 +12,7 @@
 #include "base/check.h"
 #include "base/seconds.h"
 #include "base/worker_pool.h"
+#include "cli/client/signers.h"
 #include "cli/common/target_options.h"
 #include "cli/program.h"
 #include "lab/load/schedule.h"
@@ -40,6 +41,7 @@ struct Arguments {
   std::uint64_t clients = 32;
   std::vector<std::string> start_at;
   std::uint64_t batch = 1'000;
+  std::vector<std::string> key_files;
   double read_rate = 0;
   std::uint64_t read_batch = 200;
   std::uint64_t readers = 16;
@@ -86,10 +88,11 @@ Result<std::vector<std::size_t>> StartingNodes(const Target& target,
 class Run {
  public:
   Run(const Arguments& arguments, const Target& target, const Genesis& genesis,
-      std::uint64_t accounts, const std::vector<std::size_t>& starts)
+      std::uint64_t accounts, const std::vector<std::size_t>& starts, std::vector<SigningKey> keys)
       : arguments_(arguments),
         accounts_{target.network.opening.generated_names,
-                  {accounts, arguments.skew == "zipf" ? Skew::kZipf : Skew::kUniform}} {
+                  {accounts, arguments.skew == "zipf" ? Skew::kZipf : Skew::kUniform}},
+        signers_{genesis.LedgerHash(), std::move(keys)} {
     ClientOptions options = target.FirstNodes(target.submitting_nodes);
     options.patience = arguments.target.timeout;
     options.outlast_outages = true;
@@ -97,10 +100,12 @@ class Run {
     options.ranking = std::make_shared<NodeRanking>(
         std::set(arguments.start_at.begin(), arguments.start_at.end()));
     const std::uint64_t run = runtime_->Random() >> 24;
+    // The registrar owns the names that start with a slash.
+    const std::string_view prefix = signers_.keys.empty() ? "" : "/";
     for (std::uint64_t index = 0; index < arguments.clients; ++index) {
       options.first_node = starts[index % starts.size()];
-      payers_.emplace_back(options, fmt::format("{:010x}-{}", run, index), accounts_,
-                           (arguments.seed << 20) + index);
+      payers_.emplace_back(options, fmt::format("{}{:010x}-{}", prefix, run, index), accounts_,
+                           signers_, (arguments.seed << 20) + index);
     }
     // An answered read is no sign that the ledger commits.
     options.hedges = std::make_shared<Hedges>();
@@ -259,6 +264,7 @@ class Run {
   const Arguments& arguments_;
   const std::unique_ptr<Runtime> runtime_ = NewRealRuntime();
   const load::Accounts accounts_;
+  const Signers signers_;
   std::deque<Payer> payers_;
   std::deque<Prover> provers_;
   std::optional<Schedule> transfers_;
@@ -286,7 +292,11 @@ Status Load(const Arguments& arguments) {
   const std::uint64_t accounts =
       arguments.accounts.value_or(opened >= 2 ? opened : kAccountsToOpen);
   TF_ASSIGN(const std::vector<std::size_t> starts, StartingNodes(target, arguments.start_at));
-  Run run(arguments, target, genesis, accounts, starts);
+  TF_ASSIGN(std::vector<SigningKey> keys, LoadSigners(arguments.key_files));
+  if (!keys.empty() && arguments.batch == kMaxBlockTransactions) {
+    return Error(Code::kInvalid, "a signed batch needs room for its cover: lower --batch by one");
+  }
+  Run run(arguments, target, genesis, accounts, starts, std::move(keys));
   run.Connect();
   if (accounts > opened) {
     if (!arguments.quiet) PrintNote(fmt::format("Opening {} accounts", accounts - opened));
@@ -319,6 +329,9 @@ void AddLoadCommand(Command program) {
       .Named("NAME");
   command.Add("--batch", arguments->batch, "The most transfers in one request")
       .Between(1, kMaxBlockTransactions);
+  command.Add("--sign", arguments->key_files, "Sign each request with this key of the registrar")
+      .Named("KEYFILE")
+      .OneEach();
   command.Add("--read-rate", arguments->read_rate, "Proved reads a second").Between(0, 1e9);
   command.Add("--read-batch", arguments->read_batch, "Reads in one request")
       .Between(1, kMaxBatchKeys);

@@ -1,6 +1,10 @@
 #include "lab/load/senders.h"
 
+#include <algorithm>
+
 #include "base/check.h"
+#include "protocol/cover_signing.h"
+#include "rpc/messages.h"
 #include "rpc/submission.h"
 #include "settlement/opening_state.h"
 #include "tallyfold/v1/ledger.grpc.pb.h"
@@ -12,8 +16,13 @@ constexpr std::uint64_t kLargestAmount = 100;
 
 }  // namespace
 
-Payer::Payer(ClientOptions options, std::string name, const Accounts& accounts, std::uint64_t seed)
-    : client_(std::move(options)), name_(std::move(name)), accounts_(accounts), random_(seed) {}
+Payer::Payer(ClientOptions options, std::string name, const Accounts& accounts,
+             const Signers& signers, std::uint64_t seed)
+    : client_(std::move(options)),
+      name_(std::move(name)),
+      accounts_(accounts),
+      signers_(signers),
+      random_(seed) {}
 
 Status Payer::Open(std::uint64_t first, std::uint64_t end) {
   request_.Clear();
@@ -46,13 +55,15 @@ Result<std::uint64_t> Payer::Send() {
     transaction.set_client(name_);
     transaction.set_sequence(++sequence_);
   }
+  if (!signers_.keys.empty()) TF_TRY(Sign());
   TF_ASSIGN(const v1::SubmitReply reply, ReplyOf(Submit(client_, request_)));
   std::uint64_t failed = 0;
   for (const v1::Receipt& receipt : reply.receipts()) {
     if (receipt.outcome() == v1::OUTCOME_UNAUTHORIZED) {
+      if (!signers_.keys.empty()) return Error(Code::kDenied, "--sign needs the registrar's keys");
       return Error(Code::kDenied,
-                   "a load signs nothing, so it needs a genesis with generated accounts that have "
-                   "no owner");
+                   "a load signs nothing without --sign, so it needs a genesis with generated "
+                   "accounts that have no owner");
     }
     if (receipt.outcome() >= v1::OUTCOME_DUPLICATE) {
       return Error(Code::kCorrupt, "a transaction of {} ended as {} in version {}", name_,
@@ -62,6 +73,21 @@ Result<std::uint64_t> Payer::Send() {
   }
   version_ = reply.version();
   return failed;
+}
+
+Status Payer::Sign() {
+  auto& messages = *request_.mutable_transactions();
+  ByteList batch;
+  for (const v1::Transaction& message : messages) {
+    TF_ASSIGN(const Transaction transaction, FromMessage(message));
+    AppendTransaction(batch.buffer(), transaction);
+    batch.EndItem();
+  }
+  const ByteList covered = WithCover(signers_.ledger, batch, UINT64_MAX, signers_.keys);
+  TF_ASSIGN(const Transaction cover, DecodeTransaction(covered[0]));
+  ToMessage(cover, *messages.Add());
+  std::rotate(messages.pointer_begin(), messages.pointer_end() - 1, messages.pointer_end());
+  return {};
 }
 
 Status Payer::Audit(Verifier& verifier) {

@@ -5,7 +5,9 @@
 #include <cstdint>
 #include <random>
 #include <string>
+#include <vector>
 
+#include "protocol/signing.h"
 #include "rpc/client/client.h"
 #include "rpc/client/verifier.h"
 #include "settlement/generated_names.h"
@@ -19,10 +21,17 @@ struct Accounts {
   KeyPicker picker;
 };
 
+// The registrar's keys, which sign each batch, or none.
+struct Signers {
+  Hash ledger;
+  std::vector<SigningKey> keys;
+};
+
 // Sends numbered transactions under one client name, a batch at a time.
 class Payer {
  public:
-  Payer(ClientOptions options, std::string name, const Accounts& accounts, std::uint64_t seed);
+  Payer(ClientOptions options, std::string name, const Accounts& accounts, const Signers& signers,
+        std::uint64_t seed);
 
   void Connect() { client_.Connect(); }
   // Opens the accounts from `first` up to `end`. Those that exist are left as they are.
@@ -38,10 +47,13 @@ class Payer {
  private:
   // Numbers the request's transactions. Returns how many did not succeed.
   Result<std::uint64_t> Send();
+  // Puts a cover before them.
+  Status Sign();
 
   Client client_;
   const std::string name_;
   const Accounts& accounts_;
+  const Signers& signers_;
   std::mt19937_64 random_;
   v1::SubmitRequest request_;  // Reused, which spares its allocations.
   std::uint64_t sequence_ = 0;
