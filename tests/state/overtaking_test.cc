@@ -64,13 +64,13 @@ class Overtaking : public testing::Test {
 TEST_F(Overtaking, APageThatIsReadWhileItsDeltaGrowsReachesTheCacheAsItIsThen) {
   const Hash key_hash = Sha256(keys_[1]);
   Tree::Reservation reservation;
-  tree_.Reserve({&key_hash, 1}, reservation);
+  ASSERT_OK(tree_.Reserve({&key_hash, 1}, reservation));
   ASSERT_EQ(reservation.missing.size(), 1);
   SetFirst(1, "changed");
   tree_.EmptyCache();
 
   ASSERT_OK(LoadBuckets(*disk_, reservation.missing, {}));
-  const BucketRef cached = tree_.WholeBucketOf(0).bucket;
+  const BucketRef cached = tree_.WholeBucketOf(0)->bucket;
   ASSERT_NE(cached, nullptr);
   EXPECT_EQ(RootOfBody(cached->body()), tree_.summary().root);
 }
@@ -89,7 +89,7 @@ TEST_F(Overtaking, ACheckpointGetsADirtyBucketAsItWasCaptured) {
     EXPECT_EQ(RootOfBody(taken[0].body), captured_root);
     const PageAddress page{1};
     tree_.Written(taken, {&page, 1});
-    EXPECT_EQ(tree_.WholeBucketOf(0).page.address, PageAddress{});
+    EXPECT_EQ(tree_.WholeBucketOf(0)->page.address, PageAddress{});
   }
 }
 

@@ -262,7 +262,7 @@ class SweptBucket : public testing::Test {
 
   static paged::BucketHandle Load(Pair& pair, paged::Tree& tree,
                                   const std::string& key = Keys()[0]) {
-    paged::BucketHandle handle = tree.WholeBucketOf(ModelSha256(key).top());
+    paged::BucketHandle handle = *tree.WholeBucketOf(ModelSha256(key).top());
     EXPECT_OK(LoadBuckets(*pair.disk, std::span(&handle, 1), {.cache = false}));
     return handle;
   }

@@ -149,7 +149,7 @@ class PagedState final : public State {
         [&](std::size_t index) {
           Tree& tree = shards_[index]->tree();
           if (tree.WhollyCached()) return Status();
-          tree.Reserve(ShardPart(key_hashes, starts, index), reservations[index]);
+          TF_TRY(tree.Reserve(ShardPart(key_hashes, starts, index), reservations[index]));
           pin->shards[index] = reservations[index].pin;
           return Status();
         },

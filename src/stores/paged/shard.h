@@ -160,7 +160,7 @@ class Shard final : public LogStore {
   PageFiles& page_files() const { return memory_->pages; }
   void SetBase(std::shared_ptr<const Base> base);
   // The next few buckets from `first`, which it moves past them, or clears after the shard's last.
-  std::vector<BucketHandle> NextBuckets(std::optional<std::uint64_t>& first) const;
+  Result<std::vector<BucketHandle>> NextBuckets(std::optional<std::uint64_t>& first) const;
   // These two need replace_mutex_.
   Result<Place> Replace(const Replacement& wanted, const std::atomic<bool>& interrupted);
   Status RemoveUnusedFiles();
@@ -192,7 +192,7 @@ class Shard final : public LogStore {
   Status ReplaySplit(const Record& split);
   Result<bool> HasMuchToForget(std::uint64_t forget_before);
   Result<bool> HasRoomForNewPages(std::size_t shard_count) const;
-  bool IsWorthMerging(std::uint64_t logged_from);
+  Result<bool> IsWorthMerging(std::uint64_t logged_from);
   Result<Checkpoints::Draft> WriteMerged(std::uint64_t logged_from, Memory& merged);
   // In repair/page_repair.cc. The tree is at its checkpoint.
   Result<std::vector<BucketHandle>> FindDamagedPages();

@@ -235,7 +235,7 @@ Result<Located> LoadAndLocate(Disk& disk, Tree& tree, std::span<const Update> up
   // A second try is needed only if a page was moved, or the cache emptied, during the first.
   for (Tree::Reservation reservation;; reservation.missing.clear()) {
     if (std::optional<Located> located = tree.Locate(key_hashes)) return *std::move(located);
-    tree.Reserve(key_hashes, reservation);
+    TF_TRY(tree.Reserve(key_hashes, reservation));
     TF_TRY(LoadBuckets(disk, reservation.missing, {.gap_bytes = gap_bytes}));
   }
 }

@@ -35,8 +35,9 @@ class Refiller {
   }
 
   void Flush() {
-    std::vector<BucketHandle> handles = tree_.HandlesOf(key_hashes_);
-    std::vector<BucketHandle*> revived = reviver_.Revive(saved_, handles);
+    Result<std::vector<BucketHandle>> handles = tree_.HandlesOf(key_hashes_);
+    std::vector<BucketHandle*> revived;
+    if (handles.ok()) revived = reviver_.Revive(saved_, *handles);
     std::erase_if(revived, [&](const BucketHandle* handle) {
       return tree_.pages().IsInNewFile(handle->page.address);
     });
@@ -62,7 +63,8 @@ Warmer::Warmer(const StateOptions& options, Shards shards) {
   for (const auto& shard : shards) {
     const Warming warming = shard->checkpoints().warming();
     const bool has_hot_files = shard->checkpoints().hot_files().disk_bytes() > 0;
-    shard->warmed() |= warming != Warming::kFromAllPages && !has_hot_files;
+    const bool is_loaded = shard->tree().summary().absent_regions == 0;
+    shard->warmed() |= is_loaded && warming != Warming::kFromAllPages && !has_hot_files;
   }
   if (std::ranges::all_of(shards, &Shard::warmed)) return;
   const std::size_t count = 1 + options.workers->width() / kWorkersPerThread;
@@ -74,6 +76,8 @@ Warmer::Warmer(const StateOptions& options, Shards shards) {
     for (std::size_t index; (index = next_shard_++) < shards.size() && !stopping_;) {
       Shard& shard = *shards[index];
       if (shard.warmed()) continue;
+      // Whoever needs a damaged region, or else the scrub, will report it.
+      if (!shard.tree().LoadAllRegions(stopping_).ok()) continue;
       const bool may_fit = shard.checkpoints().warming() == Warming::kFromAllPages;
       if (!may_fit || !ReadWhole(shard)) ReadHotFiles(shard);
       shard.warmed() = !stopping_;
@@ -112,7 +116,9 @@ void Warmer::ReadPagesOf(Shard& shard, std::span<const Hash> key_hashes) {
     if (summary.cached_bytes > summary.room_to_warm_bytes()) return;
     const auto run = key_hashes.first(std::min(key_hashes.size(), kBucketsPerRun));
     key_hashes = key_hashes.subspan(run.size());
-    std::vector<BucketHandle> handles = tree.HandlesOf(run);
+    Result<std::vector<BucketHandle>> found = tree.HandlesOf(run);
+    if (!found.ok()) return;
+    std::vector<BucketHandle>& handles = *found;
     std::erase_if(handles, [](const BucketHandle& handle) { return handle.bucket != nullptr; });
     if (!LoadBuckets(shard.disk(), handles, {.cache = false, .gap_bytes = kGapBytes}).ok()) return;
     tree.Admit(PointersTo(std::span(handles)), Tree::Admission::kHot);
@@ -125,7 +131,9 @@ bool Warmer::ReadWhole(Shard& shard) {
   std::uint64_t seen_bytes = 0;
   std::uint64_t seen_buckets = 0;
   for (std::uint64_t next = shard.place().bits; !stopping_;) {
-    std::vector<OldPiece> run = tree.OldBuckets(UINT64_MAX, next, last, kBucketsPerRun);
+    Result<std::vector<OldPiece>> found = tree.OldBuckets(UINT64_MAX, next, last, kBucketsPerRun);
+    if (!found.ok()) return false;
+    std::vector<OldPiece>& run = *found;
     std::vector<BucketHandle*> missing;
     for (OldPiece& piece : run) {
       if (piece.bucket->bucket == nullptr) missing.push_back(&*piece.bucket);

@@ -30,8 +30,23 @@ constexpr std::uint64_t kLeastCleanBytes = 1 << 20;
 // The traffic itself warms a shard with fewer keys than this many full buckets within a moment.
 constexpr std::size_t kLeastWarmedBuckets = 156;
 
-// It is in place of the first node's id, and is more than any can be.
+// A start reads about this much for each region, and may spend as much on those as on the log.
+constexpr std::uint64_t kUpperBytesPerRegion = 48;
+constexpr std::size_t kDeepestRegions = kShardBits + 3 * kTierLevels;
+// Smaller regions would spare a start too little to pay for their roots in every checkpoint.
+constexpr std::size_t kLeastNodesPerRegion = 6;
+
+// These are in place of the first node's id, and are more than any can be.
 constexpr std::string_view kAmendmentsTag = "\x80\x80\x80\x80\x10";
+constexpr std::string_view kRegionsTag = "\x81\x80\x80\x80\x10";
+
+std::size_t RegionDepthFor(const Tuning& tuning) {
+  std::size_t depth = kDeepestRegions;
+  while (depth > kShardBits + kTierLevels && kUpperBytesPerRegion << depth > tuning.replay_bytes) {
+    depth -= kTierLevels;
+  }
+  return depth;
+}
 
 void PutHeader(std::string& out, const CheckpointHeader& header) {
   for (const std::uint64_t field :
@@ -41,6 +56,14 @@ void PutHeader(std::string& out, const CheckpointHeader& header) {
     PutVarint(out, field);
   }
   if (!header.amendments.empty()) PutBytes(out.append(kAmendmentsTag), header.amendments);
+  if (header.region_depth == 0) return;
+  PutVarint(out.append(kRegionsTag), header.region_depth);
+  PutRegionList(out, header.regions);
+  PutBytes(out, header.page_counts);
+}
+
+RegionFile ImagesOf(std::uint64_t number, const CheckpointHeader& header) {
+  return {number, header.tip.log_position, header.regions};
 }
 
 // Whether the slices from one sweep up to another go all the way round.
@@ -64,6 +87,16 @@ CheckpointHeader ReadCheckpointHeader(Reader& reader) {
     reader.ReadRaw(kAmendmentsTag.size());
     header.amendments = reader.ReadBytes();
   }
+  if (reader.rest().starts_with(kRegionsTag)) {
+    reader.ReadRaw(kRegionsTag.size());
+    header.region_depth = reader.ReadVarint();
+    header.regions = ReadRegionList(reader, header.node_count);
+    header.page_counts = reader.ReadBytes();
+    if (header.region_depth > kDeepestRegions ||
+        !IsTier({.depth = static_cast<std::uint8_t>(header.region_depth)})) {
+      reader.Fail();
+    }
+  }
   if (header.node_count > UINT32_MAX || header.next_sweep.node >= header.node_count) reader.Fail();
   return header;
 }
@@ -74,7 +107,23 @@ Checkpoints::Checkpoints(FileFamily family, Tree& tree, const Tuning& tuning)
       pages_(tree.pages()),
       least_warmed_keys_(kLeastWarmedBuckets * tuning.bucket_keys),
       least_slice_nodes_(tuning.bucket_keys),
-      least_early_bytes_(std::min(kLeastEarlyBytes, tuning.segment_bytes / kShardCount)) {}
+      least_early_bytes_(std::min(kLeastEarlyBytes, tuning.segment_bytes / kShardCount)),
+      region_depth_(RegionDepthFor(tuning)) {}
+
+Status Checkpoints::RestoreFile(std::uint64_t number, std::string_view contents,
+                                std::size_t node_count, std::deque<Stored>& files,
+                                std::vector<RegionFile>& images) {
+  Reader reader(contents);
+  const CheckpointHeader header = ReadCheckpointHeader(reader);
+  if (!reader.ok()) return Error(Code::kCorrupt, "{} is malformed", family_.PathOf(number));
+  TF_TRY(tree_.RestoreNodes(node_count, header.amendments, reader.rest())
+             .During(family_.PathOf(number)));
+  RegionFile file = ImagesOf(number, header);
+  files.push_front(
+      {number, header.sweep, contents.size() + file.size_bytes(), header.region_depth != 0});
+  if (file.list.roots.empty()) return {};
+  return CheckRegionFileSize(region_family_, images.emplace_back(std::move(file)));
+}
 
 Result<bool> Checkpoints::Restore() {
   TF_ASSIGN(const std::vector<std::uint64_t> numbers, family_.List());
@@ -92,20 +141,21 @@ Result<bool> Checkpoints::Restore() {
   }
 
   std::deque<Stored> files;
-  for (std::uint64_t number = newest - last.earlier_files; number <= newest; ++number) {
-    std::string older_bytes;
-    if (number != newest) {
-      TF_ASSIGN(older_bytes, family_.ReadWhole(number));
-    }
-    Reader reader(number == newest ? newest_bytes : older_bytes);
-    const std::size_t size_bytes = reader.rest().size();
-    const CheckpointHeader header = ReadCheckpointHeader(reader);
-    files.push_back({number, header.sweep, size_bytes});
-    TF_TRY(tree_.RestoreNodes(last.node_count, header.amendments, reader.rest())
-               .During(family_.PathOf(number)));
+  std::vector<RegionFile> images;
+  TF_TRY(RestoreFile(newest, newest_bytes, last.node_count, files, images));
+  for (std::uint64_t number = newest; number-- > newest - last.earlier_files;) {
+    TF_ASSIGN(const std::string contents, family_.ReadWhole(number));
+    TF_TRY(RestoreFile(number, contents, last.node_count, files, images));
+  }
+  if (last.region_depth != 0) tree_.StartRegions(last.region_depth);
+  const bool has_images = !images.empty();
+  if (has_images) {
+    TF_TRY(tree_.LeaveAbsent(std::make_shared<RegionImages>(region_family_, std::move(images)))
+               .During(family_.PathOf(newest)));
   }
   TF_TRY(tree_.Seal(last.tip, last.key_count).During(family_.PathOf(newest)));
-  TF_TRY(tree_.CountPages());
+  Reader page_counts(last.page_counts);
+  TF_TRY(has_images ? pages_.ReadCounts(page_counts) : tree_.CountPages());
   sweep_ = last.next_sweep;
   hot_files_.Restored({newest, Checksum(newest_bytes)});
   const std::lock_guard lock(mutex_);
@@ -121,14 +171,19 @@ Status Checkpoints::RemoveLeftovers() {
     TF_TRY(family_.SyncNames());
   }
   TF_TRY(hot_files_.RemoveLeftovers());
+  may_have_images_ = true;
   return RemoveUnneeded();
 }
 
 Status Checkpoints::RemoveUnneeded() {
   TF_TRY(pages_.RemoveUnused());
-  return family_.RemoveIf([&](std::uint64_t number) {
+  const auto is_unneeded = [&](std::uint64_t number) {
     return files_.empty() || number < files_.front().number || number > files_.back().number;
-  });
+  };
+  TF_TRY(family_.RemoveIf(is_unneeded));
+  if (may_have_images_) TF_TRY(region_family_.RemoveIf(is_unneeded));
+  may_have_images_ = !files_.empty() && files_.back().has_regions;
+  return {};
 }
 
 void Checkpoints::StartAt(const Tip& tip) {
@@ -139,6 +194,7 @@ void Checkpoints::StartAt(const Tip& tip) {
 void Checkpoints::Succeed(const Checkpoints& other) {
   if (!other.files_.empty()) first_number_ = other.files_.back().number + 1;
   hot_files_.Succeed(other.hot_files_);
+  may_have_images_ = other.may_have_images_;
 }
 
 Checkpoints::Warming Checkpoints::warming() const {
@@ -221,30 +277,34 @@ Result<Checkpoints::Draft> Checkpoints::Write(const std::atomic<bool>& stopping)
 Result<Checkpoints::Draft> Checkpoints::WriteSlice(std::size_t least_nodes,
                                                    const std::atomic<bool>& stopping) {
   const Tree::Summary before = tree_.summary();
+  if (before.region_depth == 0 && before.node_count >= kLeastNodesPerRegion
+                                                           << (region_depth_ - kShardBits)) {
+    tree_.StartRegions(region_depth_);
+  }
   TF_TRY(
       Clean(std::max(kLeastCleanBytes, before.changed_bytes * kCleanedPerChangedByte), stopping));
 
   // Nodes that are made after this are captured because they changed.
-  const std::size_t end =
-      std::min(before.node_count,
-               sweep_.node + std::max({least_nodes, before.changed_nodes / kChangedPerSliceNode,
-                                       before.node_count / kSlicesPerLap}));
+  const std::size_t count = std::max({least_nodes, before.changed_nodes / kChangedPerSliceNode,
+                                      before.node_count / kSlicesPerLap});
+  const NodeId end = tree_.EndOfSlice(sweep_.node, count, before.node_count);
+  TF_TRY(tree_.LoadRegionsAmong(sweep_.node, end));
   const bool saves = warming() == Warming::kFromHotFiles
                          ? before.cached_bytes > 0
                          : warming() == Warming::kFromAllPages && before.cache_outgrown;
-  Tree::CaptureRequest request{
-      .begin = sweep_.node, .end = static_cast<NodeId>(end), .saves_hot_keys = saves};
+  Tree::CaptureRequest request{.begin = sweep_.node, .end = end, .saves_hot_keys = saves};
   if (!files_.empty()) request.amended_position = durable().log_position;
-  Draft draft{.capture = tree_.CaptureCheckpoint(request),
-              .next_sweep = end == before.node_count ? Sweep{sweep_.lap + 1, 0}
-                                                     : Sweep{sweep_.lap, static_cast<NodeId>(end)}};
+  Draft draft{
+      .capture = tree_.CaptureCheckpoint(request),
+      .next_sweep = end == before.node_count ? Sweep{sweep_.lap + 1, 0} : Sweep{sweep_.lap, end}};
   while (true) {
     if (stopping) return draft;
     std::vector<DirtyBucket> round = tree_.TakeCaptured(kPagesPerRound);
     if (round.empty()) break;
     TF_ASSIGN(const std::vector<PageAddress> addresses, WritePages(round));
     for (std::size_t i = 0; i < round.size(); ++i) {
-      Nodes::EncodeBucket(round[i].node, round[i].root, addresses[i], {}, draft.capture.nodes);
+      PutNodeRecord(draft.capture.nodes,
+                    {.id = round[i].node, .root = round[i].root, .page = addresses[i]});
     }
   }
   TF_TRY(pages_.Sync());
@@ -255,19 +315,33 @@ Status Checkpoints::Publish(const Draft& draft) {
   const Capture& capture = draft.capture;
   std::deque<Stored> files = files_;
   const std::uint64_t number = files.empty() ? first_number_ : files.back().number + 1;
-  files.push_back({number, sweep_, capture.amendments.size() + capture.nodes.size()});
-  while (files.size() > 1 && IsWholeLap(files[1].sweep, draft.next_sweep)) files.pop_front();
+  const std::size_t region_depth = tree_.summary().region_depth;
+  const RegionFile images{number, capture.tip.log_position, capture.regions};
+  const std::size_t node_bytes = capture.amendments.size() + capture.nodes.size();
+  files.push_back({number, sweep_, node_bytes + images.size_bytes(), region_depth != 0});
+  // Slices with regions take the nodes in another order, so they must make a lap of their own.
+  while (files.size() > 1 && files[1].has_regions == files.back().has_regions &&
+         IsWholeLap(files[1].sweep, draft.next_sweep)) {
+    files.pop_front();
+  }
   const std::uint64_t oldest = files.front().number;
 
   std::string contents;
   constexpr std::size_t kMostFramingBytes = 128;
-  contents.reserve(files.back().size_bytes + kMostFramingBytes);
-  PutHeader(contents, {capture.tip, capture.key_count, capture.node_count, sweep_, draft.next_sweep,
-                       number - oldest, capture.amendments});
+  constexpr std::size_t kMostListedBytesPerRegion = 10;
+  std::string page_counts;
+  if (region_depth != 0) pages_.PutCounts(capture.freed, page_counts);
+  contents.reserve(node_bytes + page_counts.size() + kMostFramingBytes +
+                   capture.regions.roots.size() * kMostListedBytesPerRegion);
+  PutHeader(contents,
+            {capture.tip, capture.key_count, capture.node_count, sweep_, draft.next_sweep,
+             number - oldest, capture.amendments, region_depth, capture.regions, page_counts});
   contents.append(capture.nodes);
   const FileSet started = pages_.EndPeriod();
   TF_TRY(capture.hot ? hot_files_.Write({number, Checksum(contents)}, started, *capture.hot)
                      : hot_files_.GiveUp());
+  may_have_images_ |= region_depth != 0;
+  TF_TRY(WriteRegionFile(region_family_, images, capture.images));
   TF_TRY(family_.WriteWhole(number, std::move(contents)));
   sweep_ = draft.next_sweep;
   {
@@ -312,6 +386,7 @@ std::uint64_t Checkpoints::disk_bytes() const {
 }
 
 Status Checkpoints::CheckReplacedPages(const std::atomic<bool>& interrupted) const {
+  TF_TRY(tree_.LoadAllRegions(interrupted));
   std::unique_lock lock(mutex_);
   while (true) {
     const std::deque<Stored> files = files_;
@@ -331,14 +406,19 @@ Status Checkpoints::CheckReplacedPagesOf(const std::deque<Stored>& files,
     if (interrupted) return Error(Code::kCancelled, "checking was interrupted");
     TF_ASSIGN(const std::string contents, family_.ReadWhole(file.number));
     Reader reader(contents);
-    seen.resize(std::max<std::size_t>(seen.size(), ReadCheckpointHeader(reader).node_count));
+    const CheckpointHeader header = ReadCheckpointHeader(reader);
+    seen.resize(std::max<std::size_t>(seen.size(), header.node_count));
     std::vector<PageHandle> records;
-    while (reader.ok() && !reader.done()) {
-      const std::uint64_t id = reader.ReadVarint();
-      if (id >= seen.size()) reader.Fail();
-      records.push_back({static_cast<NodeId>(id), Nodes::DecodePage(reader)});
-    }
-    TF_TRY(reader.Finish(family_.PathOf(file.number)));
+    const auto list = [&](std::string_view bytes) {
+      Reader listing(bytes);
+      while (!listing.done()) {
+        const NodeRecord record = ReadNodeRecord(listing, seen.size());
+        records.push_back({static_cast<NodeId>(record.id), record.page});
+      }
+      return listing.Finish(family_.PathOf(file.number));
+    };
+    TF_TRY(ReadRegionFile(region_family_, ImagesOf(file.number, header), list));
+    TF_TRY(reader.ok() ? list(reader.rest()) : reader.Finish(family_.PathOf(file.number)));
     std::vector<PageHandle> replaced;
     for (const PageHandle& page : records | std::views::reverse) {
       if (!seen[page.node] && page.address != PageAddress{} &&
@@ -359,10 +439,16 @@ Result<std::size_t> Checkpoints::Check(std::uint64_t& next) const {
     lock.unlock();
     next = number + 1;
     const Result<std::string> contents = family_.ReadWhole(number);
-    if (contents.ok()) return contents->size();
+    Status checked = contents.status();
+    if (checked.ok()) {
+      Reader reader(*contents);
+      const RegionFile images = ImagesOf(number, ReadCheckpointHeader(reader));
+      checked = ReadRegionFile(region_family_, images, [](std::string_view) { return Status(); });
+      if (checked.ok()) return contents->size() + images.size_bytes();
+    }
     // A newer checkpoint may have removed it meanwhile.
     lock.lock();
-    if (number >= files_.front().number) return contents.status();
+    if (number >= files_.front().number) return checked;
   }
 }
 

@@ -5,12 +5,16 @@
 // of the last lap hold every node, and no checkpoint ever has to copy the whole tree. A changed
 // bucket that keeps its page is only amended, with its root and what is new in its delta.
 //
+// Once the tree is large, its slices put most nodes in a second file, as images of regions, which a
+// start does not read (region_files.h). What a start does read then no longer grows with the tree.
+//
 // When memory is short, pages are also written early, between checkpoints, so that their buckets
 // can be packed. No checkpoint names those pages until the next, so a crash only leaves them dead.
 //
 //   crash during         recovery
 //   pages, or the wait   takes the checkpoint before, whose pages are all still there
 //   the file of hot keys takes the checkpoint before too, and removes that file
+//   the file of images   the same
 //   the file of nodes    takes either, since the file is named only once it is whole
 //   removing old files   takes this one, and removes what is left
 
@@ -73,7 +77,9 @@ class Checkpoints {
   // none of the files that there are now.
   void Distrust();
   bool needs_distrusted_files() const;
-  bool Holds(std::string_view path) const { return family_.Holds(path); }
+  bool Holds(std::string_view path) const {
+    return family_.Holds(path) || region_family_.Holds(path);
+  }
 
   // Where recovery would start to replay.
   Tip durable() const;
@@ -93,6 +99,7 @@ class Checkpoints {
     std::uint64_t number;
     Sweep sweep;
     std::uint64_t size_bytes;
+    bool has_regions;
   };
 
   Result<Draft> WriteSlice(std::size_t least_nodes, const std::atomic<bool>& stopping);
@@ -100,17 +107,23 @@ class Checkpoints {
   Status CheckReplacedPagesOf(const std::deque<Stored>& files,
                               const std::atomic<bool>& interrupted) const;
   Status RemoveUnneeded();
+  // Puts it at the front of `files`, and any images of it at the back of `images`.
+  Status RestoreFile(std::uint64_t number, std::string_view contents, std::size_t node_count,
+                     std::deque<Stored>& files, std::vector<RegionFile>& images);
   Status Clean(std::uint64_t budget_bytes, const std::atomic<bool>& stopping);
 
   const FileFamily family_;
+  const FileFamily region_family_ = RegionFamilyOf(family_);
   Tree& tree_;
   PageFiles& pages_;
   HotFiles hot_files_{family_};
   const std::size_t least_warmed_keys_;
   const std::size_t least_slice_nodes_;
   const std::size_t least_early_bytes_;
+  const std::size_t region_depth_;  // For when the tree becomes large.
   Sweep sweep_;
   std::uint64_t first_number_ = 0;
+  bool may_have_images_ = false;  // Whether there may be files of them to remove.
 
   mutable std::mutex mutex_;
   std::deque<Stored> files_;  // Changes under mutex_. Those that recovery needs, oldest first.
@@ -127,6 +140,10 @@ struct CheckpointHeader {
   Checkpoints::Sweep next_sweep;
   std::uint64_t earlier_files = 0;  // How many before this one recovery needs.
   std::string_view amendments;
+  // The rest is set only if the tree has regions.
+  std::uint64_t region_depth = 0;
+  RegionList regions;
+  std::string_view page_counts;  // As PageFiles::PutCounts gave them.
 };
 CheckpointHeader ReadCheckpointHeader(Reader& reader);
 

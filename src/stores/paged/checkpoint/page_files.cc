@@ -106,6 +106,14 @@ bool PageFiles::IsInNewFile(PageAddress address) const {
   return started_[address.file()];
 }
 
+FileSet PageFiles::Numbers() const {
+  FileSet numbers;
+  const std::lock_guard lock(mutex_);
+  for (std::size_t number = 0; number < table_.size(); ++number)
+    numbers[number] = table_[number] != nullptr;
+  return numbers;
+}
+
 void PageFiles::PublishTable() {
   // The old one may close a file, so it goes after the lock is released.
   std::vector<std::shared_ptr<File>> table(files_.empty() ? 0 : files_.rbegin()->first + 1);
@@ -138,16 +146,43 @@ Status PageFiles::ReadBack(std::vector<PageHandle> pages) const {
   return {};
 }
 
-Status PageFiles::Count(PageAddress address) {
-  const auto found = files_.find(address.file());
-  if (found == files_.end() || address.length() < FileFamily::kSealBytes ||
-      address.offset() + address.length() > found->second.size_bytes) {
-    return Error(Code::kCorrupt, "{} is missing or short", family_.PathOf(address.file()))
-        .At({.file = family_.PathOf(address.file())});
+Status PageFiles::Count(std::size_t number, std::uint64_t live_bytes,
+                        std::uint64_t least_size_bytes) {
+  const auto found = files_.find(number);
+  if (found == files_.end() || live_bytes < FileFamily::kSealBytes ||
+      least_size_bytes > found->second.size_bytes) {
+    return Error(Code::kCorrupt, "{} is missing or short", family_.PathOf(number))
+        .At({.file = family_.PathOf(number)});
   }
-  found->second.live_bytes += address.length();
-  live_bytes_ += address.length();
+  found->second.live_bytes += live_bytes;
+  live_bytes_ += live_bytes;
   return {};
+}
+
+Status PageFiles::Count(PageAddress address) {
+  return Count(address.file(), address.length(), address.offset() + address.length());
+}
+
+void PageFiles::PutCounts(std::span<const PageAddress> freed, std::string& out) const {
+  std::map<std::size_t, std::uint64_t> live;
+  for (const auto& [number, held] : files_) live[number] = held.live_bytes;
+  for (const PageAddress address : freed) live.at(address.file()) -= address.length();
+  std::erase_if(live, [](const auto& file) { return file.second == 0; });
+  PutVarint(out, live.size());
+  for (const auto& [number, live_bytes] : live) {
+    PutVarint(out, number);
+    PutVarint(out, live_bytes);
+    PutVarint(out, files_.at(number).size_bytes);
+  }
+}
+
+Status PageFiles::ReadCounts(Reader& reader) {
+  for (std::size_t left = reader.ReadCount(3); left > 0; --left) {
+    const std::uint64_t number = reader.ReadVarint();
+    const std::uint64_t live_bytes = reader.ReadVarint();
+    TF_TRY(Count(number, live_bytes, reader.ReadVarint()));
+  }
+  return reader.Finish("a checkpoint's files of pages");
 }
 
 void PageFiles::Free(PageAddress address) {

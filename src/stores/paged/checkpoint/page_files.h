@@ -12,9 +12,11 @@
 #include <memory>
 #include <mutex>
 #include <span>
+#include <string>
 #include <string_view>
 #include <vector>
 
+#include "base/coding.h"
 #include "stores/paged/format/files.h"
 #include "tallyfold/tuning.h"
 
@@ -77,6 +79,7 @@ class PageFiles {
   bool Has(const PageHandle& page) const;
   // Whether a file with the number of this page's has been started since Open.
   bool IsInNewFile(PageAddress address) const;
+  FileSet Numbers() const;
   // What the page holds, if its checksum is right.
   Result<std::string_view> Unseal(const PageHandle& page, std::string_view bytes) const;
   // Opens the pages' files by name, since they need not be live, and checks their checksums.
@@ -87,6 +90,10 @@ class PageFiles {
   // Counts a page that the checkpoint names. kCorrupt if no file holds it.
   Status Count(PageAddress address);
   void Free(PageAddress address);
+  // Appends how much of each file is live once these pages are freed.
+  void PutCounts(std::span<const PageAddress> freed, std::string& out) const;
+  // Takes that in place of counting each page. kCorrupt if a file is missing or short.
+  Status ReadCounts(Reader& reader);
 
   struct Page {
     NodeId node;
@@ -118,6 +125,7 @@ class PageFiles {
     std::uint64_t live_bytes = 0;
   };
 
+  Status Count(std::size_t number, std::uint64_t live_bytes, std::uint64_t least_size_bytes);
   std::uint64_t FileTargetBytes() const;
   Status StartFile();
   // After the keys of files_ have changed.

@@ -32,6 +32,7 @@ constexpr std::size_t kLargestReplayBatchBytes = 8 << 20;
 Status Shard::DiscardCheckpoint() {
   TF_TRY(HotFamilyOf(checkpoint_files_).RemoveAll());
   TF_TRY(checkpoint_files_.RemoveAll());
+  TF_TRY(RegionFamilyOf(checkpoint_files_).RemoveAll());
   return page_files().RemoveAll();
 }
 
@@ -160,6 +161,8 @@ Status Shard::Resume(Version version, Pages pages) {
   TF_ASSIGN(const bool restored, checkpoints().Restore());
   if (!options_.read_only) TF_TRY(checkpoints().RemoveLeftovers());
   if (!restored) TF_TRY(Build(version));
+  // A writer may remove the files of images from under a reader.
+  if (options_.read_only) TF_TRY(tree().LoadAllRegions());
 
   const Tip start = checkpoints().durable();
   const Version oldest = OriginOver(*base()).version;
@@ -234,6 +237,7 @@ Result<Shard::Replayed> Shard::ReplayFrames(std::span<const Frame> frames) {
   if (!tops.empty() && !(place_.Contains(tops.front()) && place_.Contains(tops.back()))) {
     return Error(Code::kCorrupt, "its log holds a key of another shard");
   }
+  TF_TRY(tree().LoadRegionsOf(tops));
   if (frames.size() > 1 && tops.size() > AffordableBuckets() &&
       tree().CountBuckets(tops) > AffordableBuckets()) {
     return Replayed::kNone;
@@ -287,7 +291,7 @@ std::size_t Shard::EndOfLot(std::span<const std::uint64_t> tops, std::size_t beg
 }
 
 Status Shard::ReplaySplit(const Record& split) {
-  BucketHandle target = tree().WholeBucketOf(split.place.bits);
+  TF_ASSIGN(BucketHandle target, tree().WholeBucketOf(split.place.bits));
   if (target.place != split.place) {
     return Error(Code::kCorrupt, "the split at {} names no bucket", split.position);
   }

@@ -72,10 +72,12 @@ class Merger {
 
 }  // namespace
 
-std::vector<BucketHandle> Shard::NextBuckets(std::optional<std::uint64_t>& first) const {
+Result<std::vector<BucketHandle>> Shard::NextBuckets(std::optional<std::uint64_t>& first) const {
   std::vector<BucketHandle> handles;
   const std::uint64_t last = place().last();
-  for (OldPiece& piece : tree().OldBuckets(UINT64_MAX, *first, last, kBucketsPerStep)) {
+  TF_ASSIGN(std::vector<OldPiece> pieces,
+            tree().OldBuckets(UINT64_MAX, *first, last, kBucketsPerStep));
+  for (OldPiece& piece : pieces) {
     handles.push_back(*std::move(piece.bucket));
   }
   const std::uint64_t reached = handles.back().place.last();
@@ -99,7 +101,7 @@ Result<bool> Shard::HasMuchToForget(std::uint64_t forget_before) {
   handles.reserve(kSampledBuckets);
   const std::uint64_t stride = (place_.last() - place_.bits) / kSampledBuckets + 1;
   for (std::size_t i = 0; i < kSampledBuckets; ++i) {
-    handles.push_back(tree().WholeBucketOf(place_.bits + i * stride));
+    TF_ASSIGN(handles.emplace_back(), tree().WholeBucketOf(place_.bits + i * stride));
   }
   TF_TRY(LoadBuckets(disk(), handles, {.cache = false}));
   std::size_t entries = 0;
@@ -124,7 +126,7 @@ Status Shard::ForgetDeletedKeys(const std::function<Result<bool>()>& checkpoint,
   TF_ASSIGN(bool goes_on, HasRoomForNewPages(1));
   for (std::optional<std::uint64_t> first = next; first && goes_on && !interrupted;) {
     next = first;
-    std::vector<BucketHandle> handles = NextBuckets(first);
+    TF_ASSIGN(std::vector<BucketHandle> handles, NextBuckets(first));
     TF_TRY(LoadBuckets(disk(), handles, kScan));
     tree().Forget(handles, forget_before);
     if (pressure().backlog < 1) continue;
@@ -144,15 +146,17 @@ Status Shard::ForgetDeletedKeys(const std::function<Result<bool>()>& checkpoint,
 
 // It reads no page, since a start must not scan them in vain. A deleted key that a page still has
 // takes a hash there.
-bool Shard::IsWorthMerging(std::uint64_t logged_from) {
+Result<bool> Shard::IsWorthMerging(std::uint64_t logged_from) {
   const Tree::Summary summary = tree().summary();
   const std::size_t bucket_keys = options_.tuning.bucket_keys;
   const std::size_t bucket_count = summary.node_count / 2;
   if (summary.key_count * kRoomPerKeyToMerge >= bucket_count * bucket_keys) return false;
+  TF_TRY(tree().LoadAllRegions());
   Merger merger(tree(), bucket_keys, logged_from);
   std::size_t merged_count = 0;
   for (std::optional<std::uint64_t> first = place_.bits; first;) {
-    for (const BucketHandle& handle : NextBuckets(first)) {
+    TF_ASSIGN(const std::vector<BucketHandle> handles, NextBuckets(first));
+    for (const BucketHandle& handle : handles) {
       const std::size_t hashes =
           (handle.page.address.length() + handle.delta.size()) / sizeof(Hash);
       const std::size_t usual_keys = summary.key_count >> (handle.place.depth - kShardBits);
@@ -168,7 +172,7 @@ bool Shard::IsWorthMerging(std::uint64_t logged_from) {
 Result<Checkpoints::Draft> Shard::WriteMerged(std::uint64_t logged_from, Memory& merged) {
   Merger merger(tree(), options_.tuning.bucket_keys, logged_from);
   for (std::optional<std::uint64_t> first = place_.bits; first;) {
-    std::vector<BucketHandle> handles = NextBuckets(first);
+    TF_ASSIGN(std::vector<BucketHandle> handles, NextBuckets(first));
     TF_TRY(LoadBuckets(disk(), handles, kScan));
     for (const BucketHandle& handle : handles) {
       merger.Add({handle.place, handle.bucket->entry_count, std::string(handle.bucket->body())});
@@ -192,7 +196,8 @@ Result<Checkpoints::Draft> Shard::WriteMerged(std::uint64_t logged_from, Memory&
 Status Shard::MergeBuckets() {
   if (inherited_ || options_.read_only || base()->log_position() == 0) return {};
   const std::uint64_t logged_from = OriginOver(*base()).log_position;
-  if (!IsWorthMerging(logged_from)) return {};
+  TF_ASSIGN(const bool is_worth, IsWorthMerging(logged_from));
+  if (!is_worth) return {};
   TF_ASSIGN(const bool has_room, HasRoomForNewPages(2 * kShardCount));
   if (!has_room) return {};
 

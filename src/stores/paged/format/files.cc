@@ -17,6 +17,7 @@ namespace {
 
 constexpr std::string_view kTreeWord = "tree";
 constexpr std::string_view kHotWord = "hot";
+constexpr const char* kRegionsSuffix = "regions_";
 
 constexpr std::size_t kLargestReadBytes = 256 << 10;
 
@@ -41,6 +42,10 @@ std::string HotStemOf(std::string_view checkpoint_stem) {
 
 FileFamily HotFamilyOf(const FileFamily& checkpoints) {
   return checkpoints.WithStem(HotStemOf(checkpoints.stem()));
+}
+
+FileFamily RegionFamilyOf(const FileFamily& checkpoints) {
+  return checkpoints.WithStem(checkpoints.stem() + kRegionsSuffix);
 }
 
 std::string CheckpointStem(std::size_t shard) { return fmt::format("{}_{:02}_", kTreeWord, shard); }
@@ -198,7 +203,9 @@ bool IsPagedStateFileName(std::string_view name) {
       name.starts_with(paged::kTreeWord) || name.starts_with(paged::kHotWord);
   for (std::size_t shard = 0; shard < kShardCount && may_be_a_shards; ++shard) {
     const std::string stem = paged::CheckpointStem(shard);
-    if (paged::NumberIn(name, stem) || paged::NumberIn(name, paged::HotStemOf(stem))) return true;
+    for (const std::string& own : {stem, paged::HotStemOf(stem), stem + paged::kRegionsSuffix}) {
+      if (paged::NumberIn(name, own)) return true;
+    }
   }
   return paged::IsBaseFileName(name) || paged::NumberIn(name, paged::kPagesStem);
 }

@@ -77,6 +77,8 @@ class FileFamily {
 
 // The files of hot keys that go with a shard's checkpoints.
 FileFamily HotFamilyOf(const FileFamily& checkpoints);
+// The same for the files of their regions' images.
+FileFamily RegionFamilyOf(const FileFamily& checkpoints);
 
 // Writes bytes of any length at an aligned offset, and pads them with zeros to a whole page.
 Status WritePadded(File& file, std::uint64_t offset, std::string_view bytes);

@@ -99,11 +99,12 @@ ShardHistory::PruningBytes Shard::MeasurePruning() {
   for (int lot = 0; lot < kLotsPerMeasuring && next_to_measure_; ++lot) {
     least_added_while_measuring_ = std::min(least_added_while_measuring_, added_bytes_.load());
     std::optional<std::uint64_t> next = next_to_measure_;
-    std::vector<BucketHandle> handles = NextBuckets(next);
+    Result<std::vector<BucketHandle>> handles = NextBuckets(next);
     // The next call tries again. Damage is for the scrub to report.
-    if (!LoadBuckets(disk(), handles, {.cache = false, .gap_bytes = kScanGapBytes}).ok()) break;
+    if (!handles.ok()) break;
+    if (!LoadBuckets(disk(), *handles, {.cache = false, .gap_bytes = kScanGapBytes}).ok()) break;
     std::vector<EntryView> entries;
-    for (const BucketHandle& handle : handles) {
+    for (const BucketHandle& handle : *handles) {
       entries.clear();
       TF_CHECK(ViewEntries(handle.bucket->body(), entries));
       for (const EntryView& entry : entries) measured_bytes_ += entry.size_bytes;

@@ -18,19 +18,20 @@ constexpr std::size_t kBaseReadBytes = 256 << 10;
 
 // Appends the tier nodes at `depth` below a tier node or the root, from left to right. Returns
 // false if a bucket lay at or above that depth when the log ended at `bound`.
-bool CollectTiers(Tree& tree, std::uint64_t bound, const Place& top, std::size_t depth,
-                  std::vector<OldPiece>& level) {
+Result<bool> CollectTiers(Tree& tree, std::uint64_t bound, const Place& top, std::size_t depth,
+                          std::vector<OldPiece>& level) {
   // The way down one edge has the whole of the other half beside it.
   for (const std::uint64_t edge : {top.last(), top.bits}) {
-    Tree::OldDescent descent = tree.DescendOld(bound, edge, top.depth + 1);
+    TF_ASSIGN(Tree::OldDescent descent, tree.DescendOld(bound, edge, top.depth + 1));
     if (descent.bucket) return false;
     for (OldPiece& piece : descent.siblings.back()) {
       if (!piece.tier) return false;
       if (piece.place.depth == depth) {
         level.push_back(std::move(piece));
-      } else if (!CollectTiers(tree, bound, piece.place, depth, level)) {
-        return false;
+        continue;
       }
+      TF_ASSIGN(const bool is_deep_enough, CollectTiers(tree, bound, piece.place, depth, level));
+      if (!is_deep_enough) return false;
     }
   }
   return true;
@@ -147,7 +148,9 @@ class PagedHistory final : public ShardHistory {
   Result<std::vector<Subtree>> ReadLevel(Version version, std::size_t depth) const override {
     TF_ASSIGN(const std::uint64_t bound, LogEnd(version));
     std::vector<OldPiece> pieces;
-    if (!CollectTiers(shard_.tree(), bound, shard_.place(), depth, pieces)) {
+    TF_ASSIGN(const bool is_logged,
+              CollectTiers(shard_.tree(), bound, shard_.place(), depth, pieces));
+    if (!is_logged) {
       return Error(Code::kInvalid, "{} did not log depth {} at version {}", shard_.name(), depth,
                    Number(version));
     }

@@ -454,7 +454,7 @@ Status ShardView::ResolveTiers(std::span<OldPiece* const> pieces) {
 
 Result<ShardView::OldPath> ShardView::DescendOld(std::uint64_t top, std::size_t depth_limit) {
   TF_ASSIGN(const std::uint64_t bound, Bound());
-  Tree::OldDescent descent = shard_.tree().DescendOld(bound, top, depth_limit);
+  TF_ASSIGN(Tree::OldDescent descent, shard_.tree().DescendOld(bound, top, depth_limit));
   std::vector<OldPiece*> tier_pieces;
   std::vector<OldPiece*> bucket_pieces;
   const LastBucketRoots::Roots known = shard_.last_bucket_roots().At(version_);
@@ -523,7 +523,7 @@ Status ShardView::Scan(std::uint64_t first, std::uint64_t last,
   const std::size_t kept_bytes = bytes_.size();
   const std::size_t kept_buckets = buckets_.size();
   while (true) {
-    std::vector<OldPiece> pieces = shard_.tree().OldBuckets(bound, first, last, batch);
+    TF_ASSIGN(std::vector<OldPiece> pieces, shard_.tree().OldBuckets(bound, first, last, batch));
     TF_ASSIGN(Buckets buckets, ReadBuckets(PointersTo(std::span(pieces)), Values::kKeepSmall));
     TF_ASSIGN(const bool more, visit(buckets));
     bytes_.resize(kept_bytes);

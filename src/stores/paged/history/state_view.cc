@@ -47,7 +47,7 @@ void EnterBucket(const Bucket& bucket, std::uint64_t top, std::vector<Subtree>& 
 Result<std::vector<Entry>> EntriesAtTip(Shard& shard, std::span<const Hash> key_hashes,
                                         KeySources& found) {
   found.Reserve(key_hashes.size());
-  shard.tree().FindSources(std::nullopt, key_hashes, found);
+  TF_TRY(shard.tree().FindSources(std::nullopt, key_hashes, found).status());
   TF_TRY(LoadBuckets(shard.disk(), found.handles, {}));
   return FindEntries(key_hashes, found);
 }
@@ -132,8 +132,9 @@ Result<StateView::Lookup> StateView::LookUp(std::span<const Hash> key_hashes) {
       sorted.push_back(key_hashes[order[sorted.size()].second]);
     }
     Tree& tree = shards_[index]->tree();
-    at_version.resize(sorted.size(),
-                      tree.FindSources(version_, std::span(sorted).subspan(begin), found));
+    TF_ASSIGN(const bool is_recent,
+              tree.FindSources(version_, std::span(sorted).subspan(begin), found));
+    at_version.resize(sorted.size(), is_recent);
   }
   TF_TRY(LoadBuckets(shards_[0]->disk(), found.handles, {}));
   entries = FindEntries(sorted, found);
@@ -238,8 +239,10 @@ Result<std::vector<StateView::Path>> StateView::PathsTo(std::span<const Hash> ta
       path.siblings.push_back(crown_->sibling(shard, depth));
     }
     std::optional<RecentBucket> bucket;
-    if (!shards_[shard]->tree().Descend(version_, target.top(), depth_limit, path.siblings,
-                                        bucket)) {
+    TF_ASSIGN(
+        const bool is_recent,
+        shards_[shard]->tree().Descend(version_, target.top(), depth_limit, path.siblings, bucket));
+    if (!is_recent) {
       TF_TRY(DescendOld(path, depth_limit));
     } else if (bucket) {
       recents.push_back(*std::move(bucket));

@@ -81,6 +81,7 @@ Result<std::uint64_t> ShardScrubber::CheckBase(std::uint64_t budget_bytes) {
 }
 
 Result<std::uint64_t> ShardScrubber::CheckPages(std::uint64_t budget_bytes) {
+  TF_TRY(shard_->tree().LoadAllRegions());
   NodeId next = cursor_;
   std::vector<PageHandle> pages = shard_->tree().PagesIn(FileSet().set(), next, budget_bytes);
   cursor_ = next;

@@ -81,6 +81,10 @@ Status AwaitCheckpoint(const LiveState& state, std::size_t index) {
 
 Result<bool> RenewCheckpoint(const LiveState& state, std::size_t index,
                              const LiveMending& mending) {
+  // Memory can replace the files only if it has all that they hold.
+  const Status loaded = state.shards[index]->tree().LoadAllRegions();
+  if (loaded.code() == Code::kCorrupt) return false;
+  TF_TRY(loaded);
   Checkpoints& checkpoints = state.shards[index]->checkpoints();
   for (checkpoints.Distrust(); checkpoints.needs_distrusted_files();) {
     TF_TRY(CheckNotStopped(mending));

@@ -31,8 +31,9 @@ Result<std::set<std::uint64_t>> LostAtTip(Shard& shard, const Patch& patch) {
   std::set<std::uint64_t> positions;
   for (std::uint64_t first = shard.place().bits;;) {
     std::vector<BucketHandle> handles;
-    for (OldPiece& piece :
-         shard.tree().OldBuckets(UINT64_MAX, first, shard.place().last(), kBucketsPerRead)) {
+    TF_ASSIGN(std::vector<OldPiece> pieces,
+              shard.tree().OldBuckets(UINT64_MAX, first, shard.place().last(), kBucketsPerRead));
+    for (OldPiece& piece : pieces) {
       handles.push_back(*std::move(piece.bucket));
     }
     TF_TRY(LoadBuckets(shard.disk(), handles, {.cache = false, .gap_bytes = kScanGapBytes}));

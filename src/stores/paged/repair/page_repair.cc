@@ -46,10 +46,13 @@ Status Advance(BucketHandle& handle, const ReplayBatch& batch, std::uint64_t for
 
 Result<std::vector<BucketHandle>> Shard::FindDamagedPages() {
   constexpr LoadOptions kScan{.cache = false, .gap_bytes = kScanGapBytes};
+  TF_TRY(tree().LoadAllRegions());
   std::vector<BucketHandle> damaged;
   for (std::uint64_t first = place_.bits;;) {
     std::vector<BucketHandle> handles;
-    for (OldPiece& piece : tree().OldBuckets(UINT64_MAX, first, place_.last(), kBucketsPerRead)) {
+    TF_ASSIGN(std::vector<OldPiece> pieces,
+              tree().OldBuckets(UINT64_MAX, first, place_.last(), kBucketsPerRead));
+    for (OldPiece& piece : pieces) {
       handles.push_back(*std::move(piece.bucket));
     }
     const Status together = LoadBuckets(disk(), handles, kScan);
@@ -120,6 +123,7 @@ void Shard::MendPagesAsMet(std::function<void()> on_mended) {
 }
 
 Status Shard::MendPagesIn(const std::string& path, const std::function<Status()>& go_on) {
+  TF_TRY(tree().LoadAllRegions());
   FileSet file;
   for (std::size_t number = 0; number < file.size(); ++number) {
     file[number] = page_files().family().PathOf(number) == path;

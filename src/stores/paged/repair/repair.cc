@@ -190,7 +190,8 @@ class Repairer {
     TF_ASSIGN(const Store::Found found, shard.Examine(end));
     if (!Reaches(found)) return false;
     TF_TRY(shard.Cut(end));
-    const Status resumed = shard.Resume(end.version, pages);
+    Status resumed = shard.Resume(end.version, pages);
+    if (resumed.ok()) resumed = shard.tree().LoadAllRegions();
     if (!IsDamage(resumed)) TF_TRY(resumed);
     return resumed.ok();
   }

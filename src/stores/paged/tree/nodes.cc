@@ -9,8 +9,6 @@ namespace {
 
 constexpr std::size_t kChainMemoryBytes = 64;
 constexpr std::size_t kJoinsPerBatch = 128;
-// In the shape of a bucket's root.
-constexpr std::uint8_t kDeltaFollowsFlag = 1 << 7;
 
 }  // namespace
 
@@ -107,12 +105,13 @@ void Nodes::Blank(Node& node) {
   node = {.changed = node.changed};
 }
 
-void Nodes::Split(Node& bucket, std::uint64_t position) {
+void Nodes::Split(Node& bucket, std::size_t depth, std::uint64_t position) {
   Blank(bucket);
   bucket.inner = true;
   bucket.link = size();
   Grow(size() + 2);
   SetSplitPosition(bucket, position);
+  if (region_depth_ != 0) SetChildrenUpper(bucket, depth < region_depth_);
 }
 
 void Nodes::SetSplitPosition(const Node& inner, std::uint64_t position) {
@@ -156,29 +155,34 @@ void Nodes::CopyHistory(NodeId id, const Nodes& other, NodeId other_id) {
 }
 
 bool Nodes::KeepsHash(const Node& inner, std::size_t depth) const {
-  const auto has_inner_child = [&](const Node& node) {
-    return node.inner && (nodes_[node.child(false)].inner || nodes_[node.child(true)].inner);
+  const auto has_inner_child = [&](NodeId id) {
+    const Node& node = nodes_[id];
+    return node.inner &&
+           (IsAbsent(id) || nodes_[node.child(false)].inner || nodes_[node.child(true)].inner);
   };
   return inner.hashed() || depth == kShardBits || IsTier(Place::Of(0, depth)) ||
-         has_inner_child(nodes_[inner.child(false)]) || has_inner_child(nodes_[inner.child(true)]);
+         has_inner_child(inner.child(false)) || has_inner_child(inner.child(true));
 }
 
-Result<std::size_t> Nodes::Rehash(NodeId top, std::size_t depth) {
+Result<Nodes::Met> Nodes::Rehash(std::span<const NodeId> tops, std::size_t depth) {
   std::vector<std::vector<NodeId>> kept_levels;
   std::vector<NodeId> level;
-  if (nodes_[top].inner) level.push_back(top);
-  std::size_t count = 1;
+  Met met{.count = tops.size()};
+  const auto meet = [&](NodeId id) {
+    const Node& node = nodes_[id];
+    if (node.inner && !IsAbsent(id)) level.push_back(id);
+    if (IsDirty(node) && !node.has_cells) met.has_blank = true;
+  };
+  std::ranges::for_each(tops, meet);
   for (; !level.empty(); ++depth) {
-    count += 2 * level.size();
-    if (count > size() || depth >= kMaxBucketDepth) {
+    met.count += 2 * level.size();
+    if (met.count > size() || depth >= kMaxBucketDepth) {
       return Error(Code::kCorrupt, "a checkpoint's nodes do not form a tree");
     }
     std::vector<NodeId>& kept = kept_levels.emplace_back();
     for (const NodeId id : std::exchange(level, {})) {
       if (KeepsHash(nodes_[id], depth)) kept.push_back(id);
-      for (const bool right : {false, true}) {
-        if (nodes_[nodes_[id].child(right)].inner) level.push_back(nodes_[id].child(right));
-      }
+      for (const bool right : {false, true}) meet(nodes_[id].child(right));
     }
   }
 
@@ -198,63 +202,28 @@ Result<std::size_t> Nodes::Rehash(NodeId top, std::size_t depth) {
       joined.clear();
     }
   }
-  return count;
+  return met;
 }
 
 void Nodes::Encode(NodeId id, std::string_view delta, std::string& out) const {
   const Node& node = nodes_[id];
-  if (!node.inner) return EncodeBucket(id, SubtreeOf(node), PageOf(node), delta, out);
-  PutVarint(out, id);
-  PutVarint(out, node.link - id);
-  PutVarint(out, SplitPosition(node));
-  PutBytes(out, ChainOf(node));
+  if (!node.inner) {
+    return PutNodeRecord(out,
+                         {.id = id, .root = SubtreeOf(node), .page = PageOf(node), .delta = delta});
+  }
+  PutNodeRecord(out, {.id = id,
+                      .left_child = node.link,
+                      .root = IsRegion(id) ? std::optional(SubtreeOf(node)) : std::nullopt,
+                      .split_position = SplitPosition(node),
+                      .chain = ChainOf(node)});
 }
 
-void Nodes::EncodeBucket(NodeId id, const Subtree& root, PageAddress page, std::string_view delta,
-                         std::string& out) {
-  PutVarint(out, id);
-  PutVarint(out, 0);
-  PutFixed64(out, page.word);
-  PutByte(out, static_cast<std::uint8_t>(root.shape) | (delta.empty() ? 0 : kDeltaFollowsFlag));
-  PutHash(out, root.hash);
-  if (!delta.empty()) PutBytes(out, delta);
-}
-
-PageAddress Nodes::DecodePage(Reader& reader) {
-  if (const bool is_inner = reader.ReadVarint() != 0; is_inner) {
-    reader.ReadVarint();
-    reader.ReadBytes();
-    return {};
-  }
-  const PageAddress page{reader.ReadFixed64()};
-  const std::uint8_t tag = reader.ReadByte();
-  reader.ReadHash();
-  if (tag >= kDeltaFollowsFlag) reader.ReadBytes();
-  return page;
-}
-
-std::string_view Nodes::Decode(NodeId id, Reader& reader) {
-  const std::uint64_t distance_to_children = reader.ReadVarint();
-  Node& node = nodes_[id];
-  // A later file repeats a node, which may have split meanwhile.
-  if (node.inner != (distance_to_children != 0)) Blank(node);
-  if (distance_to_children == 0) {
-    SetPage(node, {reader.ReadFixed64()});
-    const std::uint8_t tag = reader.ReadByte();
-    const auto shape = static_cast<Subtree::Shape>(tag % kDeltaFollowsFlag);
-    if (shape > Subtree::Shape::kInner) reader.Fail();
-    SetSubtree(node, {reader.ReadHash(), shape});
-    return tag >= kDeltaFollowsFlag ? reader.ReadBytes() : "";
-  }
-  if (distance_to_children >= size() - id - 1) {
-    reader.Fail();
-    return {};
-  }
+void Nodes::RestoreInner(Node& node, const NodeRecord& record) {
   node.inner = true;
-  node.link = id + distance_to_children;
-  SetSplitPosition(node, reader.ReadVarint());
-  if (const std::string_view chain = reader.ReadBytes(); !chain.empty()) MutableChain(node) = chain;
-  return {};
+  node.link = record.left_child;
+  SetSplitPosition(node, record.split_position);
+  if (record.root) SetSubtree(node, *record.root);
+  if (!record.chain.empty()) MutableChain(node) = record.chain;
 }
 
 }  // namespace tallyfold::paged

@@ -1,6 +1,6 @@
 #pragma once
 
-// The tree above a shard's buckets, which is all in memory. Buckets merge only into a new tree, so
+// The tree above a shard's buckets, which is in memory. Buckets merge only into a new tree, so
 // a node keeps its id once its version is committed. For each bucket there are
 //
 //   16 bytes   two nodes, which are all that a search reads
@@ -23,6 +23,7 @@
 #include "stores/paged/checkpoint/page_files.h"
 #include "stores/paged/format/place.h"
 #include "stores/paged/tree/hash_plan.h"
+#include "stores/paged/tree/node_record.h"
 #include "stores/paged/tree/prefetch.h"
 
 namespace tallyfold::paged {
@@ -92,7 +93,7 @@ class Nodes {
 
   // Makes a bucket, which has left the cache, an inner node over two blank ones. The position is
   // that of the record that split it, or zero if the base has it split.
-  void Split(Node& bucket, std::uint64_t position);
+  void Split(Node& bucket, std::size_t depth, std::uint64_t position);
   // Makes a node that is not in the cache a bucket with no root and no page.
   void Blank(Node& node);
   void Unhash(Node& node);
@@ -110,18 +111,43 @@ class Nodes {
   // Gives each inner node at or under `id` the split position and the chain of its like in `other`.
   void CopyHistory(NodeId id, const Nodes& other, NodeId other_id);
 
-  // Computes every inner hash that is to be kept at or under `top`, which lies `depth` levels down.
-  // Returns how many nodes are there, or kCorrupt if they are not a tree.
-  Result<std::size_t> Rehash(NodeId top, std::size_t depth);
+  // Computes every inner hash that is to be kept at or under `tops`, which lie `depth` levels down,
+  // except in absent regions. kCorrupt if they are not trees.
+  struct Met {
+    std::size_t count = 0;
+    bool has_blank = false;  // A bucket with neither a page nor cells.
+  };
+  Result<Met> Rehash(std::span<const NodeId> tops, std::size_t depth);
 
-  // A checkpoint's record of one node. An inner node's hash is left for Rehash.
+  // A checkpoint's record of one node.
   void Encode(NodeId id, std::string_view delta, std::string& out) const;
-  static void EncodeBucket(NodeId id, const Subtree& root, PageAddress page, std::string_view delta,
-                           std::string& out);
-  // Reads the rest of the record that starts with this id, and returns the delta.
-  std::string_view Decode(NodeId id, Reader& reader);
-  // The same, for only the page. An inner node has none.
-  static PageAddress DecodePage(Reader& reader);
+  // The node is blank.
+  void RestoreInner(Node& node, const NodeRecord& record);
+
+  // Regions, as in checkpoint/region_files.h.
+
+  // Makes each inner node of this tier the root of one, from now on.
+  void StartRegions(std::size_t depth);
+  std::size_t region_depth() const { return region_depth_; }  // Zero if there are none.
+  // Whether it is under no region's root.
+  bool IsUpper(NodeId id) const {
+    if (region_depth_ == 0 || id == kRootNode) return true;
+    return (id - 1) / 2 < upper_.size() && upper_[(id - 1) / 2];
+  }
+  bool IsRegion(NodeId id) const {
+    return region_depth_ != 0 && nodes_[id].inner && IsUpper(id) && !IsUpper(nodes_[id].link);
+  }
+  // Appends the nodes under this one.
+  void AppendDescendants(NodeId id, std::vector<NodeId>& ids) const;
+
+  // The root of an absent region has its hash, and the nodes under it may be blank.
+  bool IsAbsent(NodeId id) const { return id < absent_.size() && absent_[id]; }
+  void SetAbsent(NodeId root, bool absent);
+  std::size_t absent_count() const { return absent_count_; }
+  // The roots of the absent regions that hold these tops. They may repeat.
+  std::vector<NodeId> AbsentAbove(std::span<const std::uint64_t> tops) const;
+  // Returns false, and leaves them all absent, unless the nodes under each root give its hash.
+  bool EndAbsence(std::span<const NodeId> roots);
 
  private:
   static constexpr std::size_t kSplitsPerBlock = 32;
@@ -139,6 +165,7 @@ class Nodes {
   Detail& DetailOf(Node& node);
   void SetSplitPosition(const Node& inner, std::uint64_t position);
   bool KeepsHash(const Node& inner, std::size_t depth) const;
+  void SetChildrenUpper(const Node& inner, bool upper);
 
   ChunkedArray<Node> nodes_;
   ChunkedArray<Detail> details_;  // The first stays blank.
@@ -148,6 +175,11 @@ class Nodes {
   // By half the id of the left child. A block of zeros is null.
   std::vector<std::unique_ptr<SplitBlock>> splits_;
   std::size_t split_blocks_ = 0;
+
+  std::size_t region_depth_ = 0;
+  std::vector<bool> upper_;   // By half the id of the left sibling. Those past its end are not.
+  std::vector<bool> absent_;  // By id. The same.
+  std::size_t absent_count_ = 0;
 };
 
 }  // namespace tallyfold::paged

@@ -70,7 +70,9 @@ Tree::Summary Tree::summary() const {
           .cache_limit_bytes = CacheShare(),
           .loan_bytes = loan_bytes_,
           .unfilled_bytes = CacheLimit() - std::min(CacheLimit(), cache_.memory_bytes()),
-          .cache_outgrown = evictor_.has_thinned() || thin_bytes > 0};
+          .cache_outgrown = evictor_.has_thinned() || thin_bytes > 0,
+          .region_depth = nodes_.region_depth(),
+          .absent_regions = nodes_.absent_count()};
 }
 
 BucketHandle Tree::UnloadedHandle(NodeId id, const Place& place) {
@@ -106,13 +108,15 @@ BucketHandle Tree::WholeHandle(NodeId id, const Place& place) {
   return {this, place, CopyBucket(*cached), {id, nodes_.PageOf(nodes_[id])}};
 }
 
-BucketHandle Tree::WholeBucketOf(std::uint64_t top) {
+Result<BucketHandle> Tree::WholeBucketOf(std::uint64_t top) {
+  TF_TRY(LoadRegionsOf({&top, 1}));
   const std::lock_guard lock(mutex_);
   const Reached found = nodes_.FindBucket(top);
   return WholeHandle(found.id, found.place());
 }
 
-std::vector<BucketHandle> Tree::HandlesOf(std::span<const Hash> key_hashes) {
+Result<std::vector<BucketHandle>> Tree::HandlesOf(std::span<const Hash> key_hashes) {
+  TF_TRY(LoadRegionsOf(key_hashes));
   std::vector<BucketHandle> handles;
   handles.reserve(key_hashes.size());
   const std::lock_guard lock(mutex_);
@@ -161,7 +165,8 @@ bool Tree::CanChange(const Node& node, std::span<const Hash> key_hashes) const {
          bucket->entry_count + CountNewKeys(*bucket, key_hashes) <= bucket_keys_;
 }
 
-void Tree::Reserve(std::span<const Hash> key_hashes, Reservation& reservation) {
+Status Tree::Reserve(std::span<const Hash> key_hashes, Reservation& reservation) {
+  TF_TRY(LoadRegionsOf(key_hashes));
   reservation.missing.reserve(std::min(key_hashes.size(), memory_bytes_ / kPageBytes));
   const std::lock_guard lock(mutex_);
   reservation.pin = evictor_.NewPin();
@@ -185,10 +190,12 @@ void Tree::Reserve(std::span<const Hash> key_hashes, Reservation& reservation) {
     handle.whole_from_entries = std::min(handle.whole_from_entries, may_split_from);
     for (const Hash& key_hash : own) handle.wanted.set(SpotOf(key_hash.top(), bucket.depth));
   }
+  return {};
 }
 
 std::optional<Located> Tree::Locate(std::span<const Hash> key_hashes) {
   Located located{std::unique_lock(layout_mutex_)};
+  if (has_absent_regions_ && !nodes_.AbsentAbove(TopsOf(key_hashes)).empty()) return std::nullopt;
   located.targets.reserve(std::min(key_hashes.size(), nodes_.size()));
   const std::size_t delta_limit_bytes = DeltaLimit();
   const std::vector<Reached> found = FindBuckets(key_hashes);

@@ -8,12 +8,15 @@
 //                       version, so it reads buckets in place, and keeps readers out only to
 //                       publish.
 //
-// No I/O happens under either.
+// No I/O happens under either. After a start, a large tree's regions are absent until they are
+// first needed (tree_restore.cc). So whatever finds a bucket by its key may read first, and may
+// fail.
 
 #include <atomic>
 #include <cstdint>
 #include <deque>
 #include <functional>
+#include <memory>
 #include <mutex>
 #include <optional>
 #include <span>
@@ -23,6 +26,7 @@
 #include "stores/paged/cache/bucket_cache.h"
 #include "stores/paged/cache/evictor.h"
 #include "stores/paged/checkpoint/page_files.h"
+#include "stores/paged/checkpoint/region_files.h"
 #include "stores/paged/format/heat.h"
 #include "stores/paged/tree/handles.h"
 #include "stores/paged/tree/nodes.h"
@@ -56,6 +60,8 @@ struct Capture {
   std::size_t node_count = 0;
   std::string amendments;  // Of the buckets whose last records name the pages that they still have.
   std::string nodes;       // The records of the other nodes, but for the dirty buckets.
+  std::string images;      // Of the slice's regions.
+  RegionList regions;
   std::optional<std::string> hot;  // The cached buckets that it saves, if it saves any.
   std::vector<PageAddress> freed;  // Pages that this checkpoint no longer names.
   // What the tree takes back if the checkpoint is abandoned.
@@ -95,6 +101,8 @@ class Tree {
     std::size_t loan_bytes = 0;
     std::size_t unfilled_bytes = 0;  // Of those two together.
     bool cache_outgrown = false;
+    std::size_t region_depth = 0;  // Zero if it has no regions.
+    std::size_t absent_regions = 0;
 
     // The rest is left for the state to grow in.
     std::size_t room_to_warm_bytes() const { return cache_limit_bytes / 4 * 3; }
@@ -111,6 +119,13 @@ class Tree {
   // and gives their memory back to the kernel.
   void EmptyCache();
 
+  // These see to it that no region is absent: of those that hold the tops, of those whose roots
+  // have these ids, or of all.
+  Status LoadRegionsOf(std::span<const std::uint64_t> tops);
+  Status LoadRegionsAmong(NodeId begin, NodeId end, const std::atomic<bool>& stopping = false);
+  Status LoadAllRegions(const std::atomic<bool>& stopping = false);
+
+  // It may say no of a bucket in an absent region.
   bool IsPageOf(NodeId id, PageAddress page) const;
 
   // Whether every bucket is in memory, with room to spare.
@@ -122,12 +137,13 @@ class Tree {
     std::vector<BucketHandle> missing;  // These have yet to be loaded. They point at the pin.
   };
   // The hashes are ascending, and may repeat.
-  void Reserve(std::span<const Hash> key_hashes, Reservation& reservation);
+  Status Reserve(std::span<const Hash> key_hashes, Reservation& reservation);
 
   // At the tip.
-  BucketHandle WholeBucketOf(std::uint64_t top);
+  Result<BucketHandle> WholeBucketOf(std::uint64_t top);
   // One for each, which wants nothing. Those of buckets that have cells in the cache hold a copy.
-  std::vector<BucketHandle> HandlesOf(std::span<const Hash> key_hashes);
+  Result<std::vector<BucketHandle>> HandlesOf(std::span<const Hash> key_hashes);
+  // These two need the regions of their tops.
   Place PlaceOf(std::uint64_t top) const;
   std::size_t CountBuckets(std::span<const std::uint64_t> ascending_tops) const;
 
@@ -142,13 +158,13 @@ class Tree {
 
   // Appends the source of each of these ascending keys. They are the tip's if there is no version,
   // or if that is no longer recent, when it returns false. Only a version's count as reads.
-  bool FindSources(std::optional<Version> version, std::span<const Hash> key_hashes,
-                   KeySources& found);
+  Result<bool> FindSources(std::optional<Version> version, std::span<const Hash> key_hashes,
+                           KeySources& found);
 
   // Appends the siblings on the way down to a bucket, and sets that unless the way reaches
   // `depth_limit` first. Does nothing, and returns false, if the version is no longer recent.
-  bool Descend(Version version, std::uint64_t top, std::size_t depth_limit,
-               std::vector<Subtree>& siblings, std::optional<RecentBucket>& bucket);
+  Result<bool> Descend(Version version, std::uint64_t top, std::size_t depth_limit,
+                       std::vector<Subtree>& siblings, std::optional<RecentBucket>& bucket);
 
   // The same at any version, which is named by where it ends in the log. Each sibling comes as
   // pieces that cover it, left to right.
@@ -156,11 +172,11 @@ class Tree {
     std::vector<std::vector<OldPiece>> siblings;
     std::optional<OldPiece> bucket;
   };
-  OldDescent DescendOld(std::uint64_t bound, std::uint64_t top, std::size_t depth_limit);
+  Result<OldDescent> DescendOld(std::uint64_t bound, std::uint64_t top, std::size_t depth_limit);
 
   // Up to `limit` of that version's buckets, from the one that holds `first` to that of `last`.
-  std::vector<OldPiece> OldBuckets(std::uint64_t bound, std::uint64_t first, std::uint64_t last,
-                                   std::size_t limit);
+  Result<std::vector<OldPiece>> OldBuckets(std::uint64_t bound, std::uint64_t first,
+                                           std::uint64_t last, std::size_t limit);
 
   // Mending pages while commits go on.
 
@@ -210,11 +226,14 @@ class Tree {
   // Gives that node a page with this root, or a whole bucket, which is dirty.
   void Plant(NodeId id, const Subtree& root, PageAddress page);
   void Plant(NodeId id, const HashedBucket& bucket);
+  // Takes one file of a checkpoint, the newest first.
   Status RestoreNodes(std::size_t node_count, std::string_view amendments,
                       std::string_view records);
+  // Follows those, and StartRegions. The regions that have images become absent.
+  Status LeaveAbsent(std::shared_ptr<const RegionImages> images);
   // Ends planting or restoring.
   Status Seal(const Tip& tip, std::uint64_t key_count);
-  // Tells the page files which pages the restored nodes name.
+  // Tells the page files which pages the restored nodes name. No region is absent.
   Status CountPages();
   void Replay(const Split& split);
   Status ExtendTier(const Place& place, Version version, std::uint64_t position,
@@ -232,8 +251,13 @@ class Tree {
 
   // For the checkpointer, which reports each bucket that it takes as written before it takes more.
 
+  // Later captures keep the subtrees under this tier as images.
+  void StartRegions(std::size_t depth);
+  // Where a slice of about `count` nodes ends, if there are only those below `limit`.
+  NodeId EndOfSlice(NodeId begin, std::size_t count, NodeId limit) const;
   struct CaptureRequest {
-    // The slice, whose nodes get whole records even if they have not changed.
+    // The slice, whose nodes get whole records even if they have not changed. Those of a region go
+    // with its root, whatever their own ids. None of its regions is absent.
     NodeId begin = 0;
     NodeId end = 0;
     // That of the last published checkpoint, with which the pages' period began.
@@ -250,6 +274,7 @@ class Tree {
   // Marks as clean each bucket that has not changed again.
   void Written(std::span<const DirtyBucket> buckets, std::span<const PageAddress> pages);
   // Live pages in these files, of about `limit_bytes`, by node id from `next`, which it advances.
+  // It may miss those of absent regions.
   std::vector<PageHandle> PagesIn(const FileSet& files, NodeId& next, std::size_t limit_bytes);
   void Moved(std::span<const PageHandle> from, std::span<const PageAddress> to);
 
@@ -298,6 +323,17 @@ class Tree {
     const std::lock_guard<std::mutex> readers_;
   };
 
+  static std::vector<std::uint64_t> TopsOf(std::span<const Hash> key_hashes);
+
+  // These take the locks.
+  Status LoadRegionsOf(std::span<const Hash> key_hashes);
+  // Of up to `most` places at the regions' depth, from that of `first` to that of `last`.
+  Status LoadRegionsFrom(std::uint64_t first, std::uint64_t last, std::size_t most);
+  Status LoadRegions(std::vector<NodeId> roots);
+  Status RestoreRegions(const RegionImages& source, std::span<const NodeId> roots,
+                        std::span<const std::string_view> images);
+  void CaptureSlice(const CaptureRequest& request, Capture& capture) const;
+
   // These need either lock.
 
   // A handle that loads the bucket whole.
@@ -344,6 +380,11 @@ class Tree {
   void Save(NodeId id, std::string& out);
 
   // These need both.
+  // The first two return false if what they are given does not fit what the node has.
+  bool RestoreNode(const NodeRecord& record);
+  bool RestoreDelta(NodeId id, std::string_view older);
+  // Frees what only restoring needs, unless a region is still absent.
+  void ForgetRestoring();
   NodeId Reach(const Place& place, std::uint64_t split_position);
   void MarkChanged(NodeId id);
   void Vacate(NodeId id);
@@ -386,6 +427,11 @@ class Tree {
   std::size_t recent_bytes_ = 0;
   std::size_t set_aside_bytes_ = 0;
   std::size_t loan_bytes_ = 0;
+
+  std::vector<bool> restored_;  // By id: whether it has had a record. Only while restoring.
+  std::shared_ptr<const RegionImages> images_;
+  std::size_t images_bytes_ = 0;
+  std::atomic<bool> has_absent_regions_ = false;
 
   std::vector<NodeId> changed_;
   std::size_t changed_buckets_ = 0;

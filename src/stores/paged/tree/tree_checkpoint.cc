@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/check.h"
 #include "stores/paged/cache/saved_bucket.h"
 #include "stores/paged/format/delta.h"
-#include "stores/paged/format/record.h"
 #include "stores/paged/tree/tree.h"
 
 namespace tallyfold::paged {
@@ -80,35 +80,67 @@ bool Tree::Amend(NodeId id, std::uint64_t position, std::string& scratch, std::s
     return false;
   scratch.clear();
   if (!AppendRecordsSince(cache_.DeltaOf(node), position, scratch)) return false;
-  PutVarint(out, id);
-  PutSubtree(out, nodes_.SubtreeOf(node));
-  PutBytes(out, scratch);
+  PutAmendment(out, {id, nodes_.SubtreeOf(node), scratch});
   return true;
+}
+
+// Regions are of about one size, so a slice takes its share of the upper nodes.
+NodeId Tree::EndOfSlice(NodeId begin, std::size_t count, NodeId limit) const {
+  std::unique_lock lock(mutex_);
+  if (nodes_.region_depth() == 0) return std::min<std::size_t>(limit, begin + count);
+  const std::size_t most_upper = std::size_t{2} << (nodes_.region_depth() - kShardBits);
+  std::size_t left =
+      std::min<std::size_t>(count, limit) * std::min<std::size_t>(most_upper, limit) / limit + 1;
+  for (; begin < limit; ++begin) {
+    if (nodes_.IsUpper(begin) && left-- == 0) break;
+    if (begin % kNodesPerScan != 0) continue;
+    lock.unlock();
+    lock.lock();
+  }
+  return begin;
+}
+
+// It need not be taken in one step. A node that changes meanwhile gets a record or an amendment
+// too.
+void Tree::CaptureSlice(const CaptureRequest& request, Capture& capture) const {
+  std::vector<NodeId> unchanged;
+  std::vector<NodeId> below;
+  for (NodeId next = request.begin; next < request.end; unchanged.clear()) {
+    const std::lock_guard lock(mutex_);
+    const std::size_t stop = std::min<std::size_t>(request.end, next + kNodesPerScan);
+    for (std::size_t imaged = 0; next < stop && unchanged.size() + imaged < kNodesPerSliceStep;
+         ++next) {
+      if (!nodes_.IsUpper(next)) continue;
+      if (!nodes_[next].changed) unchanged.push_back(next);
+      if (!nodes_.IsRegion(next)) continue;
+      TF_CHECK(!nodes_.IsAbsent(next));
+      below.clear();
+      nodes_.AppendDescendants(next, below);
+      ForEachFetched(below, [&](NodeId id) { EncodeNode(id, capture.images); });
+      capture.regions.Add(next, capture.images.size());
+      imaged += below.size();
+    }
+    ForEachFetched(unchanged, [&](NodeId id) { EncodeNode(id, capture.nodes); });
+  }
 }
 
 Capture Tree::CaptureCheckpoint(const CaptureRequest& request) {
   std::unique_lock counting(mutex_);
   const std::size_t changed_nodes = changed_.size();
+  const std::size_t slice_nodes = nodes_.region_depth() == 0 ? request.end - request.begin : 0;
   const bool saves =
       request.saves_hot_keys &&
       reads_for_changes_ <= bucket_changes_ - bucket_changes_ / kChangesPerSparedRead;
   counting.unlock();
   Capture capture;
   if (request.saves_hot_keys) capture.hot.emplace();
-  capture.nodes.reserve((request.end - request.begin + changed_nodes / 2) * kUsualNodeBytes);
+  capture.nodes.reserve((slice_nodes + changed_nodes / 2) * kUsualNodeBytes);
   capture.amendments.reserve(changed_nodes * kUsualNodeBytes);
-  // The slice need not be taken in one step. A node that changes meanwhile is taken again below.
-  std::vector<NodeId> unchanged;
-  for (NodeId next = request.begin; next < request.end; unchanged.clear()) {
-    const std::lock_guard lock(mutex_);
-    for (; next < request.end && unchanged.size() < kNodesPerSliceStep; ++next) {
-      if (!nodes_[next].changed) unchanged.push_back(next);
-    }
-    ForEachFetched(unchanged, [&](NodeId id) { EncodeNode(id, capture.nodes); });
-  }
+  CaptureSlice(request, capture);
   if (saves) {
     capture.hot->reserve(changed_nodes * kUsualNodeBytes);
-    SaveAgain(request, capture.nodes.size() + kLeastResavedBytes, *capture.hot);
+    SaveAgain(request, capture.nodes.size() + capture.images.size() + kLeastResavedBytes,
+              *capture.hot);
   }
 
   const BothLocks locks(*this);
@@ -116,7 +148,8 @@ Capture Tree::CaptureCheckpoint(const CaptureRequest& request) {
   if (saves) ForEachFetched(unsaved, [&](NodeId id) { Save(id, *capture.hot); });
   std::string scratch;
   ForEachFetched(changed_, [&](NodeId id) {
-    const bool may_amend = request.amended_position && (id < request.begin || id >= request.end);
+    const bool is_in_slice = id >= request.begin && id < request.end && nodes_.IsUpper(id);
+    const bool may_amend = request.amended_position && !is_in_slice;
     if (!may_amend || !Amend(id, *request.amended_position, scratch, capture.amendments)) {
       EncodeNode(id, capture.nodes);
     }

@@ -4,7 +4,6 @@
 
 #include "base/check.h"
 #include "stores/paged/format/chain.h"
-#include "stores/paged/format/delta.h"
 #include "stores/paged/format/record.h"
 #include "stores/paged/tree/bucket_builder.h"
 #include "stores/paged/tree/tree.h"
@@ -27,53 +26,14 @@ void Tree::Plant(NodeId id, const HashedBucket& bucket) {
   PutDirty(id, bucket);
 }
 
-Status Tree::RestoreNodes(std::size_t node_count, std::string_view amendments,
-                          std::string_view records) {
-  const BothLocks locks(*this);
-  nodes_.Grow(node_count);
-  // The record that one amends may be in a file that has gone. A later slice then has the node.
-  Reader amending(amendments);
-  while (!amending.done()) {
-    const std::uint64_t id = amending.ReadVarint();
-    if (id >= nodes_.size() || nodes_[id].inner) {
-      return Error(Code::kCorrupt, "a checkpoint amends a bucket that it does not have");
-    }
-    nodes_.SetSubtree(nodes_[id], ReadSubtree(amending));
-    const std::string delta = WithRecords(cache_.DeltaOf(nodes_[id]), amending.ReadBytes());
-    if (delta.size() > UINT16_MAX) return Error(Code::kCorrupt, "a delta is too long");
-    cache_.PutBare(id, delta);
-  }
-  TF_TRY(amending.Finish("a checkpoint's amendments"));
-  Reader reader(records);
-  while (!reader.done()) {
-    const std::uint64_t id = reader.ReadVarint();
-    if (id >= nodes_.size()) return Error(Code::kCorrupt, "a checkpoint has a node too many");
-    if (!nodes_[id].inner) cache_.Remove(id);
-    const std::string_view delta = nodes_.Decode(id, reader);
-    if (delta.size() > UINT16_MAX) return Error(Code::kCorrupt, "a delta is too long");
-    if (!delta.empty()) cache_.PutBare(id, delta);
-  }
-  return reader.Finish("a checkpoint's nodes");
-}
-
 Status Tree::Seal(const Tip& tip, std::uint64_t key_count) {
   const BothLocks locks(*this);
   tip_ = tip;
   key_count_ = key_count;
-  TF_ASSIGN(const std::size_t reached, nodes_.Rehash(kRootNode, place_.depth));
-  bool whole = reached == nodes_.size();
-  for (NodeId id = 0; id < nodes_.size(); ++id) {
-    if (nodes_.IsDirty(nodes_[id]) && !nodes_[id].has_cells) whole = false;
-  }
-  return whole ? Status() : Error(Code::kCorrupt, "a checkpoint lacks some of its nodes");
-}
-
-Status Tree::CountPages() {
-  const BothLocks locks(*this);
-  for (NodeId id = 0; id < nodes_.size(); ++id) {
-    if (!nodes_[id].inner) TF_TRY(pages_.Count(nodes_.PageOf(nodes_[id])));
-  }
-  return {};
+  TF_ASSIGN(const Nodes::Met met, nodes_.Rehash({&kRootNode, 1}, place_.depth));
+  ForgetRestoring();
+  if (!met.has_blank && (met.count == nodes_.size() || has_absent_regions_)) return {};
+  return Error(Code::kCorrupt, "a checkpoint lacks some of its nodes");
 }
 
 void Tree::Replay(const Split& split) {

@@ -19,7 +19,8 @@ constexpr std::size_t kLongestWholeDeltaBytes = 192;
 }  // namespace
 
 std::size_t Tree::MemoryBeside(std::size_t bytes) const {
-  const std::size_t taken = bytes + nodes_.memory_bytes() + set_aside_bytes_ + pool_.slack_bytes();
+  const std::size_t taken =
+      bytes + nodes_.memory_bytes() + images_bytes_ + set_aside_bytes_ + pool_.slack_bytes();
   return std::max(memory_bytes_ - std::min(memory_bytes_, taken),
                   memory_bytes_ / kMemoryPerLeastCacheByte + 1);
 }

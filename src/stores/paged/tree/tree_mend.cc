@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "stores/paged/tree/tree.h"
 
 namespace tallyfold::paged {
@@ -31,6 +32,7 @@ Status Tree::UnsealOrMend(std::span<const PageHandle> pages, std::span<const Ext
 Status Tree::MendUnread(std::vector<PageHandle> sought, const Status& damage) {
   if (sought.empty()) return {};
   // A node does not know its place, so all the buckets are walked.
+  TF_TRY(LoadAllRegions());
   std::ranges::sort(sought, {}, &PageHandle::node);
   std::vector<BucketHandle> handles;
   for (std::optional<std::uint64_t> top = place_.bits; top;) {

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "base/check.h"
 #include "stores/paged/tree/tree.h"
 
 namespace tallyfold::paged {
@@ -97,8 +98,9 @@ bool Tree::IsRecent(Version version) const {
   return version <= tip_.version && Number(tip_.version) - Number(version) <= recent_.size();
 }
 
-bool Tree::Descend(Version version, std::uint64_t top, std::size_t depth_limit,
-                   std::vector<Subtree>& siblings, std::optional<RecentBucket>& bucket) {
+Result<bool> Tree::Descend(Version version, std::uint64_t top, std::size_t depth_limit,
+                           std::vector<Subtree>& siblings, std::optional<RecentBucket>& bucket) {
+  TF_TRY(LoadRegionsOf({&top, 1}));
   const std::lock_guard lock(mutex_);
   if (!IsRecent(version)) return false;
   RecentCursor cursor(*this, version);
@@ -127,8 +129,9 @@ std::optional<std::string_view> Tree::ReplacedEntry(Version version, const Hash&
   return std::nullopt;
 }
 
-bool Tree::FindSources(std::optional<Version> version, std::span<const Hash> key_hashes,
-                       KeySources& found) {
+Result<bool> Tree::FindSources(std::optional<Version> version, std::span<const Hash> key_hashes,
+                               KeySources& found) {
+  TF_TRY(LoadRegionsOf(key_hashes));
   const std::lock_guard lock(mutex_);
   const bool recent = version && IsRecent(*version);
   const std::vector<Reached> buckets = FindBuckets(key_hashes);
@@ -180,7 +183,10 @@ void Tree::CoverOld(NodeId id, const Place& place, std::uint64_t bound,
   }
 }
 
-Tree::OldDescent Tree::DescendOld(std::uint64_t bound, std::uint64_t top, std::size_t depth_limit) {
+// Regions' roots are tier nodes, so only the way down itself can enter one.
+Result<Tree::OldDescent> Tree::DescendOld(std::uint64_t bound, std::uint64_t top,
+                                          std::size_t depth_limit) {
+  if (has_absent_regions_ && depth_limit > nodes_.region_depth()) TF_TRY(LoadRegionsOf({&top, 1}));
   OldDescent descent;
   const std::lock_guard lock(mutex_);
   NodeId id = kRootNode;
@@ -198,17 +204,26 @@ Tree::OldDescent Tree::DescendOld(std::uint64_t bound, std::uint64_t top, std::s
   return descent;
 }
 
-std::vector<OldPiece> Tree::OldBuckets(std::uint64_t bound, std::uint64_t first, std::uint64_t last,
-                                       std::size_t limit) {
+Result<std::vector<OldPiece>> Tree::OldBuckets(std::uint64_t bound, std::uint64_t first,
+                                               std::uint64_t last, std::size_t limit) {
   std::vector<OldPiece> pieces;
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
   for (std::uint64_t top = first; pieces.size() < limit;) {
     NodeId id = kRootNode;
     Place place = place_;
-    while (nodes_.InnerAt(nodes_[id], bound)) {
+    while (nodes_.InnerAt(nodes_[id], bound) && !nodes_.IsAbsent(id)) {
       const bool right = place.GoesRight(top);
       id = nodes_[id].child(right);
       place = place.Child(right);
+    }
+    // The pieces are of one tip, so it starts again.
+    if (nodes_.InnerAt(nodes_[id], bound)) {
+      lock.unlock();
+      TF_TRY(LoadRegionsFrom(top, last, limit - pieces.size()));
+      lock.lock();
+      pieces.clear();
+      top = first;
+      continue;
     }
     pieces.push_back(OldBucket(id, place));
     if (place.last() >= last) break;

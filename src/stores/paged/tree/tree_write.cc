@@ -177,7 +177,7 @@ NodeId Tree::Reach(const Place& place, std::uint64_t split_position) {
     if (!node.inner) {
       Vacate(id);
       cache_.Remove(id);
-      nodes_.Split(node, split_position);
+      nodes_.Split(node, at.depth, split_position);
       if (split_position != 0) MarkChanged(id);
     }
     id = node.child(at.GoesRight(place.bits));
@@ -195,7 +195,7 @@ void Tree::Graft(const Split& split) {
   for (; at.depth < split.place.depth && nodes_[id].hashed(); ++at.depth) {
     id = nodes_[id].child(at.GoesRight(split.place.bits));
   }
-  TF_CHECK(nodes_.Rehash(id, at.depth).ok());
+  TF_CHECK(nodes_.Rehash({&id, 1}, at.depth).ok());
 }
 
 }  // namespace tallyfold::paged

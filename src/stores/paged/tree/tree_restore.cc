@@ -1,0 +1,244 @@
+// The tree from its checkpoints. Records come newest first, and each goes under those before it:
+//
+//   the node has       a record gives it                an amendment gives it
+//   nothing            all                              its root, and part of its delta
+//   only amendments    its page, and the rest of that   more of that
+//   a record           nothing                          nothing
+//
+// Every change since the lap began has a record or an amendment, and a start reads all of those. So
+// a region's image, whenever in the lap it was taken, is just the oldest of its nodes' records. The
+// region is absent until that has been laid under the others and has given its root. Nothing walks
+// into an absent region, so none of its buckets can change.
+
+#include <algorithm>
+#include <functional>
+#include <utility>
+
+#include "base/check.h"
+#include "stores/paged/format/delta.h"
+#include "stores/paged/tree/tree.h"
+
+namespace tallyfold::paged {
+namespace {
+
+// So many have their cache misses side by side.
+constexpr std::size_t kRecordsPerFetch = 32;
+// Others get the locks after this many.
+constexpr std::size_t kRegionsPerLock = 32;
+constexpr std::size_t kRegionsPerStep = 512;
+constexpr std::size_t kNodesPerScan = 65536;
+
+}  // namespace
+
+std::vector<std::uint64_t> Tree::TopsOf(std::span<const Hash> key_hashes) {
+  std::vector<std::uint64_t> tops(key_hashes.size());
+  std::ranges::transform(key_hashes, tops.begin(), &Hash::top);
+  return tops;
+}
+
+bool Tree::RestoreDelta(NodeId id, std::string_view older) {
+  if (older.empty()) return true;
+  std::string merged;
+  if (nodes_[id].link != 0) older = merged = WithRecords(older, cache_.DeltaOf(nodes_[id]));
+  if (older.size() > UINT16_MAX) return false;
+  cache_.PutBare(id, older);
+  return true;
+}
+
+bool Tree::RestoreNode(const NodeRecord& record) {
+  if (restored_[record.id]) return true;
+  Node& node = nodes_[record.id];
+  if (record.left_child != 0) {
+    if (node.hashed()) return false;
+    nodes_.RestoreInner(node, record);
+  } else {
+    if (!RestoreDelta(record.id, record.delta)) return false;
+    if (!node.hashed()) nodes_.SetSubtree(node, *record.root);
+    nodes_.SetPage(node, record.page);
+  }
+  restored_[record.id] = true;
+  return true;
+}
+
+Status Tree::RestoreNodes(std::size_t node_count, std::string_view amendments,
+                          std::string_view records) {
+  const BothLocks locks(*this);
+  nodes_.Grow(node_count);
+  restored_.resize(nodes_.size());
+  // A node that changed while its slice was taken has a second record, further on.
+  std::vector<std::pair<NodeId, const char*>> wanted;
+  Reader reader(records);
+  while (!reader.done()) {
+    const char* const start = reader.rest().data();
+    const std::uint64_t id = ReadNodeRecord(reader, node_count).id;
+    if (reader.ok() && !restored_[id]) wanted.emplace_back(id, start);
+  }
+  TF_TRY(reader.Finish("a checkpoint's nodes"));
+  for (std::size_t left = wanted.size(); left-- > 0;) {
+    PrefetchLine(&nodes_[wanted[left - std::min(left, kRecordsPerFetch)].first]);
+    const Node& soon = nodes_[wanted[left - std::min(left, kRecordsPerFetch / 2)].first];
+    if (soon.hashed()) nodes_.PrefetchDetail(soon);
+    if (!soon.inner) cache_.Prefetch(soon);
+    Reader one(records.substr(wanted[left].second - records.data()));
+    if (!RestoreNode(ReadNodeRecord(one, node_count))) {
+      return Error(Code::kCorrupt, "a checkpoint's record does not fit the later ones");
+    }
+  }
+
+  Reader amending(amendments);
+  for (std::vector<Amendment> group; !amending.done(); group.clear()) {
+    while (!amending.done() && group.size() < kRecordsPerFetch) {
+      const Amendment amendment = ReadAmendment(amending, node_count);
+      if (!amending.ok() || restored_[amendment.id]) continue;
+      PrefetchLine(&nodes_[amendment.id]);
+      group.push_back(amendment);
+    }
+    for (const Amendment& amendment : group) cache_.Prefetch(nodes_[amendment.id]);
+    for (const Amendment& amendment : group) {
+      Node& node = nodes_[amendment.id];
+      if (!node.hashed()) nodes_.SetSubtree(node, amendment.root);
+      if (!RestoreDelta(amendment.id, amendment.records)) amending.Fail();
+    }
+  }
+  return amending.Finish("a checkpoint's amendments");
+}
+
+void Tree::StartRegions(std::size_t depth) {
+  const BothLocks locks(*this);
+  nodes_.StartRegions(depth);
+}
+
+Status Tree::LeaveAbsent(std::shared_ptr<const RegionImages> images) {
+  const BothLocks locks(*this);
+  for (const RegionFile& file : images->files()) {
+    for (const NodeId root : file.list.roots) {
+      if (root >= nodes_.size() || !nodes_.IsRegion(root) || !nodes_[root].hashed()) {
+        return Error(Code::kCorrupt, "a checkpoint has an image of a region that it lacks");
+      }
+      nodes_.SetAbsent(root, true);
+    }
+  }
+  images_bytes_ = images->memory_bytes();
+  images_ = std::move(images);
+  has_absent_regions_ = true;
+  return {};
+}
+
+Status Tree::LoadRegionsOf(std::span<const std::uint64_t> tops) {
+  if (!has_absent_regions_) return {};
+  std::unique_lock lock(mutex_);
+  std::vector<NodeId> roots = nodes_.AbsentAbove(tops);
+  lock.unlock();
+  return LoadRegions(std::move(roots));
+}
+
+Status Tree::LoadRegionsOf(std::span<const Hash> key_hashes) {
+  if (!has_absent_regions_) return {};
+  return LoadRegionsOf(TopsOf(key_hashes));
+}
+
+Status Tree::LoadRegionsFrom(std::uint64_t first, std::uint64_t last, std::size_t most) {
+  if (!has_absent_regions_) return {};
+  std::vector<std::uint64_t> tops{first};
+  while (tops.size() < most) {
+    const std::uint64_t end = Place::Of(tops.back(), nodes_.region_depth()).last();
+    if (end >= last) break;
+    tops.push_back(end + 1);
+  }
+  return LoadRegionsOf(tops);
+}
+
+Status Tree::LoadRegionsAmong(NodeId begin, NodeId end, const std::atomic<bool>& stopping) {
+  while (begin < end && has_absent_regions_) {
+    if (stopping) return Error(Code::kCancelled, "loading the tree was interrupted");
+    std::vector<NodeId> roots;
+    std::unique_lock lock(mutex_);
+    end = std::min<std::size_t>(end, restored_.size());
+    const std::size_t stop = std::min<std::size_t>(end, begin + kNodesPerScan);
+    for (; begin < stop && roots.size() < kRegionsPerStep; ++begin) {
+      if (nodes_.IsAbsent(begin)) roots.push_back(begin);
+    }
+    lock.unlock();
+    TF_TRY(LoadRegions(std::move(roots)));
+  }
+  return {};
+}
+
+Status Tree::LoadAllRegions(const std::atomic<bool>& stopping) {
+  return LoadRegionsAmong(0, UINT32_MAX, stopping);
+}
+
+// Several threads may read one image. The first to bring it wins.
+Status Tree::LoadRegions(std::vector<NodeId> roots) {
+  if (roots.empty()) return {};
+  std::ranges::sort(roots);
+  roots.erase(std::ranges::unique(roots).begin(), roots.end());
+  std::unique_lock lock(mutex_);
+  const std::shared_ptr<const RegionImages> images = images_;
+  Status status;
+  const auto is_here = [this](NodeId root) { return !nodes_.IsAbsent(root); };
+  // A checkpoint may remove a file meanwhile, once all its regions have been loaded.
+  for (std::size_t tried = SIZE_MAX;;) {
+    std::erase_if(roots, is_here);
+    if (roots.empty()) return {};
+    if (std::exchange(tried, roots.size()) == roots.size()) return status;
+    lock.unlock();
+    status = images->Read(roots, std::bind_front(&Tree::RestoreRegions, this, std::cref(*images)));
+    if (status.code() != Code::kCorrupt) return status;
+    lock.lock();
+  }
+}
+
+Status Tree::RestoreRegions(const RegionImages& source, std::span<const NodeId> roots,
+                            std::span<const std::string_view> images) {
+  const FileSet page_files = pages_.Numbers();
+  const auto damaged = [&](NodeId root) {
+    const std::string path = source.PathOf(root);
+    return Error(Code::kCorrupt, "an image in {} does not fit its region", path).At({.file = path});
+  };
+  for (std::size_t next = 0; next < roots.size();) {
+    const std::lock_guard layout(layout_mutex_);
+    std::unique_lock lock(mutex_);
+    std::vector<NodeId> filled;
+    for (; next < roots.size() && filled.size() < kRegionsPerLock; ++next) {
+      if (!nodes_.IsAbsent(roots[next])) continue;
+      Reader reader(images[next]);
+      while (!reader.done()) {
+        const NodeRecord record = ReadNodeRecord(reader, restored_.size());
+        if (!reader.ok() || restored_[record.id]) continue;
+        const bool lacks_page = record.left_child == 0 && !page_files[record.page.file()];
+        if (lacks_page || !RestoreNode(record)) reader.Fail();
+      }
+      if (!reader.ok()) return damaged(roots[next]);
+      filled.push_back(roots[next]);
+    }
+    // Each by itself only to tell which is wrong.
+    if (!nodes_.EndAbsence(filled)) {
+      for (const NodeId root : filled) {
+        if (!nodes_.EndAbsence({&root, 1})) return damaged(root);
+      }
+    }
+    ForgetRestoring();
+    lock.unlock();
+    Trim();
+  }
+  return {};
+}
+
+void Tree::ForgetRestoring() {
+  if (nodes_.absent_count() > 0) return;
+  restored_ = std::vector<bool>();
+  images_ = nullptr;
+  images_bytes_ = 0;
+  has_absent_regions_ = false;
+}
+
+Status Tree::CountPages() {
+  const BothLocks locks(*this);
+  for (NodeId id = 0; id < nodes_.size(); ++id) {
+    if (!nodes_[id].inner) TF_TRY(pages_.Count(nodes_.PageOf(nodes_[id])));
+  }
+  return {};
+}
+
+}  // namespace tallyfold::paged
