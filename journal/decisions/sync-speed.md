@@ -245,3 +245,44 @@ One run synced 8.2 GB of records and accounts, barely aged, under 2,000 transfer
 - One source put a wrong bit in each chunk. The follower caught it twenty times. No earlier fault could do that, since a source's own checksums find a bit that its disk flips, so `export-wrongly` was added.
 
 It kept one target, answered nothing early, ended at the sources' root and passed `verify`. The load held its rate, with a p99 of 71 ms.
+
+## Pages as chunks arrive
+
+A chunk is a whole subtree, so its buckets depend on no other chunk once it has more keys than a bucket. `history/loading.cc` now makes a chunk durable, reads its sectors back, and plants it from memory.
+The end of a load reads only what was not planted. A genesis takes the same path.
+
+| Option | Outcome |
+|---|---|
+| Read whole shards back early | Tried before, above: one thread a shard, so the tail only moved |
+| Plant in order, behind a buffer that sorts the chunks | Not built. One slow source would hold 16 buffers, and the tree never needed the order |
+| **Plant in any order, and fill the gaps at the end** | Kept. Gaps are small chunks, those from before a crash, and any that did not read back |
+| Make pages durable with each chunk, so that a restart keeps them | Not built: a second resumable format, and a third sync for each chunk. After a crash the earlier chunks are read at the end, as all were before |
+| Prove a chunk by planting it, which would hash it once and not twice | Not built. It is a fifth of the follower's processor time, and the source is the limit |
+
+One validator and a follower of 1 GiB and four threads each shared four cores of a busy machine, on a memory disk, with no load. Each figure is one run, so trust the processor times.
+
+| | Before | Planting | And one search for each block |
+|---|---|---|---|
+| 1.06 GB of records: from the last chunk to serving | 0.73 s | Under 0.1 s | |
+| The follower's processor time after its last chunk | 2.5 s | 0.3 s at most | |
+| The source's, in exports | 4.5 s | 4.6 s | 4.1 s |
+| 10 million accounts of 64 digits: from the last chunk to serving | 1.94 s | 0.15 s | |
+| The follower's processor time after its last chunk | 6.4 s | 0.14 s | |
+| The source's, in exports | 10.8 s | 10.4 s | 8.6 s |
+| The follower's peak memory, records and accounts | 92, 78 MB | 123, 110 MB | |
+
+The follower does the same work as before, and reads as many bytes, but no longer after the fetch. On these four shared cores the fetch grew by most of what the end lost, and the whole took 4.0 s against 4.1, and 7.2 against 8.5.
+The gain needs cores or a disk that the fetch leaves idle. **By the earlier run of 500 GB it is the 4 minutes of read-back in 29, and that was not run again.**
+
+I had expected hashing to lead the source's profile. It was the search of the base's packed list of blocks, twice for every key, at a quarter of the time. Ascending keys now search once for each block.
+
+**Wrong guesses.** I first read a chunk back only once, and the test that damages stored chunks between two tries failed. Opening the stores again for each try dropped the damaged chunks early, but threw the pages away too.
+Now a try that follows another keeps the pages, and reads the earlier chunks once more at its end.
+Within one try, damage that comes after a chunk's read-back is now left to parity and the scrub, like damage that comes just after the node is live.
+
+**The roofline now,** in processor seconds for each GB of records: the source exports in 3.9, on half its threads, and its one thread for links takes 1.3. The follower proves, writes and plants in about 5, on up to 32 threads, and its thread for links takes 1.3.
+So that thread allows 770 MB/s, and 650 needs three exporting threads among the sources and four cores at the follower. Its disk must write 1.1 bytes and read 1.0 for each, which is 840 MB/s on the disk above.
+Accounts cost three times as much a byte. A third of the links' time is AES, a quarter the kernel's, and most of the rest copies.
+
+**The sources' clients** were not measured again, since that needs separate machines. The links' thread sends one piece of 32 KiB a turn, so a vote waits for about 40 µs of a sync's work, which cannot explain 70 ms.
+Every run that tripled the p99 had the follower on the sources' own cores or disk.

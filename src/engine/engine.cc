@@ -224,7 +224,12 @@ class LocalEngine final : public Engine {
     if (!statistics().error.ok() && phase() != Phase::kDamaged && (under_way() || !committed())) {
       TF_TRY(Abort());
     }
-    if (under_way()) return {};
+    if (under_way()) {
+      const Result<Session*> session = lifecycle_.Writable(Phase::kRestoring);
+      // The state then reads the chunks of earlier tries again, since they may have lain for long.
+      return session.ok() ? (*session)->loader->BeginLoad(target.committed.header.version)
+                          : Status();
+    }
     if (phase() != Phase::kEmpty) TF_TRY(Discard());
     TF_ASSIGN(Session* const session, lifecycle_.Writable(Phase::kEmpty));
     TF_TRY(session->loader->BeginRestore(target));

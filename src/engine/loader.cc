@@ -70,7 +70,7 @@ Result<Header> Loader::Initialize(const GenesisState& genesis) {
                  kMaxGenesisPrefixBits);
   }
   State& state = stores_.state();
-  TF_TRY(committer_.Latch(state.BeginLoad(Version{0}).status()));
+  TF_TRY(BeginLoad(Version{0}));
 
   const auto load = [&](const Prefix& prefix) -> Status {
     TF_ASSIGN(const EntryList entries, genesis.read(prefix));
@@ -103,7 +103,11 @@ Status Loader::BeginRestore(const Engine::RestoreTarget& target) {
     marker.committed = target.committed;
     marker.frontier = target.frontier;
   }));
-  return committer_.Latch(stores_.state().BeginLoad(target.committed.header.version).status());
+  return BeginLoad(target.committed.header.version);
+}
+
+Status Loader::BeginLoad(Version version) {
+  return committer_.Latch(stores_.state().BeginLoad(version).status());
 }
 
 Status Loader::WriteChunk(const Prefix& prefix, const EntryList& entries) {

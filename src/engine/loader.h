@@ -23,6 +23,8 @@ class Loader {
   Result<Header> Initialize(const GenesisState& genesis);
   Status BeginRestore(const Engine::RestoreTarget& target);
 
+  // Starts the state's load, or takes it up again.
+  Status BeginLoad(Version version);
   Status WriteChunk(const Prefix& prefix, const EntryList& entries);
   std::vector<Prefix> chunks() const;
   // kCorrupt means that what is on disk does not give the target's root.

@@ -4,7 +4,8 @@
 //
 //   S1  A chunk is a whole subtree, and is proved against the certified root before it is written.
 //   S2  Chunks share nothing. One counts as done only when the engine has made it durable.
-//   S3  The engine turns live in one step, after it has read everything back.
+//   S3  The engine turns live in one step, after it has read every chunk back. It reads one
+//       as soon as it is written, and again at the end if the sync was interrupted since.
 //   S5  Sources lease the target. If it is gone from them all, the sync starts over.
 //
 //   stopped during            the engine is     the next call

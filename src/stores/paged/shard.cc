@@ -72,7 +72,7 @@ Shard::Shard(const StateOptions& options, std::size_t index)
 Status Shard::Cut(const std::optional<Progress>& keep) {
   TF_TRY(LogStore::Cut(keep));
   if (keep) return {};
-  loader_.reset();
+  EndLoad();
   TF_TRY(DiscardCheckpoint());
   return base_folder_.RemoveAll();
 }

@@ -16,6 +16,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -44,7 +45,7 @@ class Shard final : public LogStore {
   struct Memory {
     Memory(const Place& place, FileFamily page_family, FileFamily checkpoint_family,
            std::size_t tree_bytes, const Tuning& tuning);
-    // Adds the next buckets from the left to a new tree. Without pages they are dirty.
+    // Adds buckets to a new tree, in any order. Without pages they are dirty.
     Status Plant(std::span<const BucketBody> bodies, bool write_pages);
 
     PageFiles pages;
@@ -95,16 +96,19 @@ class Shard final : public LogStore {
   Status Resume(Version version, Pages pages = Pages::kTrust);
   // Makes a later Resume fail with kOverloaded once its changed buckets pass this many bytes.
   void LimitReplay(std::uint64_t most_dirty_bytes) { most_dirty_bytes_ = most_dirty_bytes; }
-  // Starts or takes up a load, and returns the chunks that are durable.
-  Result<std::vector<Prefix>> BeginLoad(Version version);
-  // Any thread may call it.
-  Status LoadChunk(const Prefix& prefix, const EntryList& entries);
-  // Builds the tree from the chunks on disk, and stages the loaded version.
-  Status FinishLoad();
   // Starts an empty log with the frame of the origin's version, which the tree is at.
   void StageOriginFrame();
   // Durably removes the pages and the checkpoint, so that the next Resume starts from the origin.
   Status DiscardCheckpoint();
+
+  // Loading, in history/loading.cc.
+
+  // Starts or takes up a load, and returns the chunks that are durable.
+  Result<std::vector<Prefix>> BeginLoad(Version version);
+  // Any thread may call it.
+  Status LoadChunk(const Prefix& prefix, const EntryList& entries);
+  // Builds the rest of the tree from the chunks on disk, and stages the loaded version.
+  Status FinishLoad();
 
   // As State's. The tree must be able to rewind.
   Result<std::unique_ptr<Memory>> Bequeath(Version version);
@@ -171,8 +175,15 @@ class Shard final : public LogStore {
   using OriginVisitor = std::function<Status(const EntryList&, std::span<const std::uint64_t>)>;
   Status ScanFirstState(const std::shared_ptr<const Base>& source, const Place& place,
                         const OriginVisitor& visit);
-  // Plants that state's entries, in buckets that suit the log up to `version`.
-  Status Build(Version version);
+  // Plants that state's entries, in buckets that suit the log up to `version`. Only a load has
+  // planted some already, which are `key_count` keys.
+  Status Build(Version version, std::span<const Place> unplanted, std::uint64_t key_count = 0);
+  // A base of this size gets no pages.
+  std::uint64_t SmallBaseBytes() const;
+  // In history/loading.cc. EndLoad forgets an unfinished load, and what it has planted.
+  void EndLoad();
+  bool CanPlant(const Prefix& prefix, const EntryList& entries) const;
+  Status PlantChunk(const Place& place, const EntryList& entries);
   Result<HashedBucket> BucketAtOrigin(const std::shared_ptr<const Base>& source,
                                       const Place& place);
   // What one step of a replay may hold in memory.
@@ -231,8 +242,16 @@ class Shard final : public LogStore {
   BlockingMutex replace_mutex_{*options_.runtime};
   bool has_unused_files_ = true;     // Guarded by replace_mutex_. It may have.
   std::uint64_t dropped_below_ = 0;  // Guarded by replace_mutex_.
+
+  struct Load {
+    BaseLoader files;
+    // The first and last top of each chunk that is in the tree, and of those to read once more.
+    std::map<std::uint64_t, std::uint64_t> planted, doubted;
+    std::uint64_t planted_keys = 0;
+    Status error;  // Of planting, which leaves the tree half made.
+  };
   BlockingMutex load_mutex_;
-  std::optional<BaseLoader> loader_;  // Guarded by load_mutex_.
+  std::optional<Load> load_;  // Guarded by load_mutex_.
 };
 
 using Shards = std::span<const std::unique_ptr<Shard>>;

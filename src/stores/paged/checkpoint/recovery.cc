@@ -36,38 +36,6 @@ Status Shard::DiscardCheckpoint() {
   return page_files().RemoveAll();
 }
 
-Result<std::vector<Prefix>> Shard::BeginLoad(Version version) {
-  // Undoes a FinishLoad that no overall marker followed.
-  TF_TRY(LogStore::Cut(std::nullopt));
-  TF_TRY(DiscardCheckpoint());
-  TF_TRY(base_folder_.RemoveIndexes());
-  const std::lock_guard lock(load_mutex_);
-  loader_.reset();
-  TF_ASSIGN(BaseLoader loader, BaseLoader::Open(base_folder_, version));
-  TF_TRY(base_folder_.RemoveAllBut(std::bind_front(&BaseLoader::Owns, &loader)));
-  return loader_.emplace(std::move(loader)).chunks();
-}
-
-Status Shard::LoadChunk(const Prefix& prefix, const EntryList& entries) {
-  const std::lock_guard lock(load_mutex_);
-  if (!loader_) return Error(Code::kInvalid, "no load is under way");
-  return loader_->Append(prefix, entries);
-}
-
-Status Shard::FinishLoad() {
-  const std::lock_guard lock(load_mutex_);
-  if (!loader_) return Error(Code::kInvalid, "no load is under way");
-  TF_ASSIGN(const std::shared_ptr<const Base> loaded, std::exchange(loader_, {})->Finish());
-  SetBase(loaded);
-  const Status built = Build(loaded->version());
-  // The next BeginLoad then asks for this shard's chunks again.
-  if (built.code() == Code::kCorrupt) TF_TRY(base_folder_.RemoveAll());
-  TF_TRY(built);
-  TF_TRY(Publish(*loaded));
-  StageOriginFrame();
-  return {};
-}
-
 void Shard::StageOriginFrame() {
   const Tree::Summary built = tree().summary();
   log().StartWith(built.tip.version);
@@ -94,12 +62,15 @@ Status Shard::Memory::Plant(std::span<const BucketBody> bodies, bool write_pages
   return {};
 }
 
-Status Shard::Build(Version version) {
+std::uint64_t Shard::SmallBaseBytes() const {
+  return std::min(kSmallBaseBytes, options_.tuning.segment_bytes / kShardCount);
+}
+
+Status Shard::Build(Version version, std::span<const Place> unplanted, std::uint64_t key_count) {
   const std::shared_ptr<const Base> source = base();
   TF_ASSIGN(const Tip origin, FirstStateOver(*source));
-  const bool is_small = origin.version == source->version() &&
-                        source->data_bytes() <=
-                            std::min(kSmallBaseBytes, options_.tuning.segment_bytes / kShardCount);
+  const bool is_small = key_count == 0 && origin.version == source->version() &&
+                        source->data_bytes() <= SmallBaseBytes();
   const bool write_pages = !options_.read_only && !is_small;
   LoggedShape shape;
   if (version > origin.version) {
@@ -117,18 +88,20 @@ Status Shard::Build(Version version) {
   const auto plant = [&](std::span<const BucketBody> bodies) -> Status {
     return memory_->Plant(bodies, write_pages);
   };
-  BucketCutter cutter(place_, {}, options_.tuning.bucket_keys, std::move(shape));
-  std::uint64_t key_count = 0;
-  TF_TRY(ScanFirstState(source, place_,
-                        [&](const EntryList& entries, std::span<const std::uint64_t> positions) {
-                          // A batch waits for the next, so that the last is written with the
-                          // buckets that end the shard.
-                          if (key_count > 0) TF_TRY(plant(cutter.Cut(/*no_more_entries=*/false)));
-                          key_count += entries.size();
-                          cutter.Add(entries, positions);
-                          return Status();
-                        }));
-  TF_TRY(plant(cutter.Cut(/*no_more_entries=*/true)));
+  for (const Place& place : unplanted) {
+    BucketCutter cutter(place, {}, options_.tuning.bucket_keys, std::exchange(shape, {}));
+    const std::uint64_t keys_before = key_count;
+    const auto add = [&](const EntryList& entries, std::span<const std::uint64_t> positions) {
+      // A batch waits for the next, so that the last is written with the buckets that end the
+      // place.
+      if (key_count > keys_before) TF_TRY(plant(cutter.Cut(/*no_more_entries=*/false)));
+      key_count += entries.size();
+      cutter.Add(entries, positions);
+      return Status();
+    };
+    TF_TRY(ScanFirstState(source, place, add));
+    TF_TRY(plant(cutter.Cut(/*no_more_entries=*/true)));
+  }
   TF_TRY(tree().Seal(origin, key_count));
   checkpoints().StartAt(origin);
   return write_pages ? checkpoints().WriteWhole() : Status();
@@ -160,7 +133,7 @@ Status Shard::Resume(Version version, Pages pages) {
   TF_TRY(page_files().Open());
   TF_ASSIGN(const bool restored, checkpoints().Restore());
   if (!options_.read_only) TF_TRY(checkpoints().RemoveLeftovers());
-  if (!restored) TF_TRY(Build(version));
+  if (!restored) TF_TRY(Build(version, {&place_, 1}));
   // A writer may remove the files of images from under a reader.
   if (options_.read_only) TF_TRY(tree().LoadAllRegions());
 

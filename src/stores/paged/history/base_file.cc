@@ -308,8 +308,12 @@ Result<EntryList> BaseFile::Read(BlockList::Range& blocks, std::size_t limit_byt
 Status BaseFile::FindAny(std::span<const Hash> key_hashes, const Found& found) const {
   for (std::size_t begin = 0, end = 0; begin < key_hashes.size(); begin = end) {
     std::vector<std::size_t> indexes;
+    std::uint64_t listed_below = 0;  // A later key with a lower top is in the listed blocks.
     for (std::size_t bytes = 0; end < key_hashes.size() && bytes < kFindBytes; ++end) {
-      const BlockList::Range range = blocks_.Covering(key_hashes[end].top(), key_hashes[end].top());
+      const std::uint64_t top = key_hashes[end].top();
+      if (top < listed_below) continue;
+      const BlockList::Range range = blocks_.Covering(top, top);
+      listed_below = range.end < blocks_.size() ? blocks_[range.end].first_top : UINT64_MAX;
       std::size_t index = range.begin;
       if (!indexes.empty()) index = std::max(index, indexes.back() + 1);
       for (; index < range.end; ++index) {

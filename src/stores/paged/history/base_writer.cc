@@ -135,15 +135,22 @@ Result<BaseWriter::Written> BaseWriter::ReadHeader(std::uint64_t offset,
   return chunk;
 }
 
-// After a kill or a failed sync the last chunk may read well and yet be only in cache, where no
-// later sync would save it. Writing it again does, but a power cut may tear that write. So a chunk
-// is confirmed only once something follows it, and is then never written again.
-Status BaseWriter::Secure(const BaseFile::StoredChunk& chunk, bool is_durable) {
+Status BaseWriter::Check(const BaseFile::StoredChunk& chunk) const {
   const parity::Run run = RunOf(chunk);
   for (std::uint64_t group = 0; group < run.group_count(); ++group) {
     TF_ASSIGN(const bool is_bad, run.Scrub(group));
     if (is_bad) return Error(Code::kCorrupt, "no whole chunk");
   }
+  return {};
+}
+
+Status BaseWriter::ReadBack(const Prefix& prefix) const { return Check(chunks_.at(prefix).stored); }
+
+// After a kill or a failed sync the last chunk may read well and yet be only in cache, where no
+// later sync would save it. Writing it again does, but a power cut may tear that write. So a chunk
+// is confirmed only once something follows it, and is then never written again.
+Status BaseWriter::Secure(const BaseFile::StoredChunk& chunk, bool is_durable) {
+  TF_TRY(Check(chunk));
   if (is_durable) return {};
   const AlignedBuffer buffer(chunk.end() - chunk.offset);
   TF_TRY(ReadExactly(*file_, chunk.offset, buffer.span()));
@@ -299,6 +306,15 @@ Status BaseLoader::Append(const Prefix& prefix, const EntryList& entries) {
     TF_ASSIGN(BaseWriter* const writer, WriterOf(place));
     if (!writer->Covers(prefix)) TF_TRY(writer->Append(prefix, entries, /*sync=*/true));
   }
+  return {};
+}
+
+bool BaseLoader::CoversPartOf(const Prefix& prefix) const {
+  return std::ranges::any_of(writers_, [&](const auto& one) { return one.second->Covers(prefix); });
+}
+
+Status BaseLoader::ReadBack(const Prefix& prefix) const {
+  for (const Place& place : PlacesUnder(prefix)) TF_TRY(writers_.at(place.bits)->ReadBack(prefix));
   return {};
 }
 

@@ -25,6 +25,8 @@ class BaseWriter {
   // Takes those of the entries that are of the file's place, and replaces any chunks under
   // `prefix`. After an error the chunk is not recorded, and the next one is written over it.
   Status Append(const Prefix& prefix, const EntryList& entries, bool sync);
+  // kCorrupt unless every sector of this recorded chunk is right on the disk, its parity included.
+  Status ReadBack(const Prefix& prefix) const;
   // The file is then durable, but has no index.
   Result<std::shared_ptr<const BaseFile>> Finish(const BaseFile::Age& age);
 
@@ -38,6 +40,7 @@ class BaseWriter {
   parity::Run RunOf(const BaseFile::StoredChunk& chunk) const;
   Status Recover();
   Result<Written> ReadHeader(std::uint64_t offset, std::uint64_t file_bytes) const;
+  Status Check(const BaseFile::StoredChunk& chunk) const;
   Status Secure(const BaseFile::StoredChunk& chunk, bool is_durable);
   Status MarkDurable(std::uint64_t end);
   Status DropUnrecorded();
@@ -59,11 +62,16 @@ class BaseLoader {
   // Takes up the newest files, if they are of this version and have no index.
   static Result<BaseLoader> Open(const BaseFolder& folder, Version version);
 
+  Version version() const { return version_; }
   bool Owns(const BaseName& name) const { return name.serial == serial_; }
   // Those that are durable.
   std::vector<Prefix> chunks() const;
   // Durable on return. It writes nothing that an earlier chunk covers.
   Status Append(const Prefix& prefix, const EntryList& entries);
+  // Whether Append would leave some of the prefix out.
+  bool CoversPartOf(const Prefix& prefix) const;
+  // As BaseWriter's, for a chunk that Append has written whole.
+  Status ReadBack(const Prefix& prefix) const;
   // The files have no indexes yet.
   Result<std::shared_ptr<const Base>> Finish();
 
