@@ -60,7 +60,7 @@ void FuzzBase(const BaseFolder& folder, std::string_view bytes) {
   TF_CHECK(folder.EarlierFamily(Kind::kIndex).WriteWhole(0, std::string(bytes)).ok());
   TF_CHECK(WriteRawFile(folder.disk(), folder.PathOf(Kind::kData, {}), bytes).ok());
   for (const BaseName& one : {BaseName{}, name}) {
-    if (const auto file = BaseFile::Open(folder, one); file.ok()) {
+    if (const auto file = BaseFile::Open(folder, one); file.ok() && (*file)->ReadIndex().ok()) {
       BlockList::Range blocks{0, (*file)->blocks().size()};
       (void)(*file)->Read(blocks, 1 << 20);
     }

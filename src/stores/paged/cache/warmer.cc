@@ -63,7 +63,8 @@ Warmer::Warmer(const StateOptions& options, Shards shards) {
   for (const auto& shard : shards) {
     const Warming warming = shard->checkpoints().warming();
     const bool has_hot_files = shard->checkpoints().hot_files().disk_bytes() > 0;
-    const bool is_loaded = shard->tree().summary().absent_regions == 0;
+    const bool is_loaded =
+        shard->tree().summary().absent_regions == 0 && !shard->base()->has_unread_indexes();
     shard->warmed() |= is_loaded && warming != Warming::kFromAllPages && !has_hot_files;
   }
   if (std::ranges::all_of(shards, &Shard::warmed)) return;
@@ -76,10 +77,11 @@ Warmer::Warmer(const StateOptions& options, Shards shards) {
     for (std::size_t index; (index = next_shard_++) < shards.size() && !stopping_;) {
       Shard& shard = *shards[index];
       if (shard.warmed()) continue;
-      // Whoever needs a damaged region, or else the scrub, will report it.
+      // Whoever needs a damaged region or index, or else the scrub, will report it.
       if (!shard.tree().LoadAllRegions(stopping_).ok()) continue;
       const bool may_fit = shard.checkpoints().warming() == Warming::kFromAllPages;
       if (!may_fit || !ReadWhole(shard)) ReadHotFiles(shard);
+      if (!stopping_) std::ignore = shard.base()->ReadIndexes();
       shard.warmed() = !stopping_;
     }
   });

@@ -2,7 +2,8 @@
 
 // Fills the cache after a start. Left to the traffic, each bucket would be a read of its own on the
 // path of a commit. Here they come beside the commits: from all the pages, in runs, if they fit
-// whole, and otherwise from the files of hot keys.
+// whole, and otherwise from the files of hot keys. It also reads what the start left unread of the
+// tree and of the base's indexes.
 
 #include <atomic>
 #include <cstddef>

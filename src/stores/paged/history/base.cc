@@ -75,7 +75,13 @@ Result<std::shared_ptr<const Base>> Base::Open(const BaseFolder& folder) {
 
 Result<std::vector<Share>> Base::Survey(const BaseFolder& folder) {
   Status damage;
-  return OpenShares(folder, damage);
+  TF_ASSIGN(std::vector<Share> shares, OpenShares(folder, damage));
+  for (Share& share : shares) {
+    const Status read = share.file == nullptr ? Status() : share.file->ReadIndex();
+    if (read.code() != Code::kCorrupt) TF_TRY(read);
+    if (!read.ok()) share.file = nullptr;
+  }
+  return shares;
 }
 
 Base::Base(std::vector<Share> shares) : shares_(std::move(shares)) {
@@ -85,8 +91,7 @@ Base::Base(std::vector<Share> shares) : shares_(std::move(shares)) {
     newest_ = std::max(newest_, file.age().newest);
     log_position_ = std::min(log_position_, file.age().log_position);
     const std::uint64_t slots = ((share->tops.last - share->tops.first) >> kSlotBits) + 1;
-    data_bytes_ +=
-        file.blocks().data_bytes() * slots >> (kDeepestBaseFile - file.name().place.depth);
+    data_bytes_ += file.data_bytes() * slots >> (kDeepestBaseFile - file.name().place.depth);
     if (std::ranges::find(shares_, share->file, &Share::file) != share) continue;
     disk_bytes_ += file.file_bytes();
     memory_bytes_ += file.memory_bytes();
@@ -116,6 +121,15 @@ const Share* Base::earlier_format() const {
   const auto found = std::ranges::find_if(
       shares_, [](const Share& share) { return share.file->name().is_of_earlier_format(); });
   return found == shares_.end() ? nullptr : &*found;
+}
+
+Status Base::ReadIndexes() const {
+  for (const Share& share : shares_) TF_TRY(share.file->ReadIndex());
+  return {};
+}
+
+bool Base::has_unread_indexes() const {
+  return !std::ranges::all_of(shares_, &BaseFile::has_blocks, &Share::file);
 }
 
 Status Base::FindAny(std::span<const Hash> key_hashes, const BaseFile::Found& found) const {
@@ -175,18 +189,20 @@ void BaseWalk::Enter(std::uint64_t first) {
   const Share& share = base_->ShareAt(first);
   file_ = share.file.get();
   tops_ = {first, std::min(last_, share.tops.last)};
-  blocks_ = file_->blocks().Covering(tops_.first, tops_.last);
+  blocks_.reset();
 }
 
 Result<EntryList> BaseWalk::Next(std::size_t limit_bytes) {
   EntryList inside;
   while (inside.size() == 0) {
-    if (blocks_.begin >= blocks_.end) {
+    TF_TRY(file_->ReadIndex());
+    if (!blocks_) blocks_ = file_->blocks().Covering(tops_.first, tops_.last);
+    if (blocks_->begin >= blocks_->end) {
       if (tops_.last == last_) break;
       Enter(tops_.last + 1);
       continue;
     }
-    TF_ASSIGN(EntryList read, file_->Read(blocks_, limit_bytes));
+    TF_ASSIGN(EntryList read, file_->Read(*blocks_, limit_bytes));
     if (read.size() > 0 && tops_.Contains(read.key_hashes.front().top()) &&
         tops_.Contains(read.key_hashes.back().top())) {
       return read;

@@ -11,6 +11,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string_view>
 #include <vector>
@@ -61,6 +62,10 @@ class Base {
   std::uint64_t disk_bytes() const { return disk_bytes_; }
   std::size_t memory_bytes() const { return memory_bytes_; }
 
+  // Reads the lists of blocks that opening has left for later.
+  Status ReadIndexes() const;
+  bool has_unread_indexes() const;
+
   // Calls `found` with the index of each hash that is in the base. They are in order.
   Status FindAny(std::span<const Hash> key_hashes, const BaseFile::Found& found) const;
 
@@ -95,8 +100,8 @@ class BaseWalk {
   std::shared_ptr<const Base> base_;
   std::uint64_t last_;
   const BaseFile* file_ = nullptr;
-  TopRange tops_;  // What is wanted of that file.
-  BlockList::Range blocks_;
+  TopRange tops_;                           // What is wanted of that file.
+  std::optional<BlockList::Range> blocks_;  // Once its index has been read.
 };
 
 // The widest place that starts with a range of whole places of files, and lies within it.

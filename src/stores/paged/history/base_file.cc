@@ -20,6 +20,10 @@ constexpr std::size_t kLostRangeBytes = 1 << 20;
 // Reading across a gap this small costs less than a second request.
 constexpr std::size_t kBridgedBytes = 8 << 10;
 constexpr std::size_t kUsualBlockEntries = 64;
+// Of a longer index, opening reads only the head.
+constexpr std::uint64_t kWholeIndexBytes = 8 * parity::kSectorPayloadBytes;
+constexpr std::size_t kLongestVarintBytes = 10;
+constexpr std::size_t kUsualListBytesPerBlock = 10;
 
 Status BadSectorIn(const std::string& path, std::uint64_t offset, std::uint64_t length) {
   return Error(Code::kCorrupt, "a sector of {} fails its checksum, and parity can mend it", path)
@@ -32,12 +36,39 @@ struct StoredIndex {
                                   const std::string& path) {
     Result<std::unique_ptr<File>> file = folder.disk().Open(path, OpenMode::kRead);
     TF_TRY(MissingIsCorrupt(file.status()));
-    TF_ASSIGN(const std::uint64_t size, (*file)->Size());
+    return Of(folder, name, *std::move(file));
+  }
+
+  static Result<StoredIndex> Of(const BaseFolder& folder, const BaseName& name,
+                                std::shared_ptr<File> file) {
+    TF_ASSIGN(const std::uint64_t size, file->Size());
     const std::optional<std::uint64_t> sectors = parity::DataSectorsOf(size);
-    if (!sectors) return Error(Code::kCorrupt, "{} is cut short", path).At({.file = path});
-    const parity::Run run(folder.disk(), **file, folder.IdentityOf(Kind::kIndex, name, 0), 0,
+    if (!sectors) {
+      return Error(Code::kCorrupt, "{} is cut short", file->path()).At({.file = file->path()});
+    }
+    const parity::Run run(folder.disk(), *file, folder.IdentityOf(Kind::kIndex, name, 0), 0,
                           *sectors);
-    return StoredIndex{*std::move(file), run};
+    return StoredIndex{std::move(file), run};
+  }
+
+  Result<std::string> ReadUpTo(std::uint64_t length) const {
+    std::string stream;
+    TF_TRY(run.Read({0, std::min(length, run.stream_bytes())}, stream).status());
+    return stream;
+  }
+
+  // At least what comes before the blocks.
+  Result<std::string> ReadHead() const {
+    if (run.stream_bytes() <= kWholeIndexBytes) return ReadUpTo(kWholeIndexBytes);
+    TF_ASSIGN(std::string stream, ReadUpTo(parity::kSectorPayloadBytes));
+    // Its length and its age come before the count of chunks, and that of the blocks after them.
+    constexpr std::size_t kVarintsBefore = 3;
+    Reader reader(stream);
+    for (std::size_t i = 0; i < kVarintsBefore; ++i) reader.ReadVarint();
+    const std::uint64_t chunk_count = std::min(reader.ReadVarint(), run.stream_bytes());
+    const std::uint64_t head_bytes = (kVarintsBefore + 2 + 2 * chunk_count) * kLongestVarintBytes;
+    if (head_bytes <= stream.size()) return stream;
+    return ReadUpTo(head_bytes);
   }
 
   Result<bool> HasBadSector() const {
@@ -48,9 +79,51 @@ struct StoredIndex {
     return false;
   }
 
-  std::unique_ptr<File> file;
+  std::shared_ptr<File> file;
   parity::Run run;
 };
+
+struct IndexHead {
+  BaseFile::Age age;
+  std::vector<BaseFile::StoredChunk> chunks;
+};
+
+IndexHead ReadIndexHead(Reader& reader) {
+  IndexHead head{{Version{reader.ReadVarint()}, reader.ReadVarint()}};
+  head.chunks.resize(reader.ReadCount(2));
+  for (std::uint64_t end = 0; BaseFile::StoredChunk & chunk : head.chunks) {
+    chunk = {reader.ReadVarint(), reader.ReadVarint()};
+    if (chunk.offset < end || chunk.offset % kPageBytes != 0 || chunk.data_sectors == 0 ||
+        std::max(chunk.offset, chunk.data_sectors) > kLargestBaseFileBytes) {
+      reader.Fail();
+    }
+    end = chunk.end();
+  }
+  return head;
+}
+
+Result<BlockList> BlocksIn(std::string_view stream, const std::string& path) {
+  Reader reader(Reader(stream).ReadBytes());
+  const std::vector<BaseFile::StoredChunk> chunks = ReadIndexHead(reader).chunks;
+  const std::vector<BaseBlock> blocks = ReadBlockList(reader);
+  for (const BaseBlock& block : blocks) {
+    const auto after = std::ranges::upper_bound(chunks, std::uint64_t{block.offset}, {},
+                                                &BaseFile::StoredChunk::offset);
+    if (after == chunks.begin() || block.length < kBlockSealBytes ||
+        parity::SectorsFor(block.offset - after[-1].offset + block.length) >
+            after[-1].data_sectors) {
+      reader.Fail();
+    }
+  }
+  TF_TRY(reader.Finish(path).At({.file = path}));
+  return BlockList(blocks);
+}
+
+std::uint64_t StreamBytesOf(std::span<const BaseFile::StoredChunk> chunks) {
+  std::uint64_t sectors = 0;
+  for (const BaseFile::StoredChunk& chunk : chunks) sectors += chunk.data_sectors;
+  return sectors * parity::kSectorPayloadBytes;
+}
 
 }  // namespace
 
@@ -107,34 +180,21 @@ Result<std::shared_ptr<const BaseFile>> BaseFile::Open(const BaseFolder& folder,
   if (name.is_of_earlier_format()) return OpenEarlier(folder, name);
   const std::string path = folder.PathOf(Kind::kIndex, name);
   TF_ASSIGN(const StoredIndex index, StoredIndex::Open(folder, name, path));
-  std::string stream;
-  TF_TRY(index.run.Read({0, index.run.stream_bytes()}, stream).status());
-  Reader reader(Reader(stream).ReadBytes());
-  const Age age{Version{reader.ReadVarint()}, reader.ReadVarint()};
-  std::vector<StoredChunk> chunks(reader.ReadCount(2));
-  std::uint64_t end = 0;
-  for (StoredChunk& chunk : chunks) {
-    chunk = {reader.ReadVarint(), reader.ReadVarint()};
-    if (chunk.offset < end || chunk.offset % kPageBytes != 0 || chunk.data_sectors == 0 ||
-        std::max(chunk.offset, chunk.data_sectors) > kLargestBaseFileBytes) {
-      reader.Fail();
-    }
-    end = chunk.end();
+  TF_ASSIGN(const std::string stream, index.ReadHead());
+  Reader reader(stream);
+  reader.ReadVarint();
+  auto [age, chunks] = ReadIndexHead(reader);
+  const std::size_t block_count = std::min(reader.ReadVarint(), index.run.stream_bytes());
+  if (!reader.ok()) return reader.Finish(path).At({.file = path});
+  TF_ASSIGN(std::shared_ptr<File> file,
+            OpenBaseData(folder, name, chunks.empty() ? 0 : chunks.back().end()));
+  if (stream.size() < index.run.stream_bytes()) {
+    return std::make_shared<const BaseFile>(folder, name, age, std::move(file), std::move(chunks),
+                                            block_count, index.file);
   }
-  const std::vector<BaseBlock> blocks = ReadBlockList(reader);
-  for (const BaseBlock& block : blocks) {
-    const auto after =
-        std::ranges::upper_bound(chunks, std::uint64_t{block.offset}, {}, &StoredChunk::offset);
-    if (after == chunks.begin() || block.length < kBlockSealBytes ||
-        parity::SectorsFor(block.offset - after[-1].offset + block.length) >
-            after[-1].data_sectors) {
-      reader.Fail();
-    }
-  }
-  TF_TRY(reader.Finish(path).At({.file = path}));
-  TF_ASSIGN(std::shared_ptr<File> file, OpenBaseData(folder, name, end));
+  TF_ASSIGN(BlockList blocks, BlocksIn(stream, path));
   return std::make_shared<const BaseFile>(folder, name, age, std::move(file), std::move(chunks),
-                                          BlockList(blocks));
+                                          std::move(blocks));
 }
 
 BaseFile::BaseFile(BaseFolder folder, const BaseName& name, const Age& age,
@@ -145,10 +205,49 @@ BaseFile::BaseFile(BaseFolder folder, const BaseName& name, const Age& age,
       seed_(folder_.IdentityOf(Kind::kData, name, 0)[0]),
       file_(std::move(file)),
       chunks_(std::move(chunks)),
-      blocks_(std::move(blocks)) {}
+      data_bytes_(blocks.data_bytes()),
+      list_bytes_(blocks.memory_bytes()),
+      blocks_(std::move(blocks)),
+      has_blocks_(true) {}
+
+BaseFile::BaseFile(BaseFolder folder, const BaseName& name, const Age& age,
+                   std::shared_ptr<File> file, std::vector<StoredChunk> chunks,
+                   std::size_t block_count, std::shared_ptr<File> index)
+    : folder_(std::move(folder)),
+      name_(name),
+      age_(age),
+      seed_(folder_.IdentityOf(Kind::kData, name, 0)[0]),
+      file_(std::move(file)),
+      chunks_(std::move(chunks)),
+      data_bytes_(StreamBytesOf(chunks_)),
+      list_bytes_(block_count * kUsualListBytesPerBlock),
+      unread_index_(std::move(index)),
+      blocks_({}),
+      has_blocks_(false) {}
+
+// Several threads may read it. The first to end wins.
+Status BaseFile::ReadIndex() const {
+  if (has_blocks_) return {};
+  std::unique_lock lock(mutex_);
+  const std::shared_ptr<File> unread = unread_index_;
+  lock.unlock();
+  if (unread == nullptr) return {};
+  TF_ASSIGN(const StoredIndex index, StoredIndex::Of(folder_, name_, unread));
+  TF_ASSIGN(const std::string stream, index.ReadUpTo(UINT64_MAX));
+  TF_ASSIGN(BlockList blocks, BlocksIn(stream, unread->path()));
+  lock.lock();
+  if (std::exchange(unread_index_, nullptr) != nullptr) blocks_ = std::move(blocks);
+  has_blocks_ = true;
+  return {};
+}
+
+const BlockList& BaseFile::blocks() const {
+  TF_CHECK(has_blocks_);
+  return blocks_;
+}
 
 std::uint64_t BaseFile::file_bytes() const {
-  return chunks_.empty() ? blocks_.data_bytes() : chunks_.back().end();
+  return chunks_.empty() ? data_bytes_ : chunks_.back().end();
 }
 
 Status BaseFile::Publish() const { return WriteIndex(age_.log_position); }
@@ -156,6 +255,7 @@ Status BaseFile::PublishAtLogStart() const { return WriteIndex(0); }
 
 Status BaseFile::WriteIndex(std::uint64_t log_position) const {
   if (name_.is_of_earlier_format()) return WriteEarlierIndex(log_position);
+  TF_TRY(ReadIndex());
   std::string index;
   PutVarint(index, Number(age_.newest));
   PutVarint(index, log_position);
@@ -294,7 +394,7 @@ Result<EntryList> BaseFile::Read(BlockList::Range& blocks, std::size_t limit_byt
   std::vector<std::size_t> indexes;
   for (std::size_t bytes = 0; blocks.begin < blocks.end && bytes < limit_bytes; ++blocks.begin) {
     indexes.push_back(blocks.begin);
-    bytes += blocks_[blocks.begin].length;
+    bytes += this->blocks()[blocks.begin].length;
   }
   TF_ASSIGN(Entries read, ReadBlocks(indexes, bad_sectors));
   EntryList entries{.key_hashes = std::move(read.key_hashes)};
@@ -306,6 +406,7 @@ Result<EntryList> BaseFile::Read(BlockList::Range& blocks, std::size_t limit_byt
 }
 
 Status BaseFile::FindAny(std::span<const Hash> key_hashes, const Found& found) const {
+  TF_TRY(ReadIndex());
   for (std::size_t begin = 0, end = 0; begin < key_hashes.size(); begin = end) {
     std::vector<std::size_t> indexes;
     std::uint64_t listed_below = 0;  // A later key with a lower top is in the listed blocks.
@@ -331,8 +432,9 @@ Status BaseFile::FindAny(std::span<const Hash> key_hashes, const Found& found) c
   return {};
 }
 
-// All that an index says is in memory, so it needs no parity to be mended.
+// All that an index says is then in memory, so it needs no parity to be mended.
 Status BaseFile::CheckIndex() const {
+  TF_TRY(ReadIndex());
   const std::string path = index_path();
   Status checked = [&]() -> Status {
     if (name_.is_of_earlier_format())
@@ -388,6 +490,7 @@ Result<std::uint64_t> BaseFile::Scrub(std::uint64_t& cursor, std::uint64_t budge
 }
 
 Result<std::vector<TopRange>> BaseFile::FindLost(TopRange used) const {
+  TF_TRY(ReadIndex());
   std::vector<TopRange> lost;
   std::size_t lost_bytes = 0;  // Of the last of them.
   for (BlockList::Range rest = blocks_.Covering(used.first, used.last); rest.begin < rest.end;) {

@@ -4,12 +4,15 @@
 //
 // The data file holds chunks in the order that they arrived, each a run of sectors with parity
 // that is made of sealed blocks. The index file lists the blocks in hash order, and its name makes
-// the file count. The files of formats 1 to 4 have no parity, and are only read.
+// the file count. A long list is read only when it is first needed, since together they grow with
+// the state. The files of formats 1 to 4 have no parity, and are only read.
 
+#include <atomic>
 #include <cstddef>
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <mutex>
 #include <span>
 #include <string>
 #include <string_view>
@@ -35,7 +38,7 @@ struct TopRange {
   bool Contains(std::uint64_t top) const { return first <= top && top <= last; }
 };
 
-// Immutable. Any thread may call it.
+// What it holds never changes. Any thread may call it.
 class BaseFile {
  public:
   // A block's offset is its chunk's, plus where it starts in that chunk's stream.
@@ -58,6 +61,9 @@ class BaseFile {
   // The chunks are in the order of the file.
   BaseFile(BaseFolder folder, const BaseName& name, const Age& age, std::shared_ptr<File> file,
            std::vector<StoredChunk> chunks, BlockList blocks);
+  // The same, with the list of this many blocks still in the open index.
+  BaseFile(BaseFolder folder, const BaseName& name, const Age& age, std::shared_ptr<File> file,
+           std::vector<StoredChunk> chunks, std::size_t block_count, std::shared_ptr<File> index);
 
   // Durably writes the index, and so makes the file one that Base::Open finds.
   Status Publish() const;
@@ -68,10 +74,17 @@ class BaseFile {
   const Age& age() const { return age_; }
   const std::string& path() const { return file_->path(); }
   std::string index_path() const { return folder_.PathOf(BaseFolder::Kind::kIndex, name_); }
-  const BlockList& blocks() const { return blocks_; }
+  // Reads the list of blocks, unless it is in memory. It then stays there.
+  Status ReadIndex() const;
+  // This and Read need that list.
+  const BlockList& blocks() const;
+  bool has_blocks() const { return has_blocks_; }
+  // About what the keys and values take.
+  std::uint64_t data_bytes() const { return data_bytes_; }
   std::uint64_t file_bytes() const;
+  // With the list of blocks, whether or not it has been read.
   std::size_t memory_bytes() const {
-    return blocks_.memory_bytes() + chunks_.capacity() * sizeof(StoredChunk);
+    return list_bytes_ + chunks_.capacity() * sizeof(StoredChunk);
   }
 
   // Calls `found` with the index of each hash that the file has. They are in order.
@@ -120,7 +133,14 @@ class BaseFile {
   const std::uint64_t seed_;
   const std::shared_ptr<File> file_;
   const std::vector<StoredChunk> chunks_;
-  const BlockList blocks_;
+  const std::uint64_t data_bytes_;
+  const std::size_t list_bytes_;
+
+  mutable std::mutex mutex_;
+  // Guarded by mutex_. It is held open until it is read, since pruning may remove it.
+  mutable std::shared_ptr<File> unread_index_;
+  mutable BlockList blocks_;  // Set once, under mutex_, before the flag.
+  mutable std::atomic<bool> has_blocks_;
 };
 
 // These are for the files of both formats.

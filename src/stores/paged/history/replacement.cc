@@ -83,6 +83,7 @@ Result<bool> ReadsBack(const BaseFile& file, const Replacement& wanted,
   SubtreeHasher hasher(place.ToPrefix());
   std::uint64_t digest = 0;
   std::optional<Hash> last;
+  TF_TRY(file.ReadIndex());
   for (BlockList::Range rest{0, file.blocks().size()}; rest.begin < rest.end;) {
     if (interrupted) return PruningInterrupted();
     const Result<EntryList> read = file.Read(rest, kReadBackBytes, BaseFile::BadSectors::kRefused);

@@ -98,6 +98,10 @@ bool IsInBase(const Shard& shard, const std::string& path) {
 }
 
 Result<bool> MendBaseFile(Shard& shard, const std::string& path, const LiveMending& mending) {
+  // An index that is beyond its parity, and that memory never had, costs its whole file.
+  const Status listed = shard.base()->ReadIndexes();
+  if (listed.code() == Code::kCorrupt) return false;
+  TF_TRY(listed);
   TF_ASSIGN(const std::vector<LostRange> lost, shard.base()->Mend(path));
   const StateRepair source{.fetch = [&](Version, const Prefix& prefix) -> Result<EntryList> {
     TF_TRY(CheckNotStopped(mending));

@@ -196,7 +196,9 @@ Result<EntryList> FetchRange(const StateRepair& repair, Version version, TopRang
 }
 
 Status MendBase(Shard& shard, const StateRepair& repair) {
-  if (const Status opened = shard.OpenBase(); opened.code() == Code::kCorrupt) {
+  Status opened = shard.OpenBase();
+  if (opened.ok()) opened = shard.base()->ReadIndexes();
+  if (opened.code() == Code::kCorrupt) {
     TF_TRY(RefetchLostFiles(shard, repair));
     TF_TRY(shard.OpenBase());
   } else {
