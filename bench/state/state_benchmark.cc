@@ -25,6 +25,9 @@ namespace {
 
 using Seconds = std::chrono::duration<double>;
 constexpr std::size_t kBlocksAhead = 3;
+// They show how soon the rate comes back.
+constexpr int kSpansAfterRecovery = 6;
+constexpr std::uint64_t kBlocksPerSpan = 8;
 
 struct Settings {
   std::string directory;
@@ -64,6 +67,7 @@ class Benchmark {
     TF_TRY(Update("first half", settings_.blocks / 2));
     TF_TRY(Update("second half", settings_.blocks / 2));
     TF_TRY(Recover("recovery at full load"));
+    for (int i = 0; i < kSpansAfterRecovery; ++i) TF_TRY(Update("after that", kBlocksPerSpan));
     TF_TRY(Prove("newest", Number(tip_)));
     TF_TRY(Prove("old", 0));
     TF_TRY(Export("aged"));
