@@ -20,6 +20,10 @@ type Client struct {
 	// AttemptTimeout is how long a call first waits for one node. It leaves one that answers no ping
 	// after about a 50th of that. Set it before the first call.
 	AttemptTimeout time.Duration
+	// Scoped lets Stream and Entries take the abridged transactions that nodes show to a scoped
+	// certificate, which are a node's word. Reads and receipts are proved either way. Set it before the
+	// first call.
+	Scoped bool
 
 	ledger    Hash
 	roster    *roster

@@ -119,6 +119,9 @@ func (s *statement) readPage(ctx context.Context, n *node) ([]Entry, error) {
 	var entries []Entry
 	for i, each := range page.Versions {
 		for j, leaf := range each.Leaves {
+			if isAbridged(leaf) && !s.client.Scoped {
+				return nil, errAbridged
+			}
 			at := Entry{Version: headers[i].Version, Index: each.Indexes[j], Time: times[i]}
 			more, after, before := entriesOf(s.account, at, leaf)
 			isNext := at.Version < s.place.Version || at.Version == s.place.Version && at.Index < s.place.Index
@@ -149,7 +152,7 @@ func (s *statement) checkLeaves(page *api.GetEntriesReply) (headers []Header, ok
 		return appendSubtrees(tree, size, subtrees)
 	}
 	add := func(index uint64, leaf []byte) bool {
-		return fillTo(index) && tree.Append(hasher.HashLeaf(leaf), nil) == nil
+		return fillTo(index) && tree.Append(hashOfLeaf(leaf), nil) == nil
 	}
 	headers = make([]Header, len(page.Versions))
 	for i := len(headers) - 1; i >= 0; i-- {
@@ -216,7 +219,8 @@ func entriesOf(account string, at Entry, leaf []byte) (entries []Entry, after, b
 	parts, transaction := reader{rest: leaf[1:]}, new(api.Transaction)
 	content, _, events, writes := parts.part(), parts.part(), parts.part(), parts.part()
 	for writes.more() {
-		if key, value := writes.counted(), writes.raw(int(max(writes.varint(), 1)-1)); string(key) == "a/"+account {
+		key := writes.counted()
+		if value := writes.raw(int(min(max(writes.varint(), 1)-1, uint64(len(writes.rest))))); string(key) == "a/"+account && len(value) >= 8 {
 			after = netOf(decodeAccount(value))
 		}
 	}
@@ -236,6 +240,9 @@ func entriesOf(account string, at Entry, leaf []byte) (entries []Entry, after, b
 		switch kind { // Each step that writes an account begins with one of these events, and has no second.
 		case api.Event_KIND_OPENED, api.Event_KIND_DEBITED, api.Event_KIND_RELEASED, api.Event_KIND_MINTED,
 			api.Event_KIND_TERMS_SET, api.Event_KIND_CLOSED:
+			if len(steps) == 0 {
+				return nil, nil, nil
+			}
 			entry, steps = describe(steps[0], account, at), steps[1:]
 		}
 		if name == account && (kind <= api.Event_KIND_CREDITED || kind == api.Event_KIND_TERMS_SET || kind == api.Event_KIND_CLOSED) {

@@ -202,7 +202,7 @@ func provedValue(root []byte, key Key, serialized []byte) (value Value, proved b
 		return Value{}, false
 	}
 	if proof.GetNonexist() != nil {
-		return Value{}, ics23.VerifyNonMembership(ics23.SmtSpec, root, &proof, []byte(key.stored))
+		return Value{}, isAbsent(root, &proof, key.stored)
 	}
 	exist := proof.GetExist()
 	if exist == nil || !ics23.VerifyMembership(ics23.SmtSpec, root, &proof, []byte(key.stored), exist.Value) {

@@ -55,18 +55,24 @@ func (c *Client) records(ctx context.Context, n *node, first *api.Receipt, count
 	parent := headerOf(reply.Parent)
 	tree, ok := newTree(parent.AccumulatorSize+1+uint64(first.Index), reply.Frontier)
 	for _, leaf := range reply.Leaves {
-		ok = ok && tree.Append(hasher.HashLeaf(leaf), nil) == nil
+		ok = ok && tree.Append(hashOfLeaf(leaf), nil) == nil
 	}
 	if !ok || parent.hash() != header.Parent || len(reply.Leaves) == 0 || len(reply.Leaves) > count ||
 		!areHashes(reply.Path) || proof.VerifyConsistency(hasher, tree.End(), header.AccumulatorSize,
 		reply.Path, rootOf(tree), header.AccumulatorRoot[:]) != nil {
 		return nil, falsehood
 	}
-	records := make([]record, len(reply.Leaves))
+	records, proofs := make([]record, len(reply.Leaves)), reply.PaymentProofs
 	for i, leaf := range reply.Leaves {
 		parts := reader{rest: leaf[1:]}
 		transaction, outcome := parts.counted(), parts.part()
 		records[i] = record{outcome.receipt(first.Version, first.Index+uint32(i)), transaction}
+		if isAbridged(leaf) {
+			if len(proofs) == 0 || !isPaid(records[i], header, proofs[0]) {
+				return nil, falsehood
+			}
+			proofs = proofs[1:]
+		}
 	}
 	return records, nil
 }

@@ -147,7 +147,7 @@ func (s *stream) finish(ctx context.Context, last *api.VersionPart, received []*
 	block, first := Block{Header: header}, tree.End()
 	for _, executed := range received {
 		if executed.Skipped != nil {
-			if s.prefix == "" || !appendSubtrees(tree, tree.End()+uint64(executed.Skipped.Count), executed.Skipped.Subtrees) {
+			if s.prefix == "" && !s.client.Scoped || !appendSubtrees(tree, tree.End()+uint64(executed.Skipped.Count), executed.Skipped.Subtrees) {
 				return mismatch
 			}
 			continue
@@ -156,7 +156,13 @@ func (s *stream) finish(ctx context.Context, last *api.VersionPart, received []*
 			block.Transactions = append(block.Transactions, Transaction{uint32(tree.End() - first), executed})
 		}
 		leaf, err := transactionLeaf(executed)
-		if err != nil || executed.Piece != nil || tree.Append(hasher.HashLeaf(leaf), nil) != nil {
+		hash := hasher.HashLeaf(leaf)
+		if len(executed.Abridged) > 0 {
+			if hash = executed.Abridged; !s.client.Scoped {
+				return errAbridged
+			}
+		}
+		if err != nil || executed.Piece != nil || len(hash) != len(Hash{}) || tree.Append(hash, nil) != nil {
 			return errors.Join(mismatch, err)
 		}
 	}

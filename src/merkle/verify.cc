@@ -10,53 +10,26 @@
 
 #include "base/check.h"
 #include "base/text.h"
+#include "merkle/absence.h"
 #include "merkle/sha256_lanes.h"
 
 namespace tallyfold {
 namespace {
 
-// Returns the leaf's key hash.
-Result<Hash> VerifyLeaf(const Hash& root, const LeafProof& leaf) {
-  const Hash key_hash = Sha256(leaf.key);
-  if (leaf.siblings.size() > kMaxTreeDepth ||
-      RootAbove(LeafHash(key_hash, Sha256(leaf.value)), key_hash, leaf.siblings) != root) {
-    return Error(Code::kCorrupt, "the path of {} does not lead to the state root", Quote(leaf.key));
-  }
-  return key_hash;
+bool LeadsTo(const Hash& root, const HashedLeaf& leaf) {
+  return leaf.siblings.size() <= kMaxTreeDepth &&
+         RootAbove(LeafHash(leaf.key_hash, leaf.value_hash), leaf.key_hash, leaf.siblings) == root;
 }
 
 enum class Side : std::uint8_t { kLeft, kRight };
 
 // Whether a leaf is the outermost one on `side` of the subtree that its path enters at `depth`.
-bool IsOutermost(const LeafProof& leaf, const Hash& key_hash, std::size_t depth, Side side) {
+bool IsOutermost(const HashedLeaf& leaf, std::size_t depth, Side side) {
   for (; depth < leaf.siblings.size(); ++depth) {
-    const Side sibling_side = key_hash.Bit(depth) ? Side::kLeft : Side::kRight;
+    const Side sibling_side = leaf.key_hash.Bit(depth) ? Side::kLeft : Side::kRight;
     if (sibling_side == side && leaf.siblings[depth] != Hash{}) return false;
   }
   return true;
-}
-
-Status VerifyAbsence(const Hash& root, const Hash& key_hash, const StateProof& proof) {
-  if (!proof.left && !proof.right && root != Hash{}) {
-    return Error(Code::kCorrupt, "the proof holds no leaf");
-  }
-  Hash left;
-  Hash right;
-  if (proof.left) {
-    TF_ASSIGN(left, VerifyLeaf(root, *proof.left));
-  }
-  if (proof.right) {
-    TF_ASSIGN(right, VerifyLeaf(root, *proof.right));
-  }
-  if ((proof.left && left >= key_hash) || (proof.right && right <= key_hash)) {
-    return Error(Code::kCorrupt, "the key does not lie between its neighbours");
-  }
-  const std::size_t below_fork = proof.left && proof.right ? SharedBits(left, right) + 1 : 0;
-  if ((proof.left && !IsOutermost(*proof.left, left, below_fork, Side::kRight)) ||
-      (proof.right && !IsOutermost(*proof.right, right, below_fork, Side::kLeft))) {
-    return Error(Code::kCorrupt, "other keys lie between the neighbours");
-  }
-  return {};
 }
 
 Status CheckEntries(const Prefix& prefix, const EntryList& entries) {
@@ -95,17 +68,41 @@ Status CheckPathShape(const Chunk& chunk) {
 
 }  // namespace
 
+std::optional<HashedLeaf> Hashed(const std::optional<LeafProof>& leaf) {
+  if (!leaf) return std::nullopt;
+  return HashedLeaf{Sha256(leaf->key), Sha256(leaf->value), leaf->siblings};
+}
+
+Status VerifyAbsence(const Hash& root, const Hash& key_hash, const std::optional<HashedLeaf>& left,
+                     const std::optional<HashedLeaf>& right) {
+  if (!left && !right && root != Hash{}) return Error(Code::kCorrupt, "the proof holds no leaf");
+  if ((left && !LeadsTo(root, *left)) || (right && !LeadsTo(root, *right))) {
+    return Error(Code::kCorrupt, "a neighbour's path does not lead to the state root");
+  }
+  if ((left && left->key_hash >= key_hash) || (right && right->key_hash <= key_hash)) {
+    return Error(Code::kCorrupt, "the key does not lie between its neighbours");
+  }
+  const std::size_t below_fork =
+      left && right ? SharedBits(left->key_hash, right->key_hash) + 1 : 0;
+  if ((left && !IsOutermost(*left, below_fork, Side::kRight)) ||
+      (right && !IsOutermost(*right, below_fork, Side::kLeft))) {
+    return Error(Code::kCorrupt, "other keys lie between the neighbours");
+  }
+  return {};
+}
+
 Result<Value> VerifyStateProof(const Hash& root, std::string_view key, const StateProof& proof) {
   if (!proof.leaf) {
-    if (const Status absent = VerifyAbsence(root, Sha256(key), proof); !absent.ok()) {
-      return absent.During(fmt::format("checking that {} is absent", Quote(key)));
-    }
+    const Status absent = VerifyAbsence(root, Sha256(key), Hashed(proof.left), Hashed(proof.right));
+    if (!absent.ok()) return absent.During(fmt::format("checking that {} is absent", Quote(key)));
     return Value();
   }
   if (proof.leaf->key != key || proof.left || proof.right) {
     return Error(Code::kCorrupt, "the proof is not one for {}", Quote(key));
   }
-  TF_TRY(VerifyLeaf(root, *proof.leaf).status());
+  if (!LeadsTo(root, *Hashed(proof.leaf))) {
+    return Error(Code::kCorrupt, "the path of {} does not lead to the state root", Quote(key));
+  }
   return Value(proof.leaf->value);
 }
 

@@ -1,5 +1,7 @@
 #include "merkle/verify.h"
 
+#include <set>
+
 #include "merkle/ics23.h"
 #include "support/expect.h"
 #include "support/model.h"
@@ -67,17 +69,32 @@ TEST_P(VerifyTest, TrueProofsSurviveIcs23AndShowTheValue) {
 TEST_P(VerifyTest, NoAlteredOrShortenedEncodingIsAccepted) {
   for (const std::string& key : {Key(0), Key(1000)}) {
     const auto accepted = [&](std::string_view bytes) {
-      const Result<StateProof> proof = DecodeIcs23(key, bytes);
-      return proof.ok() && VerifyStateProof(root_, key, *proof).ok();
+      return VerifyIcs23(root_, key, bytes).ok();
     };
-    const std::string bytes = EncodeIcs23(key, model_.Prove(kGenesis, key));
-    ASSERT_TRUE(accepted(bytes));
-    EXPECT_FALSE(accepted(bytes + '\0'));
-    for (std::size_t bit = 0; bit < 8 * bytes.size(); ++bit) {
-      std::string altered = bytes;
-      altered[bit / 8] = static_cast<char>(altered[bit / 8] ^ (1 << bit % 8));
-      ASSERT_FALSE(accepted(altered)) << bit;
-      ASSERT_FALSE(accepted(bytes.substr(0, bit / 8))) << bit;
+    const StateProof proof = model_.Prove(kGenesis, key);
+    for (const std::string& bytes :
+         std::set{EncodeIcs23(key, proof), EncodeIcs23HidingNeighbours(key, proof)}) {
+      ASSERT_TRUE(accepted(bytes));
+      EXPECT_FALSE(accepted(bytes + '\0'));
+      for (std::size_t bit = 0; bit < 8 * bytes.size(); ++bit) {
+        std::string altered = bytes;
+        altered[bit / 8] = static_cast<char>(altered[bit / 8] ^ (1 << bit % 8));
+        ASSERT_FALSE(accepted(altered)) << bit;
+        ASSERT_FALSE(accepted(bytes.substr(0, bit / 8))) << bit;
+      }
+    }
+  }
+}
+
+TEST_P(VerifyTest, HiddenNeighboursShowOnlyAKeyThatIsAbsent) {
+  for (std::size_t i = GetParam(); i < GetParam() + 100; ++i) {
+    const StateProof proof = model_.Prove(kGenesis, Key(i));
+    const std::string bytes = EncodeIcs23HidingNeighbours(Key(i), proof);
+    EXPECT_EQ(*VerifyIcs23(root_, Key(i), bytes), Value());
+    for (const auto& neighbour : {proof.left, proof.right}) {
+      if (!neighbour) continue;
+      const std::string denial = EncodeIcs23HidingNeighbours(neighbour->key, proof);
+      EXPECT_TRUE(HasCode(VerifyIcs23(root_, neighbour->key, denial), Code::kCorrupt));
     }
   }
 }

@@ -3,6 +3,7 @@
 #include <tuple>
 
 #include "base/check.h"
+#include "settlement/scope.h"
 
 namespace tallyfold {
 namespace {
@@ -37,7 +38,9 @@ bool Caller::HasSameRights(const Caller& other) const {
                       one.listed_ || one.anyone_reads_, one.submits_ && one.node_takes_submissions_,
                       one.administers_, one.node_has_retired_);
   };
-  return rights(*this) == rights(other);
+  const bool has_same_scope =
+      scope_ && other.scope_ ? *scope_ == *other.scope_ : scope_ == other.scope_;
+  return rights(*this) == rights(other) && has_same_scope;
 }
 
 Result<NodeId> Caller::RequireMember() const {
@@ -85,6 +88,7 @@ AccessList::AccessList(const Membership& membership, NodeId self) {
   for (const std::string& reader : membership.readers) list(reader);
   for (const std::string& submitter : membership.submitters) list(submitter).submits_ = true;
   for (const std::string& admin : membership.admins) list(admin).administers_ = true;
+  for (const auto& [reader, scope] : membership.scopes) list(reader).scope_ = scope;
 }
 
 Caller AccessList::Identify(const ShownCertificate& certificate) const {

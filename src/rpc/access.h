@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <memory>
 #include <optional>
 #include <string>
 
@@ -28,6 +29,8 @@ class Caller {
 
   // Whether any list names its certificate.
   bool is_listed() const { return listed_; }
+  // Null unless it is confined to some prefixes.
+  const Scope* scope() const { return scope_.get(); }
   bool HasSameRights(const Caller& other) const;
 
  private:
@@ -43,6 +46,7 @@ class Caller {
   bool anyone_reads_ = false;
   bool node_takes_submissions_ = false;
   bool node_has_retired_ = false;
+  std::shared_ptr<const Scope> scope_;
   Validity validity_;
 };
 

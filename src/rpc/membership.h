@@ -1,6 +1,8 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -10,6 +12,8 @@
 #include "rpc/endpoint.h"
 
 namespace tallyfold {
+
+class Scope;
 
 enum class Role : std::uint8_t { kValidator, kStub, kFollower };
 
@@ -50,6 +54,8 @@ struct Membership {
   std::vector<std::string> admins;
   std::vector<std::string> readers;  // All of the above may read too.
   bool anyone_reads = false;
+  // These read, and submit if they are submitters, only within their scopes.
+  std::map<std::string, std::shared_ptr<const Scope>> scopes;
 };
 
 }  // namespace tallyfold

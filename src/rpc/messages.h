@@ -17,6 +17,9 @@
 
 namespace tallyfold {
 
+// The first byte of a leaf that a scoped reader is not shown whole.
+inline constexpr char kAbridgedLeafKind = 0x02;
+
 using HashList = google::protobuf::RepeatedPtrField<std::string>;
 
 void ToMessage(std::span<const Hash> hashes, HashList& out);

@@ -59,6 +59,9 @@ class Go:
     def hurry(self, seconds):
         self._tell("hurry", count=int(1000 * seconds))
 
+    def take_abridged(self):
+        self._tell("scope")
+
     def submit(self, operations, name, first, signers, **more):
         def as_protobuf(fields):
             if "keys" in fields:

@@ -263,6 +263,8 @@ Result<bool> ProvedLedger::Writes(const Header& header, const v1::Key& key, std:
   const auto count = std::min(end, static_cast<std::uint32_t>(page_.transaction_count));
   for (std::uint32_t index = 0; index < count; index += page_.records.size()) {
     TF_TRY(fetch(index, count - index));
+    if (page_.has_abridged)
+      return Error(Code::kDenied, "the node hides some of a version's writes");
     for (const TransactionRecords& records : page_.records) {
       TF_ASSIGN(const std::vector<Write> writes, DecodeWriteSet(records.write_set));
       if (std::ranges::count(writes, state_key, &Write::key) > 0) return true;

@@ -204,6 +204,7 @@ Result<Json> ToJson(const v1::GetTransactionReply& reply) {
                {"write_set", Json::array()}};
   if (outcome == Outcome::kRepeated) json["first"] = NameOf(executed.first());
   if (executed.has_step()) json["step"] = executed.step();
+  if (!executed.abridged().empty()) json["abridged"] = true;
   for (const v1::Event& message : executed.events()) {
     if (message.kind() < v1::Event::KIND_OPENED || message.kind() > v1::Event::Kind_MAX) {
       return Error(Code::kCorrupt, "an event of unknown kind");

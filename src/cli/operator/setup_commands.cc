@@ -131,8 +131,11 @@ Status CheckConfig(const Path& path) {
   }
   // A node starts despite these, since one client's lapse must not stop it.
   const NodeConfig& config = setup.config;
-  for (const auto* list :
-       {&config.read_certificates, &config.submit_certificates, &config.admin_certificates}) {
+  std::vector<Path> scoped;
+  scoped.reserve(config.scoped_readers.size());
+  for (const auto& reader : config.scoped_readers) scoped.push_back(reader.certificate);
+  for (const auto* list : {&config.read_certificates, &config.submit_certificates,
+                           &config.admin_certificates, &std::as_const(scoped)}) {
     for (const Path& client : *list) {
       TF_ASSIGN(const std::vector<std::string> certificates, LoadCertificates(client));
       for (const std::string& certificate : certificates) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <functional>
+#include <set>
 
 #include "base/check.h"
 #include "base/text.h"
@@ -11,11 +12,21 @@
 #include "node/config/storage_checks.h"
 #include "node/host/member_table.h"
 #include "node/host/process.h"
+#include "settlement/scope.h"
 #include "settlement/transaction.h"
 #include "upgrade/imported_folder.h"
 
 namespace tallyfold {
 namespace {
+
+bool SeesEverything(const Membership& membership, const std::string& certificate) {
+  const auto shows_it = [&](const Member& member) {
+    return member.endpoint.certificate == certificate;
+  };
+  return std::ranges::count(membership.readers, certificate) > 0 ||
+         std::ranges::count(membership.admins, certificate) > 0 ||
+         std::ranges::any_of(membership.members, shows_it);
+}
 
 Status LoadAccessLists(MemberSetup& setup) {
   const auto load = [&](const std::vector<Path>& paths, std::vector<std::string>& list) -> Status {
@@ -30,7 +41,22 @@ Status LoadAccessLists(MemberSetup& setup) {
   membership.anyone_reads = setup.config.anyone_reads;
   TF_TRY(load(setup.config.submit_certificates, membership.submitters));
   TF_TRY(load(setup.config.admin_certificates, membership.admins));
-  return load(setup.config.read_certificates, membership.readers);
+  TF_TRY(load(setup.config.read_certificates, membership.readers));
+  for (const auto& [path, prefixes] : setup.config.scoped_readers) {
+    std::vector<std::string> certificates;
+    TF_TRY(load({path}, certificates));
+    const auto scope = std::make_shared<Scope>(Scope::Prefixes(prefixes.begin(), prefixes.end()));
+    for (const std::string& certificate : std::set(certificates.begin(), certificates.end())) {
+      if (SeesEverything(membership, certificate) ||
+          !membership.scopes.emplace(certificate, scope).second) {
+        return Error(Code::kInvalid,
+                     "{} has a scope, so it may have no second one, and be no member, nor in "
+                     "access.read or access.admin",
+                     path.string());
+      }
+    }
+  }
+  return {};
 }
 
 // Retention frees whole segments, so one should hold about a window of the smallest versions. A

@@ -14,6 +14,7 @@
 #include "node/config/member_notes.h"
 #include "node/config/toml_file.h"
 #include "node/host/process.h"
+#include "settlement/transaction.h"
 
 namespace tallyfold {
 namespace {
@@ -85,6 +86,16 @@ void ReadAccess(TomlTable table, NodeConfig& config) {
   }
   table.Read("submit", config.submit_certificates);
   table.Read("admin", config.admin_certificates);
+  for (TomlTable& scoped : table.Tables("scoped")) {
+    NodeConfig::ScopedReader& reader = config.scoped_readers.emplace_back();
+    scoped.Require("certificate", reader.certificate);
+    scoped.Require("prefixes", reader.prefixes);
+    for (const std::string& prefix : reader.prefixes) scoped.Check("prefixes", CheckPrefix(prefix));
+    if (config.anyone_reads) {
+      scoped.Check("certificate",
+                   Error(Code::kInvalid, "a scope hides nothing while anyone reads"));
+    }
+  }
 }
 
 // The kernel has resolved the working folder, but a shell says how it got there.
@@ -385,6 +396,11 @@ grpc = {grpc}
 read = {read}
 submit = {submit}
 admin = {admin}
+
+# A client that may see only the names under some prefixes. List it in `submit` too, if it pays.
+# [[access.scoped]]
+# certificate = "bank-a.crt"
+# prefixes = ["A"]
 
 [resources]
 # A bound on the whole process.

@@ -43,6 +43,11 @@ struct NodeConfig {
   std::vector<Path> read_certificates;
   std::vector<Path> submit_certificates;
   std::vector<Path> admin_certificates;
+  struct ScopedReader {
+    Path certificate;
+    std::vector<std::string> prefixes;
+  };
+  std::vector<ScopedReader> scoped_readers;
 
   Path data_dir;  // Empty on a stub.
   Path volume;    // If set, the mount point that `data_dir` must be on.

@@ -4,9 +4,10 @@
 #include "base/text.h"
 #include "merkle/accumulator.h"
 #include "merkle/ics23.h"
-#include "merkle/verify.h"
+#include "merkle/sparse_tree.h"
 #include "rpc/cards/courier.h"
 #include "rpc/messages.h"
+#include "settlement/state_keys.h"
 
 namespace tallyfold {
 namespace {
@@ -19,20 +20,44 @@ Status CheckVersion(const Header& header, std::uint64_t version) {
 
 Status CheckEntry(const Hash& state_root, const v1::Key& key, const v1::Entry& entry) {
   TF_ASSIGN(const std::string state_key, StateKeyOf(key));
-  TF_ASSIGN(const StateProof proof, DecodeIcs23(state_key, entry.proof()));
-  TF_ASSIGN(const Value stored, VerifyStateProof(state_root, state_key, proof));
+  TF_ASSIGN(const Value stored, VerifyIcs23(state_root, state_key, entry.proof()));
   v1::Entry proved;
   TF_TRY(ToEntry(key, stored, proved));
   if (SameContent(entry, proved)) return {};
   return Error(Code::kCorrupt, "the answer for {} is not what its proof shows", Quote(state_key));
 }
 
+TransactionRecords SplitLeaf(Reader& reader) {
+  reader.ReadByte();
+  return {reader.ReadBytes(), reader.ReadBytes(), reader.ReadBytes(), reader.ReadBytes()};
+}
+
+// An abridged leaf proves nothing, so the state must show that this payment was made at this place.
+Status CheckPaid(const TransactionRecords& records, const Header& header, std::uint64_t index,
+                 std::string_view proof) {
+  TF_ASSIGN(const Transaction transaction, DecodeTransaction(records.transaction));
+  TF_ASSIGN(const Verdict verdict, DecodeVerdict(records.outcome));
+  if (const auto* payment = std::get_if<Payment>(&transaction.operation)) {
+    TF_ASSIGN(const Value stored, VerifyIcs23(header.state_root, PaymentKey(payment->id), proof));
+    TF_ASSIGN(const PaymentValue kept, DecodePayment(stored.value_or("")));
+    if (kept.content == ContentOf(*payment) && kept.version == header.version &&
+        kept.index == index && kept.verdict == verdict && kept.keep_until >= payment->keep_until) {
+      return {};
+    }
+  }
+  return Error(Code::kCorrupt, "the state does not show the payment of an abridged leaf");
+}
+
 }  // namespace
 
 Result<TransactionRecords> ReadLeaf(std::string_view leaf) {
-  Reader reader(leaf.substr(std::min<std::size_t>(1, leaf.size())));
-  const TransactionRecords records{reader.ReadBytes(), reader.ReadBytes(), reader.ReadBytes(),
-                                   reader.ReadBytes()};
+  if (leaf.starts_with(kAbridgedLeafKind)) {
+    return Error(Code::kDenied,
+                 "the node shows this caller only part of a transaction, which no proof covers: "
+                 "ask without one");
+  }
+  Reader reader(leaf);
+  const TransactionRecords records = SplitLeaf(reader);
   if (TransactionLeaf(records) != leaf) return Error(Code::kCorrupt, "a malformed leaf");
   return records;
 }
@@ -146,9 +171,9 @@ Status Verifier::Check(const v1::GetTransactionRequest& request,
     return Error(Code::kCorrupt, "the proof is for another transaction");
   }
   TF_ASSIGN(const std::vector<Hash> path, FromMessage(reply.path()));
+  TF_ASSIGN(const TransactionRecords records, ReadLeaf(reply.leaf()));
   TF_TRY(
       VerifyInclusion(HeadOf(header), reply.leaf_index(), AccumulatorLeafHash(reply.leaf()), path));
-  TF_ASSIGN(const TransactionRecords records, ReadLeaf(reply.leaf()));
   v1::ExecutedTransaction proved;
   TF_TRY(ToMessage(records, proved));
   if (proved.SerializeAsString() != reply.executed().SerializeAsString()) {
@@ -188,9 +213,19 @@ Result<Verifier::Leaves> Verifier::Check(const v1::GetLeavesRequest& request,
   if (request.count() == 0) return leaves;
 
   std::vector<Hash> hashes;
+  auto payment_proof = reply.payment_proofs().begin();
   for (const std::string& leaf : reply.leaves()) {
-    TF_ASSIGN(leaves.records.emplace_back(), ReadLeaf(leaf));
-    hashes.push_back(AccumulatorLeafHash(leaf));
+    if (!leaf.starts_with(kAbridgedLeafKind) || payment_proof == reply.payment_proofs().end()) {
+      TF_ASSIGN(leaves.records.emplace_back(), ReadLeaf(leaf));
+      hashes.push_back(AccumulatorLeafHash(leaf));
+      continue;
+    }
+    Reader reader(leaf);
+    const TransactionRecords records = SplitLeaf(reader);
+    TF_TRY(CheckPaid(records, header, request.first_index() + hashes.size(), *payment_proof++));
+    leaves.records.push_back({records.transaction, records.outcome});
+    leaves.has_abridged = true;
+    hashes.push_back(reader.ReadHash());
   }
   TF_ASSIGN(std::vector<Hash> peaks, FromMessage(reply.frontier()));
   TF_ASSIGN(Frontier tree,

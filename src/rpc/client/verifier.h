@@ -43,6 +43,7 @@ class Verifier {
   struct Leaves {
     std::uint64_t transaction_count = 0;  // Of the whole version.
     std::vector<TransactionRecords> records;
+    bool has_abridged = false;  // Such records have no events or writes.
   };
   Result<Leaves> Check(const v1::GetLeavesRequest& request, const v1::GetLeavesReply& reply);
 

@@ -16,6 +16,7 @@
 #include "rpc/messages.h"
 #include "rpc/services/caller.h"
 #include "rpc/services/confirmations.h"
+#include "rpc/services/scoped_calls.h"
 #include "settlement/transaction.h"
 
 namespace tallyfold {
@@ -28,7 +29,8 @@ constexpr std::size_t kPlainSliceKeys = 128;
 
 // Reads the keys of `slice` from `first` on.
 Status ReadKeys(const Snapshot& snapshot, const v1::GetBatchRequest& slice, int first,
-                std::span<const std::string_view> state_keys, v1::GetBatchReply& reply) {
+                std::span<const std::string_view> state_keys, const Caller& caller,
+                v1::GetBatchReply& reply) {
   const auto add_entry = [&](const Value& stored) {
     return ToEntry(slice.keys(first++), stored, *reply.add_entries());
   };
@@ -38,10 +40,11 @@ Status ReadKeys(const Snapshot& snapshot, const v1::GetBatchRequest& slice, int 
     return {};
   }
   TF_ASSIGN(const std::vector<StateProof> proofs, snapshot.Prove(state_keys));
+  const auto encode = caller.scope() != nullptr ? EncodeIcs23HidingNeighbours : EncodeIcs23;
   for (std::size_t index = 0; index < proofs.size(); ++index) {
     const StateProof& proof = proofs[index];
     TF_TRY(add_entry(proof.leaf ? Value(proof.leaf->value) : std::nullopt));
-    reply.mutable_entries()->rbegin()->set_proof(EncodeIcs23(state_keys[index], proof));
+    reply.mutable_entries()->rbegin()->set_proof(encode(state_keys[index], proof));
   }
   return {};
 }
@@ -91,7 +94,7 @@ Status AnswerSlice(const Snapshot& snapshot, const v1::GetBatchRequest& slice,
   const int earlier = reply.entries_size();
   const auto read = [&](std::span<const std::string_view> keys) -> Status {
     const int first = reply.entries_size();
-    TF_TRY(ReadKeys(snapshot, slice, first - earlier, keys, reply));
+    TF_TRY(ReadKeys(snapshot, slice, first - earlier, keys, claim.call().caller(), reply));
     std::size_t bytes = 0;
     for (int index = first; index < reply.entries_size(); ++index) {
       bytes += reply.entries(index).ByteSizeLong();
@@ -178,15 +181,15 @@ Status AnswerTransaction(const Replica& replica, const Snapshot& snapshot,
   // They are held as they were read, as a message, as a leaf, and encoded.
   TF_TRY(
       claim.Add(4 * (stored.transaction.size() + stored.events.size() + stored.write_set.size())));
-  const TransactionRecords records{stored.transaction, stored.outcome, stored.events,
-                                   stored.write_set};
+  TF_ASSIGN(const ShownTransaction shown,
+            ShownTransaction::Of(RecordsIn(stored), claim.call().caller().scope()));
   reply.set_index(request.index());
   reply.set_transaction_count(static_cast<std::uint32_t>(snapshot.transaction_count()));
-  TF_TRY(ToMessage(records, *reply.mutable_executed()));
+  TF_TRY(shown.Describe(*reply.mutable_executed()));
   if (!request.prove()) return {};
 
   const Header& header = snapshot.header();
-  reply.set_leaf(TransactionLeaf(records));
+  reply.set_leaf(shown.Leaf());
   reply.set_leaf_index(header.accumulator_size - snapshot.transaction_count() + request.index());
   TF_ASSIGN(const std::vector<Hash> path, snapshot.ProveInclusion(reply.leaf_index()));
   ToMessage(path, *reply.mutable_path());

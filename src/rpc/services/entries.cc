@@ -10,6 +10,7 @@
 #include "rpc/messages.h"
 #include "rpc/services/answers.h"
 #include "rpc/services/caller.h"
+#include "rpc/services/scoped_calls.h"
 #include "rpc/services/statement.h"
 #include "settlement/ledger_view.h"
 #include "settlement/period.h"
@@ -19,11 +20,6 @@ namespace tallyfold {
 namespace {
 
 constexpr std::size_t kMostThreads = 8;
-
-TransactionRecords RecordsOf(const Snapshot::KeyWrite& write) {
-  const StoredTransaction& stored = write.records;
-  return {stored.transaction, stored.outcome, stored.events, stored.write_set};
-}
 
 Result<TimeMark> MarkAt(const Engine& engine, Version newest, std::uint64_t time) {
   TimeMark mark;
@@ -55,17 +51,20 @@ std::size_t BytesOf(const AccountEntries& derived) {
   return bytes;
 }
 
-void AddLeaves(const Snapshot::WritesPage& page, v1::GetEntriesReply& reply) {
+Status AddLeaves(const Snapshot::WritesPage& page, const Scope* scope, v1::GetEntriesReply& reply) {
   for (const Snapshot::VersionWrites& version : page.versions) {
     v1::GetEntriesReply::VersionLeaves& added = *reply.add_versions();
     added.set_header(EncodeHeader(version.header));
     added.set_parent(EncodeHeader(version.parent));
     for (const Snapshot::KeyWrite& write : version.writes) {
       added.add_indexes(write.index);
-      added.add_leaves(TransactionLeaf(RecordsOf(write)));
+      TF_ASSIGN(const ShownTransaction shown,
+                ShownTransaction::Of(RecordsIn(write.records), scope));
+      added.add_leaves(shown.Leaf());
     }
   }
   for (const Hash& hash : page.between) PutHash(*reply.mutable_between(), hash);
+  return {};
 }
 
 void SetNext(Version version, std::uint32_t index, v1::GetEntriesReply& reply) {
@@ -115,8 +114,7 @@ class EntriesPage {
     }
     if (!request_.prove()) return AddEntries(reply);
     PutHash(*reply.mutable_header_hash(), HeaderHash(snapshot_.header()));
-    AddLeaves(page_, reply);
-    return {};
+    return AddLeaves(page_, claim_.call().caller().scope(), reply);
   }
 
  private:
@@ -189,8 +187,9 @@ class EntriesPage {
   // Accounts are never deleted, so one has no history before it was opened.
   Result<bool> ReachesOpening() const {
     if (!page_.versions.empty()) {
-      TF_ASSIGN(const AccountEntries oldest,
-                EntriesOf(request_.account(), RecordsOf(page_.versions.back().writes.back())));
+      TF_ASSIGN(
+          const AccountEntries oldest,
+          EntriesOf(request_.account(), RecordsIn(page_.versions.back().writes.back().records)));
       return !oldest.balance_before;
     }
     if (page_.first <= period_.since) return false;
@@ -210,7 +209,8 @@ class EntriesPage {
                   reply);
           return {};
         }
-        TF_ASSIGN(const AccountEntries derived, EntriesOf(request_.account(), RecordsOf(write)));
+        TF_ASSIGN(const AccountEntries derived,
+                  EntriesOf(request_.account(), RecordsIn(write.records)));
         const std::size_t more_bytes = BytesOf(derived);
         TF_TRY(claim_.Add(2 * more_bytes));  // As messages, and encoded.
         bytes += more_bytes;

@@ -14,6 +14,7 @@
 #include "rpc/services/leaves.h"
 #include "rpc/services/node_status.h"
 #include "rpc/services/period_end.h"
+#include "rpc/services/scoped_calls.h"
 #include "rpc/services/services.h"
 #include "rpc/services/state_pages.h"
 #include "rpc/services/statement.h"
@@ -66,13 +67,13 @@ Version OldestRead(const v1::GetEntriesRequest& request, Version /*at*/) {
   return Version{request.since()};
 }
 
-Result<ByteList> CanonicalTransactions(const v1::SubmitRequest& request) {
+Result<ByteList> CanonicalTransactions(const v1::SubmitRequest& request, const Scope* scope) {
   ByteList transactions;
   for (const v1::Transaction& message : request.transactions()) {
     const Result<Transaction> transaction = FromMessage(message);
-    if (!transaction.ok()) {
-      return transaction.status().During(fmt::format("transaction {}", transactions.size() + 1));
-    }
+    const Status status = transaction.ok() && scope != nullptr ? scope->CheckSubmitted(*transaction)
+                                                               : transaction.status();
+    if (!status.ok()) return status.During(fmt::format("transaction {}", transactions.size() + 1));
     AppendTransaction(transactions.buffer(), *transaction);
     transactions.EndItem();
   }
@@ -135,6 +136,7 @@ class StatusService : public Service {
           const Result<Turnstile::Pass> pass = questions_.Enter();
           if (!pass.ok()) return pass.status();
           reply = status_();
+          if (call.caller().scope() != nullptr) Screen(reply);
           if (request.with_lineage() && replica != nullptr) {
             DescribeLineage(*replica, *reply.mutable_lineage());
           }
@@ -231,10 +233,18 @@ class LedgerService final : public StatusService {
     return Number(newest->header.version) - Number(version) >= *hot_versions_;
   }
 
-  // Each read pins one version for the whole of `answer`, and names it in the reply.
   template <typename Request, typename Reply>
   Status Answer(Answerer<Request, Reply> answer, ServerCall& context, const Request& request,
                 OutgoingMessage& out) {
+    const Scope* const scope = context.caller().scope();
+    if (scope != nullptr) TF_TRY(CheckInScope(*scope, request));
+    return Screened(AnswerAtOneVersion(answer, context, request, out), scope);
+  }
+
+  // Each read pins one version for the whole of `answer`, and names it in the reply.
+  template <typename Request, typename Reply>
+  Status AnswerAtOneVersion(Answerer<Request, Reply> answer, ServerCall& context,
+                            const Request& request, OutgoingMessage& out) {
     const auto held = std::make_shared<HeldReply>(context, reads_);
     Claim& claim = held->claim;
     TF_TRY(claim.Enter());
@@ -381,16 +391,15 @@ class LedgerService final : public StatusService {
     Claim claim(streams_, context);
     TF_TRY(claim.Enter());
     claim.SetPatience(QueueingTime(context));
-    return StreamVersions(replica_, request, claim);
+    return Screened(StreamVersions(replica_, request, claim), context.caller().scope());
   }
 
   Status Submit(ServerCall& context, std::string& request, v1::SubmitReply& reply) {
     TF_ASSIGN(const Turnstile::Pass pass, submissions_.Enter());
     TF_ASSIGN(Submission submission, Parse(context, request));
-    TF_ASSIGN(const Acknowledgement done,
-              replica_.Submit(std::move(submission), TimeLeft(context)));
-    ToMessage(done, reply);
-    return {};
+    const Result<Acknowledgement> done = replica_.Submit(std::move(submission), TimeLeft(context));
+    if (done.ok()) ToMessage(*done, reply);
+    return Screened(done.status(), context.caller().scope());
   }
 
   Result<Submission> Parse(ServerCall& context, std::string& encoded) {
@@ -404,16 +413,16 @@ class LedgerService final : public StatusService {
       TF_TRY(claim.Work(2 * encoded.size() + items * kParsedBytesPerItem));
       v1::SubmitRequest request;
       TF_TRY(ParseRequest(encoded, request));
-      TF_ASSIGN(submission, ToSubmission(request));
+      TF_ASSIGN(submission, ToSubmission(request, context.caller().scope()));
       return {};
     }));
     return submission;
   }
 
-  Result<Submission> ToSubmission(const v1::SubmitRequest& request) {
+  Result<Submission> ToSubmission(const v1::SubmitRequest& request, const Scope* scope) {
     Submission submission{.request = RequestId{request.request_id()}};
     if (request.has_era()) submission.era = request.era();
-    TF_ASSIGN(submission.transactions, CanonicalTransactions(request));
+    TF_ASSIGN(submission.transactions, CanonicalTransactions(request, scope));
     if (!request.as_block()) {
       if (request.has_after_version()) return Error(Code::kInvalid, "after_version needs as_block");
       if (submission.transactions.empty()) return Error(Code::kInvalid, "nothing was submitted");

@@ -167,7 +167,7 @@ class Stream {
                       {.transaction_count = snapshot.transaction_count(),
                        .first_index = is_first_ ? request_.from_index() : 0,
                        .whole_transactions = request_.whole_transactions(),
-                       .account_prefix = request_.account_prefix(),
+                       .filter = {request_.account_prefix(), call_.caller().scope()},
                        .prove_skipped = request_.prove()});
     // A version that is large enough to borrow is a run of its own.
     bool forgotten = false;

@@ -23,23 +23,35 @@ Hash SubtreeRoot(const BlockRecords& records, std::size_t first, std::size_t cou
     return AccumulatorRoot(hashes);
   }
   for (std::size_t i = first; i < first + count; ++i) {
-    hashes.push_back(TransactionLeafHash(
-        {records.transactions[i], records.outcomes[i], records.events[i], records.write_sets[i]}));
+    hashes.push_back(TransactionLeafHash(RecordsAt(records, i)));
   }
   return AccumulatorRoot(hashes);
 }
 
+Result<bool> HasPrefix(std::string_view bytes, std::string_view account_prefix) {
+  if (account_prefix.empty() || IsTick(bytes)) return true;
+  TF_ASSIGN(const Transaction transaction, DecodeTransaction(bytes));
+  bool is_wanted = false;
+  ForEachKey(transaction, [&](const NamedKey& key) {
+    if (key.space == kAccountPrefix && key.name.starts_with(account_prefix)) is_wanted = true;
+  });
+  return is_wanted;
+}
+
+// The prefix is sought only in the steps that the reader may see, or it could test for the others.
+Result<bool> Passes(const TransactionRecords& records, const StreamFilter& filter) {
+  if (filter.scope == nullptr) return HasPrefix(records.transaction, filter.account_prefix);
+  TF_ASSIGN(const std::optional<StoredTransaction> shown, filter.scope->Abridge(records));
+  return shown ? HasPrefix(shown->transaction, filter.account_prefix) : false;
+}
+
 }  // namespace
 
-Result<std::size_t> NextWanted(const ByteList& transactions, std::size_t first,
-                               std::string_view account_prefix) {
-  for (; first < transactions.size(); ++first) {
-    TF_ASSIGN(const Transaction transaction, DecodeTransaction(transactions[first]));
-    bool is_wanted = IsTick(transactions[first]);
-    ForEachKey(transaction, [&](const NamedKey& key) {
-      if (key.space == kAccountPrefix && key.name.starts_with(account_prefix)) is_wanted = true;
-    });
-    if (is_wanted) break;
+Result<std::size_t> NextWanted(const BlockRecords& records, std::size_t first,
+                               const StreamFilter& filter) {
+  for (; first < records.transactions.size(); ++first) {
+    TF_ASSIGN(const bool passes, Passes(RecordsAt(records, first), filter));
+    if (passes) break;
   }
   return first;
 }

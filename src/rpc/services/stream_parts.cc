@@ -8,7 +8,7 @@
 #include "base/check.h"
 #include "rpc/messages.h"
 #include "rpc/services/answers.h"
-#include "rpc/services/stream_filter.h"
+#include "rpc/services/scoped_calls.h"
 
 namespace tallyfold {
 namespace {
@@ -21,11 +21,6 @@ constexpr std::size_t kFieldOverheadBytes = 4;
 constexpr std::size_t kSliceBytes = 16 << 10;
 // A run that is left out has two subtrees of each size at most.
 constexpr std::size_t kMostSkippedBytes = 2 << 10;
-
-TransactionRecords RecordsAt(const BlockRecords& records, std::size_t index) {
-  return {records.transactions[index], records.outcomes[index], records.events[index],
-          records.write_sets[index]};
-}
 
 std::size_t BytesOf(const TransactionRecords& one) {
   return one.transaction.size() + one.events.size() + one.write_set.size();
@@ -81,7 +76,7 @@ Status PartEncoder::AddTransactions(std::string& part) {
   auto* slice = google::protobuf::Arena::Create<v1::VersionPart>(&arena);
   const BlockRecords& records = version_.records;
   for (std::size_t bytes = 0, encoded = 0; next_ < records.transactions.size(); ++next_) {
-    if (!options_.account_prefix.empty()) {
+    if (!options_.filter.passes_all()) {
       if (bytes + kMostSkippedBytes > kPartBytes) break;
       TF_ASSIGN(const std::size_t skipped_bytes, SkipUnwanted(*slice));
       bytes += skipped_bytes;
@@ -97,7 +92,8 @@ Status PartEncoder::AddTransactions(std::string& part) {
       encoded = bytes;
     }
     v1::ExecutedTransaction& added = *slice->add_transactions();
-    TF_TRY(ToMessage(one, added));
+    TF_ASSIGN(const ShownTransaction shown, ShownTransaction::Of(one, options_.filter.scope));
+    TF_TRY(shown.Describe(added));
     const std::size_t more = added.ByteSizeLong() + kFieldOverheadBytes;
     if (bytes + more > kPartBytes && (bytes > 0 || !options_.whole_transactions)) {
       if (bytes == 0) in_pieces_ = added.SerializeAsString();
@@ -113,7 +109,7 @@ Status PartEncoder::AddTransactions(std::string& part) {
 // Returns the bytes that it added.
 Result<std::size_t> PartEncoder::SkipUnwanted(v1::VersionPart& slice) {
   const std::size_t first = next_;
-  TF_ASSIGN(next_, NextWanted(version_.records.transactions, first, options_.account_prefix));
+  TF_ASSIGN(next_, NextWanted(version_.records, first, options_.filter));
   if (next_ == first) return std::size_t{0};
   v1::ExecutedTransaction& added = *slice.add_transactions();
   added.mutable_skipped()->set_count(static_cast<std::uint32_t>(next_ - first));

@@ -5,6 +5,7 @@
 #include <string>
 #include <string_view>
 
+#include "rpc/services/stream_filter.h"
 #include "tallyfold/block.h"
 #include "tallyfold/v1/ledger.pb.h"
 
@@ -18,7 +19,7 @@ class PartEncoder {
     std::size_t transaction_count = 0;  // The records are empty in a stream of headers.
     std::size_t first_index = 0;
     bool whole_transactions = false;  // One that is larger than a part goes alone, not in pieces.
-    std::string_view account_prefix;  // Empty for no filter.
+    StreamFilter filter;
     bool prove_skipped = false;
   };
 

@@ -68,6 +68,10 @@ func main() {
 			cancels[c.ID]()
 			continue
 		}
+		if c.Do == "scope" {
+			client.Scoped = true
+			continue
+		}
 		if c.Do == "hurry" {
 			client.AttemptTimeout = time.Duration(c.Count) * time.Millisecond
 			continue

@@ -9,6 +9,7 @@ from contextlib import closing
 from dataclasses import dataclass, replace
 from time import monotonic
 
+from tallyfold._abridged import is_abridged
 from tallyfold._coding import header_hash, header_leaf, sha256
 from tallyfold._entries import entries_of
 from tallyfold._nodes import Node, Nodes
@@ -64,7 +65,9 @@ def _from_message(entry: pb.AccountEntry) -> Entry:
     )
 
 
-def _proved_leaves(reply: pb.GetEntriesReply, newest: Header) -> list[tuple[Header, int, bytes]]:
+def _proved_leaves(
+    reply: pb.GetEntriesReply, newest: Header, reads: Reads
+) -> list[tuple[Header, int, bytes]]:
     """The header, index and leaf of each of the page's transactions."""
     placed, found = [], []
     for each in reply.versions:
@@ -79,7 +82,7 @@ def _proved_leaves(reply: pb.GetEntriesReply, newest: Header) -> list[tuple[Head
         for index, leaf in zip(each.indexes, each.leaves, strict=True):
             leaf_index = parent.accumulator_size + 1 + index
             _require(leaf_index < header.accumulator_size, header.version)
-            placed.append((leaf_index, leaf))
+            placed.append((leaf_index, reads.accept(leaf) if is_abridged(leaf) else leaf))
             found.append((header, index, leaf))
     if placed:
         verify_leaves(tree_of(newest), reversed(placed), reply.between)
@@ -152,9 +155,17 @@ class EntryPages:
         account = self._key.account.encode()
         entries: list[Entry] = []
         has_time, timed, time = start.has_time, None, None
-        for header, index, leaf in _proved_leaves(reply, newest):
+        for header, index, leaf in _proved_leaves(reply, newest, self._reads):
             version = header.version
-            derived, before = entries_of(account, version, index, leaf)
+            try:
+                derived, before = entries_of(account, version, index, leaf)
+            except (
+                IndexError,
+                RecursionError,
+                UnicodeDecodeError,
+                MemoryError,
+            ):  # If it is abridged.
+                raise VerificationError(f"an entry of version {version} is malformed") from None
             after = derived[0].balance - derived[0].drawn
             _require((self._since, 0) <= (version, index) < place and after == balance, version)
             if has_time and header != timed:

@@ -236,6 +236,7 @@ def from_executed(version: int, index: int, executed: pb.ExecutedTransaction) ->
         outcome=from_outcome(executed.outcome),
         step=failed_step(executed),
         first=first_outcome(executed),
+        abridged=bool(executed.abridged),
         events=tuple(map(_from_event, executed.events)),
         write_set=tuple(
             (write.key, write.value if write.HasField("value") else None)

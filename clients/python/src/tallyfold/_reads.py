@@ -5,19 +5,27 @@ With no verifier they ask for no proof, and take the node's word.
 
 from collections.abc import Sequence
 
+from tallyfold._abridged import claimed_hash
 from tallyfold._coding import (
     Reader,
     encode_field,
     encode_verdict,
     header_hash,
     read_verdict,
+    transaction_leaf,
     varint,
 )
 from tallyfold._messages import failed_step, first_outcome, from_header, from_outcome, from_receipt
 from tallyfold._nodes import Node
 from tallyfold._verifier import Verifier, tree_of
-from tallyfold.accumulator import verify_consistency
-from tallyfold.errors import NotFoundError, NotYetCommittedError, PrunedError, VerificationError
+from tallyfold.accumulator import LeafHash, verify_consistency
+from tallyfold.errors import (
+    DeniedError,
+    NotFoundError,
+    NotYetCommittedError,
+    PrunedError,
+    VerificationError,
+)
 from tallyfold.ledger import Account, Header, Held, Owner, Paid, Receipt, Rules, Supply, VersionAt
 from tallyfold.operations import Blocked
 from tallyfold.state_proof import verify_state_proof
@@ -172,8 +180,20 @@ def check_receipt(
 class Reads:
     """Any thread may call it."""
 
-    def __init__(self, verifier: Verifier | None) -> None:
+    def __init__(self, verifier: Verifier | None, *, scoped: bool = False) -> None:
         self.verifier = verifier
+        self.scoped = scoped  # Whether it takes a node's word for abridged transactions.
+
+    def leaf_of(self, executed: pb.ExecutedTransaction) -> bytes:
+        return self.accept(executed.abridged) if executed.abridged else transaction_leaf(executed)
+
+    def accept(self, abridged: bytes) -> LeafHash:
+        """Takes an abridged leaf, or only the hash that ends it."""
+        if not self.scoped:
+            raise DeniedError(
+                "the node abridges transactions for this certificate, so pass scoped=True"
+            )
+        return claimed_hash(abridged)
 
     def confirm(self, confirmation: Confirmation, version: int) -> Header:
         if self.verifier is None:
@@ -297,7 +317,7 @@ class Reads:
         request = pb.GetTransactionRequest(version=version, index=index, prove=prove)
         reply = node.call("GetTransaction", request, pb.GetTransactionReply, seconds)
         if self.verifier is not None:
-            self.verifier.check_transaction(reply, version, index)
+            self.verifier.check_transaction(reply, version, index, self.leaf_of(reply.executed))
         return reply.executed
 
     def extension(self, node: Node, seconds: float, older: Header, version: int) -> Header:

@@ -12,7 +12,7 @@ from collections.abc import Generator
 from contextlib import suppress
 from dataclasses import asdict
 
-from tallyfold._coding import header_hash, header_leaf, transaction_leaf
+from tallyfold._coding import header_hash, header_leaf
 from tallyfold._messages import from_executed, from_header
 from tallyfold._nodes import Existence, Node, Nodes, SilenceError, TooSlowError
 from tallyfold._reads import Reads
@@ -167,7 +167,8 @@ class Stream:
         for part in parts:
             if (part.version, part.first_index) != (self._version, self._index):
                 raise VerificationError(f"the stream has a gap at version {self._version}")
-            if not self._account_prefix and any(each.skipped.count for each in part.transactions):
+            is_filtered = self._account_prefix or self._reads.scoped
+            if not is_filtered and any(each.skipped.count for each in part.transactions):
                 raise VerificationError(f"transactions are left out of version {self._version}")
             if not part.last:
                 self._received += part.transactions
@@ -214,7 +215,7 @@ class Stream:
             if (skipped := transaction.skipped).count:
                 frontier.fill_to(frontier.head().size + skipped.count, iter(skipped.subtrees))
             else:
-                frontier.append(transaction_leaf(transaction))
+                frontier.append(self._reads.leaf_of(transaction))
         if frontier.head() != tree_of(header):
             raise VerificationError(f"version {header.version} does not match its header")
         self._frontier = frontier

@@ -5,11 +5,11 @@ from collections import Counter
 from collections.abc import Callable
 from contextlib import closing
 
+from tallyfold._abridged import check_paid, claimed_hash, is_abridged
 from tallyfold._cards import Cards
 from tallyfold._coding import (
     header_hash,
     header_leaf,
-    transaction_leaf,
 )
 from tallyfold._messages import from_header
 from tallyfold._nodes import Node, ask_each
@@ -65,26 +65,31 @@ class Verifier:
         self._witness(certified, epoch.handed_over_in if is_last else certificate.term)
         return header
 
-    def check_transaction(self, reply: pb.GetTransactionReply, version: int, index: int) -> None:
-        tree, first_leaf = self._confirm_with_parent(reply, version)
-        verify_inclusion(tree, first_leaf + index, transaction_leaf(reply.executed), reply.path)
+    def check_transaction(
+        self, reply: pb.GetTransactionReply, version: int, index: int, leaf: bytes
+    ) -> None:
+        header, first_leaf = self._confirm_with_parent(reply, version)
+        verify_inclusion(tree_of(header), first_leaf + index, leaf, reply.path)
 
     def check_leaves(self, reply: pb.GetLeavesReply, version: int, first_index: int) -> None:
-        tree, first_leaf = self._confirm_with_parent(reply, version)
+        header, first_leaf = self._confirm_with_parent(reply, version)
         frontier = Frontier(first_leaf + first_index, reply.frontier)
-        for leaf in reply.leaves:
-            frontier.append(leaf)
-        verify_consistency(frontier.head(), tree, reply.path)
+        payment_proofs = iter(reply.payment_proofs)
+        for index, leaf in enumerate(reply.leaves, first_index):
+            if is_abridged(leaf):
+                check_paid(leaf, header, index, next(payment_proofs, b""))
+            frontier.append(claimed_hash(leaf) if is_abridged(leaf) else leaf)
+        verify_consistency(frontier.head(), tree_of(header), reply.path)
 
     def _confirm_with_parent(
         self, reply: pb.GetTransactionReply | pb.GetLeavesReply, version: int
-    ) -> tuple[TreeHead, int]:
-        """The version's accumulator, and the place of its first transaction there."""
+    ) -> tuple[Header, int]:
+        """The version's header, and the place of its first transaction there."""
         header = self.confirm(reply.confirmation, version)
         parent = from_header(reply.parent)
         if header_hash(parent) != header.parent:
             raise VerificationError(f"version {version} came with the wrong parent")
-        return tree_of(header), parent.accumulator_size + 1
+        return header, parent.accumulator_size + 1
 
     def is_quorum(self, count: int) -> bool:
         return self._epochs.newest.is_quorum(count)

@@ -15,8 +15,12 @@ class TreeHead:
     root: bytes
 
 
+class LeafHash(bytes):
+    """Stands for a leaf of which only the hash is known."""
+
+
 def _leaf_hash(leaf: bytes) -> bytes:
-    return sha256(b"\x00" + leaf)
+    return bytes(leaf) if isinstance(leaf, LeafHash) else sha256(b"\x00" + leaf)
 
 
 def _node_hash(left: bytes, right: bytes) -> bytes:

@@ -101,6 +101,7 @@ class Client:
         *,
         name: str | None = None,
         verify: bool = True,
+        scoped: bool = False,
         timeout_seconds: float = 30.0,
         attempt_seconds: float = 5.0,
         signers: Sequence[Signer] = (),
@@ -111,6 +112,8 @@ class Client:
         name: what its transactions are numbered under, by default a new random name. Only one
             client at a time should submit under a name.
         verify: whether to check every answer against the genesis.
+        scoped: whether to take the abridged transactions that nodes show to a scoped certificate,
+            which are a node's word. Reads and receipts are proved either way.
         timeout_seconds: how long a call goes on trying nodes. It may be `math.inf`.
         attempt_seconds: how long it first waits for one node.
         signers: keys of the owner of `name`, which sign every submission.
@@ -132,7 +135,7 @@ class Client:
         self._freshness = Freshness(
             network, cards, min(attempt_seconds, timeout_seconds / 3), verify=verify
         )
-        self._reads = Reads(self._freshness.verifier if verify else None)
+        self._reads = Reads(self._freshness.verifier if verify else None, scoped=scoped)
         self._nodes = Nodes(cards, network.identity, timeout_seconds, attempt_seconds)
         self._submitter = Submitter(self._nodes, self._reads, self._freshness, name, covers)
         new_submitter = partial(Submitter, self._nodes, self._reads, self._freshness, covers=covers)

@@ -66,6 +66,7 @@ class Transaction:
     write_set: tuple[tuple[bytes, bytes | None], ...]
     step: int | None = None  # The one that made a group fail, from 0.
     first: Outcome | None = None  # As in a Receipt.
+    abridged: bool = False  # A scoped reader was shown only part of it, which nothing proves.
 
 
 @dataclass(frozen=True, slots=True)

@@ -9,6 +9,7 @@ _PATH_BITS = 256
 
 # SmtSpec leaves no choice in these protobuf bytes: the LeafOp, and each InnerOp up to its sibling.
 _LEAF_OP = bytes.fromhex("0801 1001 1801 2a0100")
+_HASHED_LEAF_OP = bytes.fromhex("0801 2a0100")  # A scoped reader gets only its neighbours' hashes.
 _BEFORE_LEFT_SIBLING = bytes.fromhex("2225 0801 122101")
 _BEFORE_RIGHT_SIBLING = bytes.fromhex("2227 0801 120101 1a20")
 
@@ -79,11 +80,15 @@ def _require(condition: bool, complaint: str) -> None:
         raise VerificationError(f"a state proof {complaint}")
 
 
-def _verify_leaf(root: bytes, existence_proof: bytes) -> _Leaf:
+def _verify_leaf(root: bytes, existence_proof: bytes, *, is_neighbour: bool = False) -> _Leaf:
     reader = _Reader(existence_proof)
-    key, value = _field(reader, 1), _field(reader, 2)
-    _require(_field(reader, 3) == _LEAF_OP, "does not follow SmtSpec")
-    node = sha256(b"\x00" + sha256(key) + sha256(value))
+    key, value, leaf_op = _field(reader, 1), _field(reader, 2), _field(reader, 3)
+    are_hashes = (
+        is_neighbour and leaf_op == _HASHED_LEAF_OP and len(key) == len(value) == HASH_BYTES
+    )
+    _require(are_hashes or leaf_op == _LEAF_OP, "does not follow SmtSpec")
+    key_hash, value_hash = (key, value) if are_hashes else (sha256(key), sha256(value))
+    node = sha256(b"\x00" + key_hash + value_hash)
     siblings = []
     while not reader.done:
         on_left = reader.take_if(_BEFORE_LEFT_SIBLING)
@@ -92,7 +97,7 @@ def _verify_leaf(root: bytes, existence_proof: bytes) -> _Leaf:
         node = sha256(b"\x01" + (sibling + node if on_left else node + sibling))
         siblings.append(sibling)
     _require(node == root, "does not lead to the state root")
-    return _Leaf(key, value, _path_of(key), siblings[::-1])
+    return _Leaf(key, value, int.from_bytes(key_hash, "big"), siblings[::-1])
 
 
 def _verify_absence(root: bytes, key: bytes, non_existence_proof: bytes) -> None:
@@ -100,7 +105,7 @@ def _verify_absence(root: bytes, key: bytes, non_existence_proof: bytes) -> None
     # ICS-23 gives this field no meaning. Some provers put the key there, and some its hash.
     _field(reader, 1)
     left, right = (
-        _verify_leaf(root, proof) if proof else None
+        _verify_leaf(root, proof, is_neighbour=True) if proof else None
         for proof in (_field(reader, 2), _field(reader, 3))
     )
     _require(reader.done and bool(left or right), "is malformed")
