@@ -45,6 +45,8 @@ type Standing struct {
 	Closed   bool
 }
 
+const saltBytes = 16
+
 var number = binary.BigEndian.Uint64
 
 // AccountKey names an account.
@@ -53,12 +55,15 @@ func AccountKey(name string) Key {
 }
 
 func decodeAccount(data []byte) Value {
-	const standingTag, blockFlags, declaredFlag, closedFlag = 0xff, 3, 4, 8
+	const standingTag, blockFlags, declaredFlag, closedFlag, saltFlag = 0xff, 3, 4, 8, 16
 	account, rest := Value{Found: true, Amount: number(data)}, reader{rest: data[8:]}
 	if rest.more() && rest.rest[0] == standingTag {
 		flags := rest.raw(2)[1]
 		account.Standing = Standing{rest.varint(), rest.varint(), rest.varint(), rest.varint(),
 			api.Block(flags & blockFlags), flags&declaredFlag != 0, flags&closedFlag != 0}
+		if flags&saltFlag != 0 {
+			rest.raw(saltBytes)
+		}
 	}
 	account.Asset = string(rest.rest)
 	return account

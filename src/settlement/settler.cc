@@ -166,6 +166,7 @@ Settler::Effect Settler::Apply(const Cover& cover, Slots /*slots*/) {
   if (checked.outcome != Outcome::kOk) return checked.outcome;
   // They last beyond this transaction only if `covered_` is set.
   signers_ = cover.keys;
+  signatures_ = cover.signatures;
   consenting_owner_ = Tail::kEmpty;
   if (ConsentFor(checked.start.client) != Consent::kGiven) return Outcome::kUnauthorized;
   const std::uint64_t last = state_[checked.client].number;

@@ -84,6 +84,7 @@ class Settler {
 
   // An absent account is like a closed one.
   AccountValue AccountIn(Slot slot) const;
+  Salt SaltFor(std::string_view account) const;
   Outcome MoveByTerms(std::uint64_t amount, Slots slots);
   // Nothing unless the hold is there, and is between two accounts of one asset.
   std::optional<HoldValue> HoldIn(Slots slots) const;
@@ -120,8 +121,9 @@ class Settler {
 
   // The good cover of the transaction in hand, if it has one.
   std::span<const OwnerKey> signers_;
-  std::uint64_t covered_ = 0;             // How many of its batch are still to come.
-  Tail consenting_owner_ = Tail::kEmpty;  // The last that the signers were found to meet.
+  std::span<const OwnerSignature> signatures_;  // Only while there are signers.
+  std::uint64_t covered_ = 0;                   // How many of its batch are still to come.
+  Tail consenting_owner_ = Tail::kEmpty;        // The last that the signers were found to meet.
 
   PartEffects part_;
   std::span<const Hash> contents_;  // Of the part's payments, from the one in hand.

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "merkle/sha256.h"
 #include "settlement/settler.h"
 
 namespace tallyfold {
@@ -49,6 +50,17 @@ AccountValue Settler::AccountIn(Slot slot) const {
                               : AccountValue{.standing = {.is_closed = true}};
 }
 
+// No scoped reader but the sender is shown a cover, and nobody can foretell a signature.
+Salt Settler::SaltFor(std::string_view account) const {
+  Salt salt;
+  if (signers_.empty()) return salt;
+  Sha256Stream hashed;
+  for (const OwnerSignature& signature : signatures_) hashed.Add(ViewOf(signature));
+  hashed.Add(account);
+  hashed.Finish().view().copy(salt.bytes.data(), salt.bytes.size());
+  return salt;
+}
+
 Settler::Effect Settler::Apply(const OpenAccount& open, Slots slots) {
   return Apply(OpenAsset{.account = open.account, .balance = open.balance}, slots);
 }
@@ -66,7 +78,9 @@ Settler::Effect Settler::Apply(const OpenAsset& open, Slots slots) {
     if (open.balance > UINT64_MAX - issued) return Outcome::kOverflow;
     state_.SetNumber(supply->second, issued + open.balance);
   }
-  state_.SetAccount(slots[0], {open.balance, open.asset, {.is_declared = is_declared}});
+  const Standing standing{.is_declared = is_declared,
+                          .salt = is_declared ? SaltFor(open.account) : Salt{}};
+  state_.SetAccount(slots[0], {open.balance, open.asset, standing});
   return {};
 }
 

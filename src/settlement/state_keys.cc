@@ -1,5 +1,7 @@
 #include "settlement/state_keys.h"
 
+#include <algorithm>
+
 #include "base/check.h"
 #include "base/coding.h"
 
@@ -8,11 +10,13 @@ namespace {
 
 constexpr std::string_view kRecordTag = "\x01";
 
-// No asset begins with this, since it is not UTF-8. The flags follow, and then four varints.
+// No asset begins with this, since it is not UTF-8. The flags follow, then four varints, and any
+// salt.
 constexpr std::string_view kStandingTag = "\xff";
 constexpr std::uint8_t kBlockedFlags = 3;
 constexpr std::uint8_t kDeclaredFlag = 4;
 constexpr std::uint8_t kClosedFlag = 8;
+constexpr std::uint8_t kSaltFlag = 16;
 constexpr std::string_view kOnlyDeclared{"\xff\x04\0\0\0\0", 6};
 
 std::string Join(std::string_view head, std::string_view tail) {
@@ -50,14 +54,16 @@ Result<HoldName> DecodeHoldKey(std::string_view key) {
 
 void AppendAccountTail(std::string& out, const AccountValue& account) {
   if (const Standing& standing = account.standing; standing != Standing{}) {
+    const bool has_salt = standing.salt != Salt{};
     out += kStandingTag;
     PutByte(out, static_cast<std::uint8_t>(standing.block) |
                      (standing.is_declared ? kDeclaredFlag : 0) |
-                     (standing.is_closed ? kClosedFlag : 0));
+                     (standing.is_closed ? kClosedFlag : 0) | (has_salt ? kSaltFlag : 0));
     for (const std::uint64_t number :
          {standing.credit, standing.drawn, standing.held, standing.holds}) {
       PutVarint(out, number);
     }
+    if (has_salt) out += ViewOf(standing.salt.bytes);
   }
   out += account.asset;
 }
@@ -73,7 +79,11 @@ void ReadAccountTail(Reader& reader, AccountValue& account) {
                         .drawn = reader.ReadVarint(),
                         .held = reader.ReadVarint(),
                         .holds = reader.ReadVarint()};
-    if (flags >= 2 * kClosedFlag || account.standing == Standing{}) reader.Fail();
+    if ((flags & kSaltFlag) != 0) {
+      std::ranges::copy(reader.ReadRaw(sizeof(Salt)), account.standing.salt.bytes.begin());
+      if (account.standing.salt == Salt{}) reader.Fail();
+    }
+    if (flags >= 2 * kSaltFlag || account.standing == Standing{}) reader.Fail();
   }
   account.asset = reader.ReadRaw(reader.rest().size());
 }

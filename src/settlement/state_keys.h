@@ -2,6 +2,7 @@
 
 // How accounts, records, clients, holds, owners, payments and assets appear in the state.
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -38,6 +39,14 @@ Result<HoldName> DecodeHoldKey(std::string_view key);
 // A balance less the credit that is drawn, or a sum of those.
 using NetAmount = __int128_t;
 
+// It keeps a scoped reader from finding a balance by testing guesses against a proof's hashes.
+// Zeros are no salt.
+struct Salt {
+  std::array<char, 16> bytes{};
+
+  friend bool operator==(const Salt&, const Salt&) = default;
+};
+
 // What rules 2 add to an account. While all of it is zero, the account is stored as under rules 1.
 struct Standing {
   Blocked block = Blocked::kNone;
@@ -47,6 +56,7 @@ struct Standing {
   std::uint64_t drawn = 0;  // The balance is zero unless this is.
   std::uint64_t held = 0;   // By the counted holds from it.
   std::uint64_t holds = 0;  // How many counted holds are from it or to it.
+  Salt salt;                // Only a declared account that was opened under a cover has one.
 
   friend bool operator==(const Standing&, const Standing&) = default;
 };

@@ -27,7 +27,7 @@ Status LacksRules(std::uint64_t number = 1) {
   return Error(Code::kInvalid, "it needs `rules = {}` in the genesis", number);
 }
 
-// The fields are "block", "declared", "closed", "credit", "drawn", "held" and "holds".
+// The fields are "block", "declared", "closed", "credit", "drawn", "held", "holds" and "salt".
 Result<Standing> AsStanding(std::span<const Field> fields) {
   const auto number_or_zero = [](const Field& field, std::string_view name) {
     return field ? AsInteger(field, name) : Result<std::uint64_t>(0);
@@ -42,6 +42,7 @@ Result<Standing> AsStanding(std::span<const Field> fields) {
   TF_ASSIGN(standing.drawn, number_or_zero(fields[4], "drawn"));
   TF_ASSIGN(standing.held, number_or_zero(fields[5], "held"));
   TF_ASSIGN(standing.holds, number_or_zero(fields[6], "holds"));
+  if (fields[7]) TF_TRY(ReadHex(fields[7], "salt", standing.salt));
   return standing;
 }
 
@@ -58,8 +59,9 @@ Status CheckStanding(const AccountValue& account) {
 }
 
 Status AddAccount(Element line, const Rules& rules, EntryList& entries) {
-  TF_ASSIGN(const auto fields, Fields(line, "an account", "account", "balance", "asset", "block",
-                                      "declared", "closed", "credit", "drawn", "held", "holds"));
+  TF_ASSIGN(const auto fields,
+            Fields(line, "an account", "account", "balance", "asset", "block", "declared", "closed",
+                   "credit", "drawn", "held", "holds", "salt"));
   TF_ASSIGN(const std::string_view name, AsName(fields[0], "account"));
   AccountValue account;
   TF_ASSIGN(account.balance, AsInteger(fields[1], "balance"));

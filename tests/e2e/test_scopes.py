@@ -10,7 +10,7 @@ import tallyfold as tf
 from client_clock import PATIENT
 from client_drivers import Go
 from covers import sha256
-from harness import DENIED, INVALID, UNAVAILABLE, Cluster, tallyfold, transfer
+from harness import DENIED, INVALID, UNAVAILABLE, Cluster, json_lines, tallyfold, transfer
 from relay import Relay
 from tallyfold.v1 import ledger_pb2 as pb
 from test_access import edit
@@ -99,7 +99,14 @@ def test_no_call_tells_of_a_rival(ledger, bank):
         return b"".join(told)
 
     to_anyone, to_bank = (all_that_is_told(Connection(each)) for each in (ledger, bank))
-    assert all(telltale in to_anyone and telltale not in to_bank for telltale in TELLTALES)
+    salt = next(
+        line["salt"]
+        for line in json_lines(ledger.run("export").stdout)
+        if line.get("account") == "B/eur"
+    )
+    assert all(
+        each in to_anyone and each not in to_bank for each in (*TELLTALES, bytes.fromhex(salt))
+    )
     assert b"B/to-a" in to_bank and b"hello" in to_bank
 
 
@@ -139,6 +146,14 @@ def test_what_is_outside_the_scope_is_denied(bank):
         return sum(each.transaction.HasField("payment") for p in parts for each in p.transactions)
 
     assert (passing("B/eur"), passing("E/secret")) == (1, 0)
+
+
+def test_a_balance_cannot_be_guessed_from_its_hash(ledger):
+    exported = {line.get("account"): line for line in json_lines(ledger.run("export").stdout)}
+    salts = [bytes.fromhex(exported[name]["salt"]) for name in ("A/eur", "B/eur")]
+    assert len(set(salts)) == 2
+    proved = Connection(ledger).call("GetAccount", account="B/eur", prove=True)
+    assert salts[1] + b"E/EUR" in proved.entry.proof
 
 
 def test_the_command_proves_reads_and_payments(bank, keys):  # noqa: F811

@@ -87,8 +87,12 @@ Outcome LedgerModel::Run(const OpenAsset& open) {
   if (state_.contains(key)) return Outcome::kExists;
   if (NumberAt(Join("s/", open.asset)) + open.balance < open.balance) return Outcome::kOverflow;
   if (is_declared && open.balance > 0) AddToSupply(open.asset, open.balance);
-  Set(key, Number64(open.balance) + std::string("\xff\4\0\0\0\0", is_declared ? 6 : 0) +
-               std::string(open.asset));
+  std::string standing("\xff\4\0\0\0\0", is_declared ? 6 : 0);
+  if (is_declared && !signers_[index_].empty()) {
+    standing[1] = 4 + 16;
+    standing += ModelSha256(Join(signatures_, open.account)).view().substr(0, 16);
+  }
+  Set(key, Number64(open.balance) + standing + std::string(open.asset));
   AppendEvent(effects_.events, {Event::Kind::kOpened, open.account, open.balance});
   return Outcome::kOk;
 }
@@ -169,6 +173,8 @@ Outcome LedgerModel::Run(const Cover& cover) {
   if (first->sequence > next) return Outcome::kOutOfOrder;
   if (NumberAt("m/time") >= cover.expires) return Outcome::kExpired;
   for (std::size_t i = 1; i <= cover.count; ++i) signers_[index_ + i] = cover.keys;
+  signatures_.clear();
+  for (const OwnerSignature& signature : cover.signatures) signatures_ += ViewOf(signature);
   return Outcome::kOk;
 }
 

@@ -84,6 +84,7 @@ class LedgerModel {
   std::size_t index_ = 0;
   Version version_{};
   std::vector<std::vector<OwnerKey>> signers_;  // For each transaction of the block.
+  std::string signatures_;                      // Of the last good cover, end to end.
   Effects effects_;
 };
 

@@ -7,10 +7,12 @@ import (
 	"tallyfold/checker/api"
 )
 
+const saltBytes = 16
+
 // An account is what its value in the state says. An absent one counts as closed.
 type account struct {
 	balance, credit, drawn, held, holds uint64
-	asset                               string
+	asset, salt                         string
 	block                               api.Block
 	declared, closed                    bool
 }
@@ -25,6 +27,9 @@ func accountIn(value []byte) account {
 		for _, field := range []*uint64{&a.credit, &a.drawn, &a.held, &a.holds} {
 			number, size := binary.Uvarint(rest)
 			*field, rest = number, rest[max(size, 0):]
+		}
+		if value[9]&16 != 0 && len(rest) >= saltBytes {
+			a.salt, rest = string(rest[:saltBytes]), rest[saltBytes:]
 		}
 	}
 	a.asset = string(rest)
@@ -41,10 +46,13 @@ func (a account) value() []byte {
 	if a.closed {
 		flags |= 8
 	}
+	if a.salt != "" {
+		flags |= 16
+	}
 	if a.hasStanding() {
 		out = appendNumbers(append(out, 0xff, flags), a.credit, a.drawn, a.held, a.holds)
 	}
-	return append(out, a.asset...)
+	return append(out, a.salt+a.asset...)
 }
 
 // standing is what the API makes of it.

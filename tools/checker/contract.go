@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/binary"
 	"slices"
 
@@ -38,13 +39,14 @@ type operation interface {
 
 // An execution is the contract applied to one transaction. A nil value is an absent key.
 type execution struct {
-	before    func(key string) []byte
-	signers   [][]byte           // The keys of its cover, if that is good.
-	following []*api.Transaction // The rest of its block.
-	alone     bool
-	place     place
-	epoch     *epoch
-	result    *api.ExecutedTransaction
+	before     func(key string) []byte
+	signers    [][]byte           // The keys of its cover, if that is good.
+	signatures [][]byte           // Likewise.
+	following  []*api.Transaction // The rest of its block.
+	alone      bool
+	place      place
+	epoch      *epoch
+	result     *api.ExecutedTransaction
 }
 
 func (e *execution) execute(transaction *api.Transaction) *api.ExecutedTransaction {
@@ -154,7 +156,12 @@ func (e *execution) open(open *api.OpenAsset) api.Outcome {
 		e.setNumber("s/"+open.Asset, numberIn(supply)+open.Balance)
 	}
 	e.emit(api.Event_KIND_OPENED, open.Account, open.Balance)
-	e.set("a/"+open.Account, account{balance: open.Balance, asset: open.Asset, declared: supply != nil}.value())
+	opened := account{balance: open.Balance, asset: open.Asset, declared: supply != nil}
+	if opened.declared && e.signers != nil {
+		salt := sha256.Sum256(append(bytes.Join(e.signatures, nil), open.Account...))
+		opened.salt = string(salt[:saltBytes])
+	}
+	e.set("a/"+open.Account, opened.value())
 	return api.Outcome_OUTCOME_OK
 }
 

@@ -135,16 +135,16 @@ func (m *model) append(block []*api.Transaction) {
 		return m.valueAt(key, number)
 	}
 	encoded := make([][]byte, len(block))
-	signers := make([][][]byte, len(block))
+	covers := make([]*api.Cover, len(block))
 	for index, transaction := range block {
-		context := execution{before: read, signers: signers[index], following: block[index+1:], alone: len(block) == 1, place: place{number, uint32(index)}, epoch: m.epochAt(number)}
+		context := execution{before: read, signers: covers[index].GetKeys(), signatures: covers[index].GetSignatures(), following: block[index+1:], alone: len(block) == 1, place: place{number, uint32(index)}, epoch: m.epochAt(number)}
 		executed := context.execute(transaction)
 		if change := transaction.GetChange(); change != nil && executed.Outcome == api.Outcome_OUTCOME_OK {
 			m.epochs = append(m.epochs, epoch{change.Epoch, number + 1, change.Validators, sha256.Sum256(memberRecord(change))})
 		}
 		if cover := transaction.GetCover(); cover != nil && executed.Outcome == api.Outcome_OUTCOME_OK {
 			for offset := 1; offset <= int(cover.Count); offset++ {
-				signers[index+offset] = cover.Keys
+				covers[index+offset] = cover
 			}
 		}
 		for _, write := range executed.WriteSet {

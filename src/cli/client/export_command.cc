@@ -60,7 +60,13 @@ Result<Json> LineOf(std::string_view key, std::string_view stored, const Hash& i
   TF_ASSIGN(const v1::Key name, KeyNamedBy(key));
   v1::Entry entry;
   TF_TRY(ToEntry(name, Value(stored), entry));
-  return StateLineOf(name, entry);
+  Json line = StateLineOf(name, entry);
+  if (entry.has_standing()) {
+    TF_ASSIGN(const AccountValue account, DecodeAccount(stored));
+    const Salt& salt = account.standing.salt;
+    if (salt != Salt{}) line["salt"] = ToHex(ViewOf(salt.bytes));
+  }
+  return line;
 }
 
 class Exporter {

@@ -21,7 +21,7 @@ OUTCOMES = [
     *"unauthorized wrong_asset expired repeated id_conflict blocked not_empty".split(),
 ]
 TWENTY_YEARS_MS = 7305 * 86_400_000
-DEBITS, CREDITS, DECLARED, CLOSED = 1, 2, 4, 8
+DEBITS, CREDITS, DECLARED, CLOSED, SALTED = 1, 2, 4, 8, 16
 
 Ended = tuple[str, int | None]  # The outcome, as in "repeated short", and any step that failed.
 
@@ -62,19 +62,24 @@ class Account:
     credit: int = 0
     held: int = 0
     holds: int = 0
+    salt: bytes = b""
 
     @staticmethod
     def of(stored: bytes) -> "Account":
         balance = int.from_bytes(stored[:8])
         if stored[8:9] != b"\xff":
             return Account(balance, stored[8:], 0) if stored else Account()
-        (flags, credit, drawn, held, holds), asset = _numbers(stored[9:], 5)
-        return Account(balance - drawn, asset, flags, credit, held, holds)
+        (flags, credit, drawn, held, holds), rest = _numbers(stored[9:], 5)
+        salt = rest[:16] if flags & SALTED else b""
+        return Account(
+            balance - drawn, rest[len(salt) :], flags & ~SALTED, credit, held, holds, salt
+        )
 
     def stored(self) -> bytes:
-        numbers = self.flags, self.credit, max(-self.net, 0), self.held, self.holds
+        flags = self.flags | SALTED * bool(self.salt)
+        numbers = flags, self.credit, max(-self.net, 0), self.held, self.holds
         standing = b"\xff" + b"".join(map(encode, numbers)) if any(numbers) else b""
-        return stored_number(max(self.net, 0)) + standing + self.asset
+        return stored_number(max(self.net, 0)) + standing + self.salt + self.asset
 
 
 def steps_of(transaction: pb.Transaction) -> Sequence[pb.Transaction | pb.Group.Step]:
@@ -132,6 +137,7 @@ class Ledger:
         # The running transaction's writes are in front. An empty value is a deleted key.
         self._view = ChainMap({}, state)
         self._signers: Sequence[bytes] = ()
+        self._signatures = b""  # Of the last good cover.
         self._step: int | None = None
         self._client, self._version, self._index = "", 0, 0
 
@@ -185,6 +191,7 @@ class Ledger:
         _fail_if(first <= self._number(client_key(client)), "duplicate")
         _fail_if(first > self._number(client_key(client)) + 1, "out_of_order")
         _fail_if(self._has_passed(cover.expires), "expired")
+        self._signatures = b"".join(cover.signatures)
 
     def _run_tick(self, tick: pb.Tick) -> None:
         self._view[b"m/time"] = stored_number(max(tick.time, self._number(b"m/time")))
@@ -206,9 +213,10 @@ class Ledger:
         _fail_if(key in self._view, "exists")
         if is_declared:
             self._issue(opening.asset, opening.balance)
-        self._view[key] = Account(
-            opening.balance, opening.asset.encode(), DECLARED * is_declared
-        ).stored()
+        account = Account(opening.balance, opening.asset.encode(), DECLARED * is_declared)
+        if is_declared and self._signers:
+            account.salt = hashlib.sha256(self._signatures + opening.account.encode()).digest()[:16]
+        self._view[key] = account.stored()
 
     def _run_write(self, write: pb.Write) -> None:
         values = {put.key: b"\x01" + put.value for put in write.puts}

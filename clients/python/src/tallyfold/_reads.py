@@ -42,7 +42,8 @@ _STATE_PREFIXES = {
 }
 _RECORD_TAG = b"\x01"
 _STANDING_TAG = b"\xff"
-_BLOCK_FLAGS, _DECLARED_FLAG, _CLOSED_FLAG = 3, 4, 8
+_BLOCK_FLAGS, _DECLARED_FLAG, _CLOSED_FLAG, _SALT_FLAG = 3, 4, 8, 16
+_SALT_BYTES = 16
 ERA_SHIFT = 24
 TIME = pb.Key(time=True)
 RULES = pb.Key(rules=True)
@@ -116,6 +117,8 @@ def as_account(stored: bytes | None) -> Account | None:
         return Account(balance, stored[8:].decode())
     reader = Reader(stored[9:])
     flags, credit, drawn, held, holds = (reader.varint() for _ in range(5))
+    if flags & _SALT_FLAG:
+        reader.raw(_SALT_BYTES)
     marks = Blocked(flags & _BLOCK_FLAGS), bool(flags & _DECLARED_FLAG), bool(flags & _CLOSED_FLAG)
     return Account(balance, reader.rest().decode(), credit, drawn, held, holds, *marks)
 
