@@ -107,6 +107,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has a commit p99 above 100 ms"
 
+      - alert: TallyfoldBackupIsOld
+        expr: tallyfold_backup_age_seconds > 6 * 3600
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has had no backup for six hours"
+
       - alert: TallyfoldCertificateExpires
         expr: tallyfold_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: ticket}

@@ -103,3 +103,15 @@ tests:
         exp_alerts:
           - exp_labels: {instance: stuck, severity: ticket}
             exp_annotations: {summary: stuck has not replaced its logs with sealed files for hours}
+  - interval: 1m
+    input_series:
+      - series: tallyfold_backup_age_seconds{instance="failing"}
+        values: 0+60x400
+      - series: tallyfold_backup_age_seconds{instance="hourly"}
+        values: 3000x400
+    alert_rule_test:
+      - eval_time: 370m
+        alertname: TallyfoldBackupIsOld
+        exp_alerts:
+          - exp_labels: {instance: failing, severity: ticket}
+            exp_annotations: {summary: failing has had no backup for six hours}

@@ -1,5 +1,5 @@
 find_package(CLI11 REQUIRED)
-tallyfold_module(cli tallyfold_lab CLI11::CLI11)
+tallyfold_module(cli tallyfold_lab tallyfold_bucket CLI11::CLI11)
 # This runs in every build, and rewrites its one small file only if the sources or the commit differ.
 set(build_name ${CMAKE_CURRENT_BINARY_DIR}/build_name.cc)
 add_custom_target(tallyfold_build_name BYPRODUCTS ${build_name}

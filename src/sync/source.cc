@@ -15,11 +15,13 @@ std::size_t HistoryVersion::content_bytes() const {
          write_sets.bytes().size();
 }
 
+std::size_t HistoryVersion::bytes() const {
+  return kHeaderBytes + content_bytes() + path.size() * sizeof(Hash);
+}
+
 std::size_t HistoryBatch::bytes() const {
   std::size_t total = 0;
-  for (const HistoryVersion& version : versions) {
-    total += kHeaderBytes + version.content_bytes() + version.path.size() * sizeof(Hash);
-  }
+  for (const HistoryVersion& version : versions) total += version.bytes();
   return total;
 }
 

@@ -84,9 +84,13 @@ struct HistoryVersion {
 
   // Of the block's transactions, or of all the records.
   std::size_t content_bytes() const;
+  // Roughly the memory that it takes.
+  std::size_t bytes() const;
 };
 
 inline constexpr std::size_t kMaxBatchVersions = 256;
+// A backup may pack several batches into one.
+inline constexpr std::size_t kMostPackedVersions = 4096;
 
 // Consecutive versions: one at least, unless the request was for small ones only.
 struct HistoryBatch {

@@ -97,12 +97,13 @@ HistoryVersion ReadVersionWithRecords(Reader& reader, const Header& /*parent*/) 
 }
 
 Result<HistoryBatch> DecodeBatch(std::string_view bytes,
-                                 HistoryVersion (*read_version)(Reader&, const Header&)) {
+                                 HistoryVersion (*read_version)(Reader&, const Header&),
+                                 std::size_t most_versions = kMaxBatchVersions) {
   Reader reader(bytes);
   HistoryBatch batch;
   batch.parent = ReadHeader(reader);
   const std::size_t count = reader.ReadCount(kHeaderBytes);
-  if (count > kMaxBatchVersions) reader.Fail();
+  if (count > most_versions) reader.Fail();
   const HistoryVersion parent{.header = batch.parent};
   while (reader.ok() && batch.versions.size() < count) {
     const HistoryVersion& previous = batch.versions.empty() ? parent : batch.last();
@@ -433,6 +434,11 @@ Result<HistoryBatch> DecodeHistoryBatch(std::string_view bytes) {
 
 Result<HistoryBatch> DecodeRecordsBatch(std::string_view bytes) {
   return DecodeBatch(bytes, ReadVersionWithRecords);
+}
+
+Result<HistoryBatch> DecodePackedHistory(std::string_view bytes, bool with_records) {
+  return DecodeBatch(bytes, with_records ? ReadVersionWithRecords : ReadVersionWithBlock,
+                     kMostPackedVersions);
 }
 
 std::string Encode(const AnchoredRecords& records) {

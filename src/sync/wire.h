@@ -54,6 +54,8 @@ Result<Chunk> DecodeChunkOfAtMost(std::size_t entry_count, std::string_view byte
 Result<HistoryBatch> DecodeHistoryBatch(std::string_view bytes);
 // For a batch whose versions have records in place of blocks.
 Result<HistoryBatch> DecodeRecordsBatch(std::string_view bytes);
+// For a backup's file of either kind, which may have more versions than a reply.
+Result<HistoryBatch> DecodePackedHistory(std::string_view bytes, bool with_records);
 Result<AnchoredRecords> DecodeAnchoredRecords(std::string_view bytes);
 // How many transactions the records that begin with these bytes claim to have.
 std::uint64_t TransactionsInRecords(std::string_view start);

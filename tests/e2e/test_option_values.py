@@ -32,11 +32,14 @@ URL = "s3://ledger/north"
 def test_no_path_may_be_a_url(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     found = list(options_with_values(placeholder=r"[A-Z]*(?:DIR|FILE|PATH)\b"))
-    assert {("backup", "create", "--to"), ("restore", "--from"), ("get", "--save")} <= set(found)
-    positional = ["backup list", "backup verify", "replay --data d", "submit", "sign", "adopt"]
+    assert {("backup", "create", "--data"), ("restore", "--data"), ("get", "--save")} <= set(found)
+    positional = ["replay --data d", "submit", "sign", "adopt"]
     positional += ["verify-proof", "node", "config check", "members propose"]
     for words in found + [each.split() for each in positional]:
         assert "looks like a URL" in tallyfold(*words, URL, code=harness.INVALID).stderr, words
+    for words in ("backup create --data d --to", "backup list", "backup verify", "restore --from"):
+        for url in ("gs://ledger/north", "s3:ledger", "host:folder"):
+            assert "looks like a URL" in tallyfold(*words.split(), url, code=harness.INVALID).stderr
     assert not list(tmp_path.iterdir())
 
 

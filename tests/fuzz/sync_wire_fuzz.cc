@@ -1,4 +1,5 @@
 #include "base/check.h"
+#include "sync/backup/index.h"
 #include "sync/backup/layout.h"
 #include "sync/checks.h"
 #include "sync/chunk_plan.h"
@@ -47,6 +48,9 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   }
   if (const auto manifest = backup::DecodeManifest(bytes); manifest.ok()) {
     TF_CHECK(backup::EncodeManifest(*manifest) == bytes);
+  }
+  if (const auto index = backup::DecodeIndex(bytes); index.ok()) {
+    TF_CHECK(backup::EncodeIndex(*index) == bytes);
   }
   if (const auto prefix = PrefixNamed(bytes)) TF_CHECK(NameOf(*prefix) == bytes);
   return 0;

@@ -183,6 +183,37 @@ TEST(Backup, AForeignLedgerIsRefusedAndDataIsKeptUnlessGivenUp) {
   });
 }
 
+TEST(Backup, APackedOneHasFewerFilesAndFollowsOneThatIsNot) {
+  Simulate(1, [&](Runtime& runtime) {
+    ServingLedger ledger(runtime, {.accounts = 10, .versions = 2});
+    TestNode node(runtime, 1);
+    ASSERT_OK(Create(node, ledger));
+    ledger.Grow(kMaxBatchVersions + 10);
+    BackupContext context = ContextOf(node);
+    context.pack = true;
+    context.sync = {};
+    ASSERT_OK(CreateBackup(context, ledger.Peers(1), {}));
+    const auto folders = *backup::ReadFolders(*context.OpenStore(), runtime, kBackups);
+    EXPECT_EQ(folders.back().history.size(), 1);
+    EXPECT_TRUE(Restores(node, ledger.model(), ledger.model().tip()));
+  });
+}
+
+TEST(Backup, OfFilesThatOverlapItTakesThoseThatLeadFurthest) {
+  Simulate(1, [&](Runtime& runtime) {
+    ServingLedger ledger(runtime, {.accounts = 10, .versions = 9});
+    TestNode node(runtime, 1);
+    BackupContext context = ContextOf(node);
+    context.pack = true;
+    context.sync = {};
+    ASSERT_OK(CreateBackup(context, ledger.Peers(1), {.since = Version{1}}));
+    const std::string folder = JoinPath(kBackups, backup::FolderName(ledger.model().tip()));
+    const backup::HistoryFile shorter{.after = Version{1}, .last = Version{4}};
+    ASSERT_OK(WriteCheckedFile(node.disk(), JoinPath(folder, shorter.name()), "another job's"));
+    EXPECT_OK(VerifyBackups(context));
+  });
+}
+
 class BackupSweep : public FaultSweep {};
 INSTANTIATE_SWEEPS(BackupSweep);
 
@@ -203,6 +234,25 @@ TEST_P(BackupSweep, AnInterruptedBackupHarmsNoneAndResumes) {
       ASSERT_OK(create());
       ASSERT_OK(node.PowerCycle());
       ASSERT_OK(VerifyBackups(ContextOf(node)));
+      EXPECT_TRUE(Restores(node, ledger.model(), ledger.model().tip()));
+    });
+  });
+}
+
+TEST_P(BackupSweep, SoDoesAPackedOne) {
+  Simulate(1, [&](Runtime& runtime) {
+    ServingLedger ledger(runtime, {.accounts = 20, .versions = 6});
+    Sweep([&](const Fault& fault, bool& struck) {
+      TestNode node(runtime, fault.after);
+      const auto create = [&] {
+        BackupContext context = ContextOf(node);
+        context.pack = true;
+        TF_TRY(CreateBackup(context, ledger.Peers(1), {.since = Version{1}}).status());
+        return VerifyBackups(context).status();
+      };
+      ASSERT_NO_FATAL_FAILURE(RunStruck(node, fault, struck, create));
+      ASSERT_OK(create());
+      ASSERT_OK(node.PowerCycle());
       EXPECT_TRUE(Restores(node, ledger.model(), ledger.model().tip()));
     });
   });

@@ -142,7 +142,8 @@ TEST(ChangedValidators, BackupsOfBlocksCarryTheHandoversAndRestoreEveryVersion) 
     }
     ASSERT_OK(VerifyBackups(context));
     EXPECT_EQ(learnt, succession);
-    const auto folders = *backup::ReadFolders(node.disk(), kBackups);
+    const auto folders =
+        *backup::ReadFolders(*backup::NewFolderStore(node.disk()), node.runtime(), kBackups);
     EXPECT_EQ(folders[1].manifest->handovers[0].get(), folders[2].manifest->handovers[0].get());
     for (Version version{1}; version <= Version{7}; version = Next(version)) {
       EXPECT_TRUE(Restores(node, ledger->model(), version));

@@ -84,8 +84,8 @@ Status BackUp(TestNode& node, Mode mode, TestNode& keeper, const CreateOptions& 
 
 Spans Saved(TestNode& keeper) {
   Spans spans;
-  for (const auto& [first, last] :
-       backup::RestorableRanges(*backup::ReadFolders(keeper.disk(), kBackups))) {
+  for (const auto& [first, last] : backup::RestorableRanges(*backup::ReadFolders(
+           *backup::NewFolderStore(keeper.disk()), keeper.runtime(), kBackups))) {
     spans.push_back({first, last});
   }
   return spans;

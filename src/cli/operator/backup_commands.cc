@@ -11,8 +11,10 @@
 #include "base/allocator.h"
 #include "base/check.h"
 #include "base/text.h"
+#include "base/wall_clock.h"
 #include "cli/common/target_options.h"
 #include "cli/operator/backup_members.h"
+#include "cli/operator/backup_place.h"
 #include "cli/operator/export_call.h"
 #include "cli/operator/outlook.h"
 #include "cli/operator/reach.h"
@@ -20,6 +22,7 @@
 #include "engine/marker.h"
 #include "node/config/member_setup.h"
 #include "node/config/storage_checks.h"
+#include "node/host/backup_note.h"
 #include "node/host/console.h"
 #include "node/host/process.h"
 #include "protocol/certificate.h"
@@ -38,6 +41,7 @@
 #include "settlement/block_run.h"
 #include "stores/built_in_state.h"
 #include "sync/backup/backup.h"
+#include "sync/backup/index.h"
 #include "sync/engine_source.h"
 #include "tallyfold/v1/ledger.grpc.pb.h"
 #include "upgrade/backup_source.h"
@@ -48,8 +52,10 @@ namespace {
 constexpr std::string_view kGenesisUnproved =
     "the backups hold no proof of version 0, so the opening state was not compared";
 
+constexpr const char* kPlaceHelp = "The backups: a folder, s3://BUCKET/PREFIX or an https:// copy";
+
 struct Arguments {
-  std::string backups;
+  BackupPlace backups;
   TargetArguments target;
   std::string data;
   std::string genesis;
@@ -58,6 +64,7 @@ struct Arguments {
   std::optional<std::uint64_t> set_aside;
   bool full = false;
   bool quick = false;
+  bool publish = false;
   bool go_back = false;
   bool last_copy = false;
   bool accept_unproved_opening = false;
@@ -160,7 +167,16 @@ class BackupCommand {
       : arguments_(arguments), program_(program) {}
   ~BackupCommand() { EndBar(); }
 
+  // A store that was lost is the cause of whatever then seemed to be wrong with the backups.
+  Status Run(Status (BackupCommand::*command)()) {
+    Status status = (this->*command)();
+    if (context_.remote) TF_TRY(context_.remote->Check());
+    return status;
+  }
+
   Status Create() {
+    if (arguments_.backups.is_published())
+      return Error(Code::kInvalid, "a published copy can only be read: give a folder or s3://");
     if (arguments_.data.empty() == !arguments_.names_a_network()) {
       return Error(Code::kInvalid,
                    "give --cluster or --config for a running node, or --data for a stopped one");
@@ -168,7 +184,10 @@ class BackupCommand {
     if (arguments_.set_aside && arguments_.data.empty()) {
       return Error(Code::kInvalid, "--set-aside reads a stopped node, so give --data");
     }
-    TF_TRY(Prepare());
+    const Status prepared = Prepare();
+    // A job that never succeeds must raise the alert too.
+    TellNode(std::nullopt);
+    TF_TRY(prepared);
     context_.gave_up = [this](const Committed& later, const Committed& earlier) {
       if (!fence_) fence_ = FenceOfSource();
       return fence_->Voids(earlier) && !fence_->Voids(later);
@@ -211,6 +230,7 @@ class BackupCommand {
   Status List() {
     TF_TRY(Prepare());
     TF_ASSIGN(const std::vector<BackupSummary> backups, ListBackups(context_));
+    if (context_.remote) TF_TRY(context_.remote->Check());
     Print(backups);
     return {};
   }
@@ -233,6 +253,12 @@ class BackupCommand {
   }
 
   Status Restore() {
+    if (arguments_.backups.is_published() && arguments_.genesis.empty() &&
+        !arguments_.names_a_network()) {
+      return Error(
+          Code::kInvalid,
+          "anyone could have made a published copy, so give --genesis, --config or --cluster");
+    }
     TF_TRY(Prepare());
     RestoreOptions options{.version = ChosenVersion(), .go_back = arguments_.go_back};
     TF_ASSIGN(options.engine, Destination());
@@ -329,7 +355,7 @@ class BackupCommand {
     if (genesis_) verifier_.emplace(*genesis_);
     context_ = {.disk = disk_.get(),
                 .runtime = runtime_.get(),
-                .directory = arguments_.backups,
+                .directory = arguments_.backups.name(),
                 .sync = {.memory_bytes = usable_bytes_ / 4,
                          .requests = DefaultThreads(arguments_.memory_bytes) + 2,
                          .pool = {.patience = arguments_.target.timeout}},
@@ -346,6 +372,9 @@ class BackupCommand {
                 .show_progress = [this](const SyncProgress& progress) { Show(progress); },
                 .accept_unproved_opening = arguments_.accept_unproved_opening,
                 .accept_unproved_gap = arguments_.accept_unproved_gap};
+    TF_ASSIGN(context_.remote,
+              arguments_.backups.OpenRemote(*runtime_, arguments_.target.timeout, *context_.room));
+    context_.pack = context_.remote != nullptr;
     return {};
   }
 
@@ -444,7 +473,7 @@ class BackupCommand {
 
   Sources RunningNodes() const {
     const ExportOptions options{.room = ReplyRoom(arguments_.memory_bytes),
-                                .lease_holder = LeaseHolderFor(arguments_.backups)};
+                                .lease_holder = LeaseHolderFor(context_.directory)};
     Sources sources;
     for (const Endpoint& node : target_->client.nodes) {
       sources.push_back(
@@ -459,10 +488,37 @@ class BackupCommand {
     // once.
     const EagerPurging purging;
     context_.sync.pool.invalid_is_final = true;
-    TF_ASSIGN(const BackupSummary backup, CreateBackup(context_, std::move(sources), options));
+    const Result<BackupSummary> backup = CreateBackup(context_, std::move(sources), options);
     EndBar();
-    PrintLine(arguments_.json ? FormatJson(ToJson(backup)) : Describe(backup));
+    // A run that fails may have added backups too.
+    const Status indexed = UpdateIndex(/*may_begin=*/backup.ok());
+    TF_TRY(backup.status());
+    TF_TRY(indexed);
+    TellNode(backup->version);
+    PrintLine(arguments_.json ? FormatJson(ToJson(*backup)) : Describe(*backup));
     return {};
+  }
+
+  // Without a version, it leaves any note that is there.
+  void TellNode(std::optional<Version> saved) const {
+    if (!target_ || !target_->config) return;
+    const auto tell = [&]() -> Status {
+      TF_ASSIGN(const NodeConfig config, LoadNodeConfig(*target_->config));
+      if (!saved && ReadBackupNote(config).ok()) return {};
+      return WriteBackupNote(config, {.time_ms = began_ms_, .version = saved});
+    };
+    if (const Status told = tell(); !told.ok() && saved)
+      runtime_->Log(Severity::kWarning,
+                    told.During("the node will not know of this backup").message());
+  }
+
+  Status UpdateIndex(bool may_begin) const {
+    const std::shared_ptr<backup::Store> store = context_.OpenStore();
+    const bool is_wanted = may_begin && (context_.remote || arguments_.publish);
+    if (!is_wanted && !store->Size(JoinPath(context_.directory, backup::kIndexFile)).ok())
+      return {};
+    TF_ASSIGN(const std::unique_ptr<DirectoryLock> lock, store->Hold(context_.directory));
+    return backup::WriteIndex(*store, context_.directory);
   }
 
   // Changes only how this process runs an engine, and nothing about what it leaves on disk.
@@ -533,6 +589,7 @@ class BackupCommand {
   const ProgramContext& program_;
   const std::unique_ptr<Runtime> runtime_ = NewRealRuntime(NewLogSink(Severity::kWarning));
   const std::unique_ptr<Disk> disk_ = NewRealDisk();
+  const std::uint64_t began_ms_ = WallClockMs();
   std::uint64_t usable_bytes_ = 0;
   std::optional<Target> target_;
   std::optional<Genesis> genesis_;
@@ -547,7 +604,7 @@ class BackupCommand {
 Arguments& Bind(Command& command, const ProgramContext& program, Status (BackupCommand::*run)()) {
   auto arguments = std::make_shared<Arguments>();
   command.AddFlag("--json", arguments->json, "Print JSON");
-  command.Run([arguments, &program, run] { return (BackupCommand(*arguments, program).*run)(); });
+  command.Run([arguments, &program, run] { return BackupCommand(*arguments, program).Run(run); });
   return *arguments;
 }
 
@@ -573,10 +630,12 @@ void AddBackupCommands(Command program, const ProgramContext& context) {
 
   Command create = backup.Subcommand("create", "Back up what has been committed since the last");
   Arguments& creating = Bind(create, context, &BackupCommand::Create);
-  create.Add("--to", creating.backups, "The backups, made if needed").Named("DIR").Required();
+  creating.backups.AddOptions(create, "--to", "A folder, made if needed, or s3://BUCKET/PREFIX");
   create.Add("--data", creating.data, "Read a stopped node's data").Named("DIR");
   create.AddFlag("--full", creating.full, "Add a snapshot, so that restores replay less");
   create.AddFlag("--quick", creating.quick, "Check earlier backups' files by name, and read none");
+  create.AddFlag("--publish", creating.publish,
+                 "Keep an index in the folder, for restores over HTTPS");
   create.Add("--since", creating.version, "Keep every version from this one on").Named("VERSION");
   create
       .Add("--set-aside", creating.set_aside,
@@ -585,16 +644,16 @@ void AddBackupCommands(Command program, const ProgramContext& context) {
   AddProvingOptions(create, creating);
 
   Command list = backup.Subcommand("list", "Show the backups and the versions that they restore");
-  list.Add("DIR", Bind(list, context, &BackupCommand::List).backups, "The backups").Required();
+  Bind(list, context, &BackupCommand::List).backups.AddOptions(list, "PLACE", kPlaceHelp);
 
   Command verify = backup.Subcommand("verify", "Read and prove every file of every backup");
   Arguments& verifying = Bind(verify, context, &BackupCommand::Verify);
-  verify.Add("DIR", verifying.backups, "The backups").Required();
+  verifying.backups.AddOptions(verify, "PLACE", kPlaceHelp);
   AddReadingOptions(verify, verifying);
 
   Command restore = program.Subcommand("restore", "Rebuild a stopped node's data from a backup");
   Arguments& restoring = Bind(restore, context, &BackupCommand::Restore);
-  restore.Add("--from", restoring.backups, "The backups").Named("DIR").Required();
+  restoring.backups.AddOptions(restore, "--from", kPlaceHelp);
   restore.Add("--data", restoring.data, "Where to restore, if no node is named").Named("DIR");
   restore.Add("--version", restoring.version, "By default, the newest that is backed up")
       .Named("VERSION");

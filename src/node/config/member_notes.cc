@@ -24,7 +24,7 @@ Path FindNote(const NodeConfig& config, std::string_view kind) {
 }
 
 Status CarryNotesOver(const NodeConfig& config) {
-  for (const std::string_view kind : {kHoldsNote, kFoundingNote, kCardsNote}) {
+  for (const std::string_view kind : {kHoldsNote, kFoundingNote, kCardsNote, kBackupNote}) {
     const Path found = FindNote(config, kind);
     if (found == NotePath(config, kind)) continue;
     TF_ASSIGN(const std::string contents, ReadLocalFile(found));

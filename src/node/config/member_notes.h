@@ -10,6 +10,7 @@
 
 namespace tallyfold {
 
+inline constexpr std::string_view kBackupNote = ".backup";
 inline constexpr std::string_view kCardsNote = ".cards";
 inline constexpr std::string_view kFoundingNote = ".founded";
 inline constexpr std::string_view kHoldsNote = ".holds";

@@ -20,6 +20,7 @@
 #include "node/config/member_setup.h"
 #include "node/config/new_ledger.h"
 #include "node/config/storage_checks.h"
+#include "node/host/backup_note.h"
 #include "node/host/card_gossip.h"
 #include "node/host/control_group.h"
 #include "node/host/fault_seams.h"
@@ -333,6 +334,7 @@ class MemberProcess {
     if (replica_) {
       DescribeReplica(*replica_, members, status);
       DescribeDisk(disk(), setup_.config.data_dir, status);
+      (*status.mutable_gauges())["backup_age_seconds"] = backups_.AgeSeconds();
     } else {
       std::vector<Endpoint> validators = members;
       std::erase_if(validators, std::not_fn(&Endpoint::validates));
@@ -354,6 +356,7 @@ class MemberProcess {
   const Time started_;
   const std::unique_ptr<Disk> real_disk_;
   Disk* const stand_in_;
+  const BackupWatch backups_{setup_.config};
   Timeline timeline_;
   Headroom headroom_;
   CardGossip gossip_;

@@ -9,11 +9,13 @@
 
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <optional>
 #include <span>
 #include <string>
 #include <vector>
 
+#include "sync/backup/store.h"
 #include "sync/backup/succession.h"
 #include "sync/history_replay.h"
 #include "sync/reply_room.h"
@@ -61,6 +63,14 @@ struct BackupContext {
   std::function<void(const SyncProgress&)> show_progress;
   bool accept_unproved_opening = false;
   bool accept_unproved_gap = false;
+  // Has the directory, if that is not on the disk.
+  std::shared_ptr<backup::Store> remote;
+  // Whether new backups are packed and compressed.
+  bool pack = false;
+
+  std::shared_ptr<backup::Store> OpenStore() const {
+    return remote ? remote : backup::NewFolderStore(*disk);
+  }
 };
 
 // These are the calls of tallyfold/backup.h, which has their contracts, for any sources.

@@ -7,6 +7,6 @@
 namespace tallyfold::backup {
 
 // Copies what the folder lacks of its plan.
-Status CopyMissing(Disk& disk, Origin& origin, const Folder& folder);
+Status CopyMissing(Store& store, Origin& origin, const Folder& folder);
 
 }  // namespace tallyfold::backup

@@ -23,9 +23,9 @@
 
 #include "base/check.h"
 #include "disk/files.h"
-#include "disk/guarded_disk.h"
 #include "merkle/ledger_leaves.h"
 #include "sync/backup/backup.h"
+#include "sync/backup/contents.h"
 #include "sync/backup/copy.h"
 #include "sync/backup/large_files.h"
 #include "sync/backup/lineage.h"
@@ -44,7 +44,7 @@ class Writer {
  public:
   Writer(const BackupContext& context, Sources sources, const CreateOptions& options)
       : context_(context),
-        disk_(*context.disk),
+        store_(context.OpenStore()),
         options_(options),
         directory_(context.directory),
         origin_(context, std::move(sources), directory_) {}
@@ -61,13 +61,12 @@ class Writer {
 
  private:
   Result<BackupSummary> HoldAndSave() {
-    TF_TRY(CreateDirectories(disk_, directory_));
-    TF_ASSIGN(const std::unique_ptr<DirectoryLock> lock, disk_.Hold(directory_));
+    TF_ASSIGN(const std::unique_ptr<DirectoryLock> lock, store_->Hold(directory_));
     Result<BackupSummary> summary = Save();
     if (std::exchange(met_unproved_gap_, false)) return SaveApart(summary.status());
     // Only an unfinished backup has a use for the leases.
     if (folders_.empty() || folders_.back().finished) origin_.session().ReleaseLease();
-    TF_TRY(disk_.Check());
+    TF_TRY(store_->Check());
     return summary;
   }
 
@@ -85,8 +84,8 @@ class Writer {
 
   Result<BackupSummary> Save() {
     // After a kill, names that are only in cache must become durable before they are relied on.
-    TF_TRY(disk_.SyncDirectory(directory_));
-    TF_ASSIGN(folders_, ReadFolders(disk_, directory_));
+    TF_TRY(store_->Settle(directory_));
+    TF_ASSIGN(folders_, ReadFolders(*store_, *context_.runtime, directory_));
     if (!folders_.empty()) TF_TRY(TakeUpLast());
 
     if (options_.since) {
@@ -104,7 +103,7 @@ class Writer {
     if (owed_from_) TF_TRY(origin_.causes().Report(GapsFrom(*owed_from_), directory_));
     BackupSummary summary = Summarize(folders_)[&route.end() - folders_.data()];
     summary.oldest = std::min(route.snapshot().header.version, options_.since.value_or(version()));
-    summary.bytes = BytesOf(disk_, route.end());
+    summary.bytes = BytesOf(*store_, route.end());
     return summary;
   }
 
@@ -135,7 +134,7 @@ class Writer {
     TF_TRY(SetAsideIfGivenUp());
     if (folders_.empty()) return {};
     const Folder& last = folders_.back();
-    if (last.manifest) TF_TRY(disk_.SyncDirectory(last.path));
+    if (last.manifest) TF_TRY(store_->Settle(last.path));
     if (last.version > version()) return origin_.SourceBehind(last);
     if (last.finished) return {};
 
@@ -206,10 +205,12 @@ class Writer {
   }
 
   Status SetLastAside(std::string_view why) {
-    TF_ASSIGN(const std::string path, SetAside(disk_, folders_.back()));
+    TF_CHECK(!folders_.back().finished);
+    TF_ASSIGN(const std::string path, store_->SetAside(folders_.back().path));
     context_.runtime->Log(
         Severity::kWarning,
-        fmt::format("backup: an unfinished one {}, and was moved to {}", why, path));
+        fmt::format("backup: an unfinished one {}, and {} {}", why,
+                    path == folders_.back().path ? "is given up in" : "was moved to", path));
     folders_.pop_back();
     return {};
   }
@@ -217,7 +218,7 @@ class Writer {
   // The source may since have pruned what was copied, so no block is deleted.
   Status GiveUpLast() {
     Folder copied = folders_.back();
-    if (ReadFolder(disk_, copied) && copied.manifest) {
+    if (ReadFolder(*store_, copied) && copied.manifest) {
       TF_TRY(FindUsable(copied));
       const Version after = copied.manifest->after;
       if (copied.snapshot_usable &&
@@ -228,14 +229,15 @@ class Writer {
       }
       const bool leads_on = copied.history_end > after && FindRoute(folders_, after).ok();
       if (copied.snapshot_usable || leads_on) {
-        TF_TRY(CutShort(disk_, copied));
+        TF_TRY(CutShort(*store_, copied));
         folders_.back() = std::move(copied);
         return {};
       }
     }
     TF_TRY(UnlessDamage(copied.damage));
     if (!copied.history.empty()) return SetLastAside("has blocks that cannot be used");
-    TF_TRY(RemoveFolder(disk_, folders_.back()));
+    TF_CHECK(!folders_.back().finished);
+    TF_TRY(store_->Discard(folders_.back().path));
     folders_.pop_back();
     return {};
   }
@@ -479,6 +481,7 @@ class Writer {
     TF_ASSIGN(Manifest plan, BareManifest());
     plan.piece_bytes = origin_.session().piece_bytes();
     plan.with_records = !context_.execute;
+    plan.packed = context_.pack;
     plan.source_had_eras = source_has_eras_;
     if (span.last < version()) plan.cut_at = planned_cut_ = span.last;
     const auto& [after, snapshot] = contents;
@@ -540,9 +543,8 @@ class Writer {
     if (!folders_.empty() && folders_.back().version == version()) {
       folder.number = folders_.back().number + 1;
     }
-    folder.path = JoinPath(directory_, folder.name());
     TF_ASSIGN(folder.manifest, Plan(base, span, contents));
-    TF_TRY(MakeFolder(disk_, folder));
+    TF_TRY(MakeFolder(*store_, directory_, folder));
     folders_.push_back(std::move(folder));
     return Finish(/*is_resumed=*/false);
   }
@@ -550,14 +552,13 @@ class Writer {
   Status Finish(bool is_resumed) {
     Folder& folder = folders_.back();
     const Version after = folder.manifest->after;
-    TF_TRY(CopyMissing(disk_, origin_, folder));
+    TF_TRY(CopyMissing(*store_, origin_, folder));
 
     Folder written = folder;
-    if (!ReadFolder(disk_, written)) return Missing(folder.PathOf(kPlanFile));
+    if (!ReadFolder(*store_, written)) return Missing(folder.PathOf(kPlanFile));
     if (is_resumed) TF_TRY(RoomToProve(context_, written).status());
     TF_TRY(is_resumed ? CheckFolder(context_, written) : written.damage);
-    TF_TRY(disk_.Rename(folder.PathOf(kPlanFile), folder.PathOf(kManifestFile)));
-    TF_TRY(disk_.SyncDirectory(folder.path));
+    TF_TRY(store_->Finish(folder.path, EncodeManifest(*folder.manifest)));
     folder = std::move(written);
     folder.finished = true;
     snapshots_read_.insert(folder.path);
@@ -566,7 +567,7 @@ class Writer {
   }
 
   const BackupContext& context_;
-  GuardedDisk disk_;
+  const std::shared_ptr<Store> store_;
   CreateOptions options_;
   std::string directory_;  // The context's, or one inside it.
   Origin origin_;

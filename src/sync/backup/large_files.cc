@@ -3,47 +3,37 @@
 #include <algorithm>
 
 #include "base/check.h"
-#include "disk/checked_pieces.h"
+#include "sync/backup/contents.h"
 #include "sync/wire.h"
 
 namespace tallyfold::backup {
 namespace {
 
-// A file that holds no large version has one piece, and the last block or entry that passed it.
-constexpr std::uint64_t kOrdinaryFileBytes = 5 << 20;
 // A transaction's hashes and its places in the lists take as much memory as this much of a file.
 constexpr std::uint64_t kFileBytesPerTransaction = 80;
-// Records of this size are too few to count.
-constexpr std::uint64_t kFewRecordsBytes = 256 << 10;
-
-Result<std::unique_ptr<File>> Open(Disk& disk, const std::string& path) {
-  Result<std::unique_ptr<File>> file = disk.Open(path, OpenMode::kRead);
-  if (file.status().code() == Code::kNotFound) return Missing(path);
-  return file;
-}
-
-void Ignore(std::string_view /*piece*/) {}
 
 // The file's size, and something for each transaction of a snapshot's version.
-Result<std::uint64_t> Weigh(Disk& disk, const std::string& path) {
-  TF_ASSIGN(const std::unique_ptr<File> file, Open(disk, path));
-  TF_ASSIGN(const std::uint64_t bytes, file->Size());
-  if (bytes <= kFewRecordsBytes || !path.ends_with(kRecordsFile)) return bytes;
+Result<std::uint64_t> Weigh(Store& store, const std::string& path) {
+  TF_ASSIGN(std::uint64_t bytes, store.Size(path));
+  if (!path.ends_with(kRecordsFile)) return bytes;
   std::optional<std::uint64_t> transactions;
-  TF_TRY(ReadCheckedPieces(*file, [&](std::string_view piece) {
+  TF_TRY(VisitContents(store, path, [&](std::string_view piece, std::uint64_t file_bytes) {
     if (!transactions) transactions = wire::TransactionsInRecords(piece);
+    bytes = file_bytes;
   }));
-  return bytes + kFileBytesPerTransaction * std::min(*transactions, bytes);
+  return bytes + kFileBytesPerTransaction * std::min(transactions.value_or(0), bytes);
 }
 
 // A file that is damaged takes no room, and is left for its reader to report.
 Result<std::uint64_t> RoomFor(const BackupContext& context, const std::vector<std::string>& paths) {
   std::uint64_t heaviest = 0;
   if (!context.room) return heaviest;
+  const std::shared_ptr<Store> store = context.OpenStore();
   for (const std::string& path : paths) {
-    const Result<std::uint64_t> weight = Weigh(*context.disk, path);
+    const Result<std::uint64_t> weight = Weigh(*store, path);
     if (!weight.ok() || *weight <= std::max(heaviest, kOrdinaryFileBytes)) continue;
-    if (context.room->Check(*weight).ok() || CheckChecksum(*context.disk, path).ok()) {
+    if (context.room->Check(*weight).ok() ||
+        store->Read(path, [](std::string_view, std::uint64_t) {}).ok()) {
       heaviest = *weight;
     }
   }
@@ -59,21 +49,6 @@ void AddHistory(const Folder& folder, Version after, Version last,
 }
 
 }  // namespace
-
-Status CheckChecksum(Disk& disk, const std::string& path) {
-  TF_ASSIGN(const std::unique_ptr<File> file, Open(disk, path));
-  return ReadCheckedPieces(*file, Ignore);
-}
-
-Result<std::string> ReadContents(Disk& disk, const std::string& path) {
-  TF_ASSIGN(const std::unique_ptr<File> file, Open(disk, path));
-  TF_ASSIGN(const std::uint64_t bytes, file->Size());
-  if (bytes > kOrdinaryFileBytes) TF_TRY(ReadCheckedPieces(*file, Ignore));
-  std::string contents;
-  contents.reserve(bytes);
-  TF_TRY(ReadCheckedPieces(*file, [&](std::string_view piece) { contents += piece; }));
-  return contents;
-}
 
 Result<std::uint64_t> RoomToProve(const BackupContext& context, const Folder& folder,
                                   const HistoryFile& file) {

@@ -11,10 +11,6 @@
 
 namespace tallyfold::backup {
 
-// A file that is missing is kCorrupt. Neither of these holds a large file that fails its checksum.
-Status CheckChecksum(Disk& disk, const std::string& path);
-Result<std::string> ReadContents(Disk& disk, const std::string& path);
-
 // Each gives the memory that proving the heaviest of the files takes. If the context has no room
 // for that, it fails with kInvalid and names the memory that would do.
 Result<std::uint64_t> RoomToProve(const BackupContext& context, const Folder& folder,

@@ -3,13 +3,14 @@
 #include <algorithm>
 #include <charconv>
 #include <map>
+#include <mutex>
 #include <utility>
 
 #include "base/check.h"
 #include "base/coding.h"
-#include "disk/checked_pieces.h"
+#include "base/worker_pool.h"
 #include "disk/files.h"
-#include "disk/salvaging_disk.h"
+#include "sync/backup/contents.h"
 #include "sync/chunk_plan.h"
 #include "sync/wire.h"
 
@@ -21,16 +22,17 @@ constexpr std::uint32_t kFirstFormat = 1;
 constexpr std::uint32_t kFormatWithGenesis = 2;
 constexpr std::uint32_t kFormatWithCut = 3;
 constexpr std::uint32_t kFormatWithEras = 4;
-constexpr std::uint32_t kNewestFormat = 5;
+constexpr std::uint32_t kFormatWithFounders = 5;
+constexpr std::uint32_t kNewestFormat = 6;
 constexpr std::string_view kHalfWrittenEnd = ".new";
 constexpr std::string_view kFolderStart = "backup-";
-constexpr std::string_view kDraftFolder = "backup.new";
 constexpr std::string_view kHistoryStart = "history-";
 constexpr std::size_t kVersionDigits = 20;
 
 // A manifest is written in the lowest format that can hold it.
 std::uint32_t FormatOf(const Manifest& manifest) {
-  if (manifest.founders) return kNewestFormat;
+  if (manifest.packed) return kNewestFormat;
+  if (manifest.founders) return kFormatWithFounders;
   if (manifest.source_had_eras) return kFormatWithEras;
   if (manifest.cut_at) return kFormatWithCut;
   return manifest.genesis || manifest.with_records ? kFormatWithGenesis : kFirstFormat;
@@ -55,22 +57,11 @@ std::optional<HistoryFile> HistoryFileNamed(std::string_view name) {
   return file;
 }
 
-bool IsContents(std::string_view name) {
-  return name == kRecordsFile || PrefixNamed(name) || HistoryFileNamed(name);
-}
-
-bool IsHalfWritten(std::string_view name) {
-  if (!name.ends_with(kHalfWrittenEnd)) return false;
-  name.remove_suffix(kHalfWrittenEnd.size());
-  return name == kPlanFile || name == kManifestFile || IsContents(name);
-}
-
-Result<Manifest> ReadManifest(Disk& disk, const Folder& folder) {
+Result<Manifest> ReadManifest(Store& store, Folder& folder) {
   const std::string path = folder.PathOf(folder.finished ? kManifestFile : kPlanFile);
-  const Result<std::string> bytes = ReadCheckedFile(disk, path);
-  if (bytes.status().code() == Code::kNotFound) return Missing(path);
-  TF_TRY(DamageIfLasting(disk, path, bytes.status()));
-  Result<Manifest> manifest = DecodeManifest(*bytes);
+  TF_ASSIGN(const std::string bytes, ReadContents(store, path));
+  folder.given_up = bytes == kGivenUpManifest;
+  Result<Manifest> manifest = DecodeManifest(bytes);
   TF_TRY(manifest.status().During(path));
   if (manifest->version() != folder.version) {
     return Error(Code::kMismatch, "{} belongs to {}", path, FolderName(manifest->version()));
@@ -78,27 +69,33 @@ Result<Manifest> ReadManifest(Disk& disk, const Folder& folder) {
   return manifest;
 }
 
-std::string DraftBeside(const Folder& folder) {
-  return JoinPath(ParentOf(folder.path), kDraftFolder);
+// The files that lead furthest from `start`, each beginning where the one before it ends.
+std::vector<HistoryFile> LongestChain(const std::vector<HistoryFile>& ascending, Version start) {
+  std::map<Version, Version> reached_from;
+  for (const HistoryFile& file : ascending) {
+    if (file.after == start || reached_from.contains(file.after))
+      reached_from.try_emplace(file.last, file.after);
+  }
+  std::vector<HistoryFile> chain;
+  Version end = reached_from.empty() ? start : reached_from.rbegin()->first;
+  while (end != start) end = chain.emplace_back(HistoryFile{reached_from[end], end}).after;
+  std::ranges::reverse(chain);
+  return chain;
 }
 
-Status RemoveDraft(Disk& disk, const std::string& draft) {
-  if (disk.Stat(draft).status().code() == Code::kNotFound) return {};
-  TF_TRY(RemoveOwnFiles(
-      disk, draft, [](std::string_view name) { return name == kPlanFile || IsHalfWritten(name); }));
-  return RemoveIfEmpty(disk, draft);
-}
-
-// Two runs cut their files differently, and their folders may have been copied into one. Whatever
-// checks or restores a backup must see the same files.
+// Two runs cut their files differently. Both may have written to a bucket, or their folders may
+// have been copied into one. Whatever checks or restores a backup must see the same files.
 void PassOverOverlaps(Folder& folder) {
   std::sort(folder.chunks.begin(), folder.chunks.end());
   for (const Prefix& chunk : std::exchange(folder.chunks, {})) {
     if (folder.chunks.empty() || !folder.chunks.back().Contains(chunk.bits))
       folder.chunks.push_back(chunk);
   }
-  Version reached = folder.manifest->after;
-  for (const HistoryFile& file : std::exchange(folder.history, {})) {
+  const Version start = folder.manifest->after;
+  const std::vector<HistoryFile> all =
+      std::exchange(folder.history, LongestChain(folder.history, start));
+  Version reached = folder.history.empty() ? start : folder.history.back().last;
+  for (const HistoryFile& file : all) {
     if (file.after >= reached) reached = folder.history.emplace_back(file).last;
   }
 }
@@ -133,8 +130,10 @@ std::string EncodeManifest(const Manifest& manifest) {
   PutByte(out, manifest.with_records);
   if (FormatOf(manifest) >= kFormatWithEras) PutByte(out, manifest.cut_at.has_value());
   if (manifest.cut_at) PutVarint(out, Number(*manifest.cut_at));
-  if (!manifest.founders) return out;
+  if (FormatOf(manifest) < kFormatWithFounders) return out;
   PutByte(out, manifest.source_had_eras);
+  if (manifest.packed) PutByte(out, manifest.founders.has_value());
+  if (!manifest.founders) return out;
   PutHash(out, *manifest.founders);
   PutVarint(out, manifest.handovers.size());
   for (const auto& handover : manifest.handovers) PutBytes(out, *handover);
@@ -165,8 +164,9 @@ Result<Manifest> DecodeManifest(std::string_view bytes) {
     manifest.cut_at = Version{reader.ReadVarint()};
     if (manifest.cut_at < manifest.after || manifest.cut_at >= manifest.version()) reader.Fail();
   }
-  if (format == kNewestFormat) {
-    manifest.source_had_eras = reader.ReadBool();
+  if (format >= kFormatWithFounders) manifest.source_had_eras = reader.ReadBool();
+  manifest.packed = format == kNewestFormat;
+  if (manifest.packed ? reader.ReadBool() : format == kFormatWithFounders) {
     manifest.founders = reader.ReadHash();
     for (std::size_t left = reader.ReadCount(); left > 0 && reader.ok(); --left) {
       manifest.handovers.push_back(std::make_shared<const std::string>(reader.ReadBytes()));
@@ -232,28 +232,35 @@ std::string FolderName(Version version, std::uint64_t number) {
                      number > 1 ? fmt::format("-{}", number) : "");
 }
 
-// One bad write is no reason to end a run that may have taken hours.
-Status WriteFile(Disk& disk, const std::string& path, std::string_view contents) {
-  const Status written = WriteCheckedFile(disk, path, contents);
-  return written.code() == Code::kIo ? WriteCheckedFile(disk, path, contents) : written;
+std::optional<Folder> FolderAt(std::string path) {
+  const std::string name = path.substr(path.rfind('/') + 1);
+  const std::uint64_t number = NumberIn(name, kFolderStart.size() + kVersionDigits + 1);
+  Folder folder{.version = VersionIn(name, kFolderStart.size()),
+                .number = std::max<std::uint64_t>(number, 1),
+                .path = std::move(path)};
+  if (folder.name() != name) return std::nullopt;
+  return folder;
 }
 
-Status DamageIfLasting(Disk& disk, const std::string& path, const Status& error) {
-  if (error.code() != Code::kIo || !NeighbourReads(disk, path)) return error;
-  for (int tries = 0; tries < 2; ++tries) {
-    const Result<std::unique_ptr<File>> file = disk.Open(path, OpenMode::kRead);
-    const Status read =
-        file.ok() ? ReadCheckedPieces(**file, [](std::string_view) {}) : file.status();
-    if (read.code() != Code::kIo || !NeighbourReads(disk, path)) return error;
-  }
-  return {Code::kCorrupt, error.message()};
+bool IsContents(std::string_view name) {
+  return name == kRecordsFile || PrefixNamed(name) || HistoryFileNamed(name);
 }
 
-Status Missing(std::string_view path) { return Error(Code::kCorrupt, "{} is missing", path); }
+bool IsHalfWritten(std::string_view name) {
+  if (!name.ends_with(kHalfWrittenEnd)) return false;
+  name.remove_suffix(kHalfWrittenEnd.size());
+  return name == kPlanFile || name == kManifestFile || IsContents(name);
+}
 
-bool ReadFolder(Disk& disk, Folder& folder) {
+Status WriteContents(Store& store, const Folder& folder, std::string_view name,
+                     std::string contents) {
+  if (folder.manifest->packed) contents = Compressed(std::move(contents));
+  return store.Write(folder.PathOf(name), contents);
+}
+
+bool ReadFolder(Store& store, Folder& folder) {
   folder = {.version = folder.version, .number = folder.number, .path = folder.path};
-  const Result<std::vector<std::string>> files = disk.List(folder.path);
+  const Result<std::vector<std::string>> files = store.List(folder.path);
   const auto has = [&](std::string_view file) {
     return files.ok() && std::ranges::count(*files, file) > 0;
   };
@@ -271,10 +278,13 @@ bool ReadFolder(Disk& disk, Folder& folder) {
     if (const auto history = HistoryFileNamed(file)) folder.history.push_back(*history);
   }
 
-  Result<Manifest> manifest = ReadManifest(disk, folder);
+  Result<Manifest> manifest = ReadManifest(store, folder);
   if (!manifest.ok()) {
+    // Another job may have finished the backup since its files were listed.
+    if (!folder.finished && store.width() > 1 && store.Size(folder.PathOf(kManifestFile)).ok())
+      return ReadFolder(store, folder);
     folder.LoseAll(manifest.status());
-    return true;
+    return !folder.given_up;
   }
   folder.manifest = *std::move(manifest);
   folder.snapshot_usable = folder.manifest->snapshot.has_value();
@@ -284,29 +294,35 @@ bool ReadFolder(Disk& disk, Folder& folder) {
   return true;
 }
 
-Result<std::vector<Folder>> ReadFolders(Disk& disk, const std::string& directory) {
-  TF_ASSIGN(const std::vector<std::string> names, disk.List(directory));
+Result<std::vector<Folder>> ReadFolders(Store& store, Runtime& runtime,
+                                        const std::string& directory) {
+  TF_ASSIGN(const std::vector<std::string> names, store.List(directory));
+  std::vector<Folder> named;
+  for (const std::string& name : names) {
+    if (auto folder = FolderAt(JoinPath(directory, name))) named.push_back(*std::move(folder));
+  }
+  std::vector<std::uint8_t> is_backup(named.size());
+  std::mutex mutex;
+  std::map<std::string_view, std::shared_ptr<const std::string>> handovers;
+  WorkerPool(runtime, "backup", store.width()).ForEach(named.size(), [&](std::size_t index) {
+    is_backup[index] = ReadFolder(store, named[index]);
+    if (!named[index].manifest) return;
+    const std::lock_guard lock(mutex);
+    for (auto& handover : named[index].manifest->handovers)
+      handover = handovers.try_emplace(*handover, handover).first->second;
+  });
+  TF_TRY(store.Check());
+
   std::vector<Folder> folders;
   std::vector<Folder> emptied;
   std::optional<Identity> first;
-  std::map<std::string_view, std::shared_ptr<const std::string>> handovers;
-  for (const std::string& name : names) {
-    const std::uint64_t number = NumberIn(name, kFolderStart.size() + kVersionDigits + 1);
-    Folder folder{.version = VersionIn(name, kFolderStart.size()),
-                  .number = std::max<std::uint64_t>(number, 1),
-                  .path = JoinPath(directory, name)};
-    if (folder.name() != name) continue;
-    if (!ReadFolder(disk, folder)) {
-      emptied.push_back(std::move(folder));
-      continue;
-    }
+  for (std::size_t index = 0; index < named.size(); ++index) {
+    Folder& folder = named[index];
     if (folder.manifest) {
       if (!first) first = folder.manifest->identity();
       TF_TRY(CheckSameLedger(folder.manifest->identity(), *first, folder.path));
-      for (auto& handover : folder.manifest->handovers)
-        handover = handovers.try_emplace(*handover, handover).first->second;
     }
-    folders.push_back(std::move(folder));
+    if (!folder.given_up) (is_backup[index] != 0 ? folders : emptied).push_back(std::move(folder));
   }
   const auto place = [](const Folder& folder) { return std::pair(folder.version, folder.number); };
   std::erase_if(emptied, [&](const Folder& empty) {
@@ -320,72 +336,36 @@ Result<std::vector<Folder>> ReadFolders(Disk& disk, const std::string& directory
   return folders;
 }
 
-std::uint64_t BytesOf(Disk& disk, const Folder& folder) {
-  const Result<std::vector<std::string>> names = disk.List(folder.path);
+std::uint64_t BytesOf(Store& store, const Folder& folder) {
+  const Result<std::vector<std::string>> names = store.List(folder.path);
   if (!names.ok()) return 0;
   std::uint64_t total = 0;
   for (const std::string& name : *names) {
     // A backup that is being written renames its files.
-    const Result<std::unique_ptr<File>> file = disk.Open(folder.PathOf(name), OpenMode::kRead);
-    const Result<std::uint64_t> bytes = file.ok() ? (*file)->Size() : file.status();
+    const Result<std::uint64_t> bytes = store.Size(folder.PathOf(name));
     if (bytes.ok()) total += *bytes;
   }
   return total;
 }
 
-Status MakeFolder(Disk& disk, const Folder& folder) {
-  const std::string plan = EncodeManifest(*folder.manifest);
-  if (disk.Stat(folder.path).ok()) return WriteFile(disk, folder.PathOf(kPlanFile), plan);
-  const std::string draft = DraftBeside(folder);
-  TF_TRY(CreateDirectories(disk, draft));
-  TF_TRY(WriteFile(disk, JoinPath(draft, kPlanFile), plan));
-  TF_TRY(disk.Rename(draft, folder.path));
-  return disk.SyncDirectory(ParentOf(draft));
-}
-
-Status RemoveFolder(Disk& disk, const Folder& folder) {
-  TF_CHECK(!folder.finished);
-  TF_TRY(RemoveHalfWritten(disk, folder));
-  TF_TRY(RemoveOwnFiles(disk, folder.path, IsContents));
-  // Other people's files keep their place.
-  TF_ASSIGN(const std::vector<std::string> left, disk.List(folder.path));
-  if (left.size() > 1) return RemoveFile(disk, folder.PathOf(kPlanFile));
-  const std::string draft = DraftBeside(folder);
-  TF_TRY(RemoveDraft(disk, draft));
-  TF_TRY(disk.Rename(folder.path, draft));
-  TF_TRY(disk.SyncDirectory(ParentOf(draft)));
-  return RemoveDraft(disk, draft);
-}
-
-Result<std::string> SetAside(Disk& disk, const Folder& folder) {
-  TF_CHECK(!folder.finished);
-  const std::string directory = ParentOf(folder.path);
-  for (std::uint64_t number = 1;; ++number) {
-    std::string path = JoinPath(directory, "given-up-" + FolderName(folder.version, number));
-    const Status taken = disk.Stat(path).status();
-    if (taken.ok()) continue;
-    if (taken.code() != Code::kNotFound) return taken;
-    TF_TRY(disk.Rename(folder.path, path));
-    TF_TRY(disk.SyncDirectory(directory));
-    return path;
+Status MakeFolder(Store& store, const std::string& directory, Folder& folder) {
+  for (const std::string plan = EncodeManifest(*folder.manifest);; ++folder.number) {
+    folder.path = JoinPath(directory, folder.name());
+    if (Status made = store.Begin(folder.path, plan); made.code() != Code::kExists) return made;
   }
 }
 
 // The manifest takes effect in one step. What a crash leaves beside it is ignored.
-Status CutShort(Disk& disk, Folder& folder) {
+Status CutShort(Store& store, Folder& folder) {
   Manifest manifest = *folder.manifest;
   if (!folder.snapshot_usable) manifest.snapshot.reset();
   if (folder.history_end < folder.version) manifest.cut_at = folder.history_end;
-  TF_TRY(WriteCheckedFile(disk, folder.PathOf(kManifestFile), EncodeManifest(manifest)));
-  TF_TRY(RemoveOwnFiles(disk, folder.path, [&](std::string_view name) {
+  TF_TRY(store.Write(folder.PathOf(kManifestFile), EncodeManifest(manifest)));
+  TF_TRY(store.Remove(folder.path, [&](std::string_view name) {
     const bool of_snapshot = name == kRecordsFile || PrefixNamed(name);
     return name == kPlanFile || IsHalfWritten(name) || (of_snapshot && !manifest.snapshot);
   }));
-  return ReadFolder(disk, folder) ? folder.damage : Missing(folder.PathOf(kManifestFile));
-}
-
-Status RemoveHalfWritten(Disk& disk, const Folder& folder) {
-  return RemoveOwnFiles(disk, folder.path, IsHalfWritten);
+  return ReadFolder(store, folder) ? folder.damage : Missing(folder.PathOf(kManifestFile));
 }
 
 Status CheckSameLedger(const Identity& found, const Identity& expected, std::string_view what) {

@@ -16,15 +16,17 @@
 #include <string_view>
 #include <vector>
 
+#include "sync/backup/store.h"
 #include "sync/source.h"
 #include "tallyfold/directory.h"
-#include "tallyfold/disk.h"
 
 namespace tallyfold::backup {
 
 inline constexpr std::string_view kPlanFile = "plan";
 inline constexpr std::string_view kManifestFile = "manifest";
 inline constexpr std::string_view kRecordsFile = "records";
+// A store that cannot rename a folder gives it up by writing this as its manifest.
+inline constexpr std::string_view kGivenUpManifest = "tallyfold-given-up";
 
 struct Manifest {
   Committed newest;
@@ -40,6 +42,7 @@ struct Manifest {
   // Set if its source lacked the rest, or pruned it meanwhile. Its blocks end at this version.
   std::optional<Version> cut_at;
   bool source_had_eras = false;  // So the ledger cannot have gone back on it within its era.
+  bool packed = false;           // Its files may be compressed, and may each hold several batches.
   std::optional<Hash> founders;  // Set once the validators have changed.
   // Every manifest repeats them, so those that ReadFolders gives share one copy of each.
   std::vector<std::shared_ptr<const std::string>> handovers;
@@ -69,9 +72,10 @@ struct Folder {
   std::uint64_t number = 1;  // Among the backups of that version.
   std::string path;
   bool finished = false;
+  bool given_up = false;
   std::optional<Manifest> manifest;  // Empty if it is missing or damaged.
   std::vector<Prefix> chunks;        // Ascending, without those that lie within another.
-  std::vector<HistoryFile> history;  // Ascending, without those that begin within another.
+  std::vector<HistoryFile> history;  // Ascending, and without overlaps.
 
   Status damage;  // The first that was found.
   bool snapshot_usable = false;
@@ -93,37 +97,35 @@ struct Folder {
 
 std::string FolderName(Version version, std::uint64_t number = 1);
 
-// Durable on return, and read back.
-Status WriteFile(Disk& disk, const std::string& path, std::string_view contents);
+// The folder with nothing read yet, if the path's last name is that of a backup.
+std::optional<Folder> FolderAt(std::string path);
 
-// Makes an I/O error kCorrupt if the file fails twice more while others beside it read.
-Status DamageIfLasting(Disk& disk, const std::string& path, const Status& error);
+// Whether a file has part of a snapshot or of the history.
+bool IsContents(std::string_view name);
+// Whether an interrupted run had not yet given it its name.
+bool IsHalfWritten(std::string_view name);
 
-// The damage of a backup that lacks this file.
-Status Missing(std::string_view path);
+// Writes one of those parts as the folder's plan says.
+Status WriteContents(Store& store, const Folder& folder, std::string_view name,
+                     std::string contents);
 
 // Reads the folder's manifest and the names of its files again. A failure is noted as its damage.
-// Returns false if it holds none of a backup's files.
-bool ReadFolder(Disk& disk, Folder& folder);
+// Returns false if it holds none of a backup's files, or was given up.
+bool ReadFolder(Store& store, Folder& folder);
 
 // Every backup in the directory, oldest first. It fails, naming the backup, if they are not all of
 // one ledger. A folder with none of its files counts, as a damaged backup, only if no finished one
 // follows it.
-Result<std::vector<Folder>> ReadFolders(Disk& disk, const std::string& directory);
+Result<std::vector<Folder>> ReadFolders(Store& store, Runtime& runtime,
+                                        const std::string& directory);
 
 // The size of the files that can be opened.
-std::uint64_t BytesOf(Disk& disk, const Folder& folder);
+std::uint64_t BytesOf(Store& store, const Folder& folder);
 
-// Makes the folder, with its manifest as the plan.
-Status MakeFolder(Disk& disk, const Folder& folder);
-// Removes an unfinished backup, in an order that leaves it recognisable after a crash.
-Status RemoveFolder(Disk& disk, const Folder& folder);
-// Gives an unfinished backup a name that no command reads, and returns its new path.
-Result<std::string> SetAside(Disk& disk, const Folder& folder);
+// Makes the folder, with its manifest as the plan, under the first number that is free.
+Status MakeFolder(Store& store, const std::string& directory, Folder& folder);
 // Finishes a backup with only what is usable of it, which its source can no longer add to.
-Status CutShort(Disk& disk, Folder& folder);
-// Removes the files that an interrupted run had not yet given their names.
-Status RemoveHalfWritten(Disk& disk, const Folder& folder);
+Status CutShort(Store& store, Folder& folder);
 
 // kMismatch, naming `what`, unless the two have one ledger and the same founders.
 Status CheckSameLedger(const Identity& found, const Identity& expected, std::string_view what);

@@ -50,7 +50,8 @@ const Folder* BelowGap(const BackupContext& context, std::span<const Folder> fol
 
 Status CheckNothingLaterApart(const BackupContext& context, Version newest) {
   const std::string apart = JoinPath(context.directory, kAfterGap);
-  const Result<std::vector<Folder>> folders = ReadFolders(*context.disk, apart);
+  const Result<std::vector<Folder>> folders =
+      ReadFolders(*context.OpenStore(), *context.runtime, apart);
   if (folders.status().code() == Code::kNotFound) return {};
   TF_TRY(folders.status());
   if (folders->empty() || folders->back().version <= newest) return {};

@@ -5,6 +5,8 @@
 
 #include "base/check.h"
 #include "base/shortage.h"
+#include "base/worker_pool.h"
+#include "sync/backup/contents.h"
 #include "sync/backup/large_files.h"
 #include "sync/checks.h"
 #include "sync/chunk_fetch.h"
@@ -16,11 +18,10 @@ namespace {
 
 constexpr Duration kShowEvery = std::chrono::milliseconds(250);
 
-template <typename T>
-Result<T> ReadFile(Disk& disk, const std::string& path, Result<T> (*decode)(std::string_view)) {
-  const Result<std::string> bytes = ReadContents(disk, path);
-  TF_TRY(DamageIfLasting(disk, path, bytes.status()));
-  Result<T> decoded = decode(*bytes);
+template <typename Decode>
+auto ReadFile(Store& store, const std::string& path, Decode decode) -> decltype(decode("")) {
+  TF_ASSIGN(const std::string bytes, ReadContents(store, path));
+  auto decoded = decode(bytes);
   TF_TRY(decoded.status().During(path));
   return decoded;
 }
@@ -28,7 +29,8 @@ Result<T> ReadFile(Disk& disk, const std::string& path, Result<T> (*decode)(std:
 // Serves a backup's snapshot as a peer would.
 class FolderSource final : public Source {
  public:
-  FolderSource(Disk& disk, const Folder& folder) : disk_(disk), folder_(folder) {}
+  FolderSource(std::shared_ptr<Store> store, const Folder& folder)
+      : store_(std::move(store)), folder_(folder) {}
 
   std::string name() const override { return folder_.name(); }
 
@@ -36,12 +38,12 @@ class FolderSource final : public Source {
     const auto after =
         std::ranges::upper_bound(folder_.chunks, request.prefix.bits, {}, &Prefix::bits);
     TF_CHECK(after != folder_.chunks.begin());
-    return ReadFile(disk_, folder_.PathOf(NameOf(*std::prev(after))), wire::DecodeChunk);
+    return ReadFile(*store_, folder_.PathOf(NameOf(*std::prev(after))), wire::DecodeChunk);
   }
 
   // The snapshot's head has its path, so its records are their own anchor.
   Result<AnchoredRecords> ReadRecords(const VersionRequest&, Duration) override {
-    return ReadFile(disk_, folder_.PathOf(kRecordsFile), wire::DecodeAnchoredRecords);
+    return ReadFile(*store_, folder_.PathOf(kRecordsFile), wire::DecodeAnchoredRecords);
   }
 
   // Files need no lease, and the rest is read from the manifest or by ReadHistory.
@@ -53,7 +55,7 @@ class FolderSource final : public Source {
  private:
   static Status NotServed() { return Error(Code::kInvalid, "a backup serves only its snapshot"); }
 
-  Disk& disk_;
+  const std::shared_ptr<Store> store_;
   const Folder& folder_;
 };
 
@@ -69,27 +71,55 @@ Status ProveSnapshot(const BackupContext& context, const Folder& folder) {
   return FetchChunks(*session, header, {}, [](const Chunk&) { return Status(); });
 }
 
-Result<HistoryBatch> ProveHistoryFile(Disk& disk, const Folder& folder, const HistoryFile& file) {
+Result<HistoryBatch> ProveHistoryFile(Store& store, const Folder& folder, const HistoryFile& file) {
   const std::string path = folder.PathOf(file.name());
-  const auto decode =
-      folder.manifest->with_records ? wire::DecodeRecordsBatch : wire::DecodeHistoryBatch;
-  TF_ASSIGN(HistoryBatch batch, ReadFile(disk, path, decode));
+  const auto decode = [&](std::string_view bytes) {
+    return wire::DecodePackedHistory(bytes, folder.manifest->with_records);
+  };
+  TF_ASSIGN(HistoryBatch batch, ReadFile(store, path, decode));
   const HistoryRequest request{.after = file.after, .last = file.last, .prove_each = true};
   TF_TRY(CheckHistory(batch, request, folder.manifest->newest.header).During(path));
   if (batch.last().header.version != file.last) return Error(Code::kCorrupt, "{} is short", path);
   return batch;
 }
 
-// Visits the history files that hold any version after `after`, up to `last`, and shows progress.
-Status ForHistoryFiles(const BackupContext& context, const Folder& folder, Version after,
-                       Version last, const std::function<Status(const HistoryFile&)>& visit) {
+// How many of these files, from the first on, to read at once. A large one is read alone.
+std::size_t GroupOf(Store& store, const Folder& folder, std::span<const HistoryFile> files,
+                    std::size_t width) {
+  if (width == 1) return 1;
+  const auto is_large = [&](const HistoryFile& file) {
+    const Result<std::uint64_t> bytes = store.Size(folder.PathOf(file.name()));
+    return !bytes.ok() || *bytes > kOrdinaryFileBytes;
+  };
+  files = files.first(std::min(width, files.size()));
+  return std::max<std::size_t>(std::ranges::find_if(files, is_large) - files.begin(), 1);
+}
+
+// Proves the history files that hold any version after `after`, up to `last`, visits them in order,
+// and shows progress.
+Status ForHistoryFiles(
+    const BackupContext& context, const Folder& folder, Version after, Version last,
+    const std::function<Status(const HistoryFile&, Result<HistoryBatch>)>& visit) {
   BackupSession session = ReadingSession(context, folder);
   session->meter().Begin(SyncPhase::kHistory, last);
-  for (const HistoryFile& file : folder.history) {
-    if (file.last <= after || file.after >= last) continue;
-    TF_TRY(visit(file));
-    session->meter().Update(Number(file.last) - Number(file.after),
-                            Number(file.last) - Number(after), Number(last) - Number(after));
+  std::vector<HistoryFile> wanted = folder.history;
+  std::erase_if(wanted,
+                [&](const HistoryFile& file) { return file.last <= after || file.after >= last; });
+  const std::shared_ptr<Store> store = context.OpenStore();
+  WorkerPool readers(*context.runtime, "backup", std::min(store->width(), session->requests()));
+  for (std::span<const HistoryFile> rest = wanted; !rest.empty();) {
+    std::vector<std::optional<Result<HistoryBatch>>> batches(
+        GroupOf(*store, folder, rest, readers.width()));
+    readers.ForEach(batches.size(), [&](std::size_t index) {
+      batches[index].emplace(ProveHistoryFile(*store, folder, rest[index]));
+    });
+    for (std::optional<Result<HistoryBatch>>& batch : batches) {
+      const HistoryFile& file = rest.front();
+      TF_TRY(visit(file, *std::move(batch)));
+      session->meter().Update(Number(file.last) - Number(file.after),
+                              Number(file.last) - Number(after), Number(last) - Number(after));
+      rest = rest.subspan(1);
+    }
   }
   return {};
 }
@@ -122,7 +152,7 @@ BackupSession ReadingSession(const BackupContext& context, const Folder& folder)
   options.requests = RequestsThatFit(options, folder.manifest->piece_bytes);
   // A file that cannot be read now will be no better in a moment.
   options.pool.patience = {};
-  return {context, OneSource(std::make_unique<FolderSource>(*context.disk, folder)), options};
+  return {context, OneSource(std::make_unique<FolderSource>(context.OpenStore(), folder)), options};
 }
 
 Status CheckManifest(const BackupContext& context, Folder& folder) {
@@ -176,10 +206,10 @@ bool HasOwnCertificate(const BackupContext& context, const Manifest& manifest) {
 
 Status ReadHistory(const BackupContext& context, const Folder& folder, Version after, Version last,
                    const HistoryConsumer& consume) {
-  return ForHistoryFiles(context, folder, after, last, [&](const HistoryFile& file) -> Status {
-    TF_ASSIGN(HistoryBatch batch, ProveHistoryFile(*context.disk, folder, file));
-    return consume(std::move(batch));
-  });
+  return ForHistoryFiles(context, folder, after, last,
+                         [&](const HistoryFile&, Result<HistoryBatch> batch) {
+                           return batch.ok() ? consume(*std::move(batch)) : batch.status();
+                         });
 }
 
 Result<Header> BackedUpHeader(const BackupContext& context, const Folder& folder, Version version) {
@@ -193,7 +223,7 @@ Result<Header> BackedUpHeader(const BackupContext& context, const Folder& folder
   });
   TF_CHECK(file != folder.history.end());
   TF_TRY(RoomToProve(context, folder, *file).status());
-  TF_ASSIGN(const HistoryBatch batch, ProveHistoryFile(*context.disk, folder, *file));
+  TF_ASSIGN(const HistoryBatch batch, ProveHistoryFile(*context.OpenStore(), folder, *file));
   if (version == file->after) return batch.parent;
   return batch.versions[Number(version) - Number(Next(file->after))].header;
 }
@@ -206,11 +236,11 @@ Status CheckSnapshot(const BackupContext& context, Folder& folder) {
 
 Status CheckBlocks(const BackupContext& context, const Leg& leg) {
   Folder& folder = *leg.folder;
-  return ForHistoryFiles(context, folder, leg.after, leg.last, [&](const HistoryFile& file) {
-    Status status = ProveHistoryFile(*context.disk, folder, file).status();
-    if (!status.ok()) folder.LoseHistoryAfter(file.after, status);
-    return status;
-  });
+  return ForHistoryFiles(context, folder, leg.after, leg.last,
+                         [&](const HistoryFile& file, const Result<HistoryBatch>& batch) {
+                           if (!batch.ok()) folder.LoseHistoryAfter(file.after, batch.status());
+                           return batch.status();
+                         });
 }
 
 Status CheckLeg(const BackupContext& context, const Route& route, const Leg& leg) {

@@ -64,7 +64,8 @@ std::optional<Committed> NewestAbove(std::span<const Folder> folders, Version ve
 }  // namespace backup
 
 Result<Restored> RestoreBackup(const BackupContext& context, const RestoreOptions& options) {
-  TF_ASSIGN(auto folders, backup::ReadFolders(*context.disk, context.directory));
+  TF_ASSIGN(auto folders,
+            backup::ReadFolders(*context.OpenStore(), *context.runtime, context.directory));
   std::erase_if(folders, [](const backup::Folder& folder) { return !folder.finished; });
   if (folders.empty()) {
     return Error(Code::kNotFound, "{} holds no finished backup", context.directory);

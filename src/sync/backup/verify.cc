@@ -6,6 +6,7 @@
 
 #include "base/allocator.h"
 #include "base/check.h"
+#include "base/worker_pool.h"
 #include "sync/backup/backup.h"
 #include "sync/backup/large_files.h"
 #include "sync/backup/lineage.h"
@@ -15,9 +16,13 @@ namespace tallyfold {
 namespace backup {
 namespace {
 
-std::vector<BackupSummary> SummarizeWithSizes(Disk& disk, const std::vector<Folder>& folders) {
+std::vector<BackupSummary> SummarizeWithSizes(const BackupContext& context,
+                                              const std::vector<Folder>& folders) {
   std::vector<BackupSummary> summaries = Summarize(folders);
-  for (std::size_t i = 0; i < folders.size(); ++i) summaries[i].bytes = BytesOf(disk, folders[i]);
+  const std::shared_ptr<Store> store = context.OpenStore();
+  WorkerPool(*context.runtime, "backup", store->width())
+      .ForEach(folders.size(),
+               [&](std::size_t i) { summaries[i].bytes = BytesOf(*store, folders[i]); });
   return summaries;
 }
 
@@ -55,12 +60,14 @@ Status Verdict(const std::vector<BackupSummary>& summaries,
 }  // namespace backup
 
 Result<std::vector<BackupSummary>> ListBackups(const BackupContext& context) {
-  TF_ASSIGN(const auto folders, backup::ReadFolders(*context.disk, context.directory));
-  return backup::SummarizeWithSizes(*context.disk, folders);
+  TF_ASSIGN(const auto folders,
+            backup::ReadFolders(*context.OpenStore(), *context.runtime, context.directory));
+  return backup::SummarizeWithSizes(context, folders);
 }
 
 Result<std::vector<BackupSummary>> VerifyBackups(const BackupContext& context) {
-  TF_ASSIGN(auto folders, backup::ReadFolders(*context.disk, context.directory));
+  TF_ASSIGN(auto folders,
+            backup::ReadFolders(*context.OpenStore(), *context.runtime, context.directory));
   std::vector<const backup::Folder*> earlier;
   for (backup::Folder& folder : folders) {
     if (!folder.finished) continue;
@@ -78,7 +85,7 @@ Result<std::vector<BackupSummary>> VerifyBackups(const BackupContext& context) {
   if (earlier.empty()) {
     return Error(Code::kNotFound, "{} holds no finished backup", context.directory);
   }
-  auto summaries = backup::SummarizeWithSizes(*context.disk, folders);
+  auto summaries = backup::SummarizeWithSizes(context, folders);
   TF_TRY(backup::Verdict(summaries, backup::RestorableRanges(folders)));
   TF_TRY(backup::CheckNoUnprovedGapAbove(context, folders, Version{0}));
   const backup::Folder* const unproved = backup::FindUnprovedOpening(context, folders, earlier);
