@@ -94,11 +94,39 @@ groups:
           summary: "{{ $labels.instance }} has not served for half an hour"
 
       - alert: TallyfoldDiskFillsWithinADay
-        expr: predict_linear(tallyfold_disk_free_bytes[1h], 86400) < 0
+        expr: predict_linear(tallyfold_volume_free_bytes[1h], 86400) < 0
         for: 15m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.instance }} will fill its disk within a day"
+          summary: "{{ $labels.instance }} will fill {{ $labels.volume }} within a day"
+
+      - alert: TallyfoldDiskHangs
+        expr: tallyfold_volume_oldest_call_seconds > 30
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} has a call to {{ $labels.volume }} that does not end"
+
+      - alert: TallyfoldSlowSyncs
+        expr: >-
+          rate(tallyfold_volume_call_seconds_sum{operation="sync", work="foreground"}[5m])
+          / rate(tallyfold_volume_call_seconds_count{operation="sync", work="foreground"}[5m]) > 0.025
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} takes over 25 ms to sync {{ $labels.volume }}"
+
+      - alert: TallyfoldFewSpareValidators
+        expr: tallyfold_silent_validators > tallyfold_spare_validators
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} has lost over half of the validators that it can spare"
+
+      - alert: TallyfoldTermsChangeOften
+        expr: increase(tallyfold_terms_taken_total[15m]) > 10
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} keeps starting new terms, and each pauses the ledger"
 
       - alert: TallyfoldSlowCommits
         expr: histogram_quantile(0.99, rate(tallyfold_commit_latency_seconds_bucket[5m])) > 0.1

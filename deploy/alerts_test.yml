@@ -115,3 +115,38 @@ tests:
         exp_alerts:
           - exp_labels: {instance: failing, severity: ticket}
             exp_annotations: {summary: failing has had no backup for six hours}
+  - interval: 1m
+    input_series:
+      - {series: 'tallyfold_volume_oldest_call_seconds{instance="hung",volume="/data"}', values: 0+60x20}
+      - {series: 'tallyfold_volume_oldest_call_seconds{instance="slow",volume="/data"}', values: 2+0x20}
+      - {series: 'tallyfold_volume_call_seconds_sum{instance="slow",volume="/data",operation="sync",work="foreground"}', values: 0+6x20}
+      - {series: 'tallyfold_volume_call_seconds_count{instance="slow",volume="/data",operation="sync",work="foreground"}', values: 0+100x20}
+      - {series: 'tallyfold_volume_call_seconds_sum{instance="slow",volume="/keys",operation="sync",work="foreground"}', values: 0+1x20}
+      - {series: 'tallyfold_volume_call_seconds_count{instance="slow",volume="/keys",operation="sync",work="foreground"}', values: 0+100x20}
+      - {series: 'tallyfold_silent_validators{instance="thinned"}', values: 20+0x20}
+      - {series: 'tallyfold_spare_validators{instance="thinned"}', values: 19+0x20}
+      - {series: 'tallyfold_silent_validators{instance="alone"}', values: 0+0x20}
+      - {series: 'tallyfold_spare_validators{instance="alone"}', values: 0+0x20}
+      - {series: 'tallyfold_terms_taken_total{instance="thinned"}', values: 0+2x20}
+      - {series: 'tallyfold_terms_taken_total{instance="alone"}', values: 1+0x20}
+    alert_rule_test:
+      - eval_time: 2m
+        alertname: TallyfoldDiskHangs
+        exp_alerts:
+          - exp_labels: {instance: hung, volume: /data, severity: page}
+            exp_annotations: {summary: hung has a call to /data that does not end}
+      - eval_time: 18m
+        alertname: TallyfoldSlowSyncs
+        exp_alerts:
+          - exp_labels: {instance: slow, volume: /data, operation: sync, work: foreground, severity: ticket}
+            exp_annotations: {summary: slow takes over 25 ms to sync /data}
+      - eval_time: 8m
+        alertname: TallyfoldFewSpareValidators
+        exp_alerts:
+          - exp_labels: {instance: thinned, severity: page}
+            exp_annotations: {summary: thinned has lost over half of the validators that it can spare}
+      - eval_time: 18m
+        alertname: TallyfoldTermsChangeOften
+        exp_alerts:
+          - exp_labels: {instance: thinned, severity: ticket}
+            exp_annotations: {summary: "thinned keeps starting new terms, and each pauses the ledger"}

@@ -4,9 +4,12 @@ import http.client
 import json
 import os
 import re
+import shutil
 import subprocess
 
 from harness import PATIENCE_SECONDS, ROOT, finish_load, transfer, wait_for
+from test_sync import data_of, status_of
+from test_volumes import add_below, mount  # noqa: F401
 
 
 def fetch(node, path):
@@ -63,6 +66,50 @@ def test_a_halt_whose_record_hangs_is_plain_to_see(make_cluster):
     cluster.wait_for_state("v1", "halted")
 
 
+def test_status_shows_the_volume_that_will_fill_first(mount, make_cluster, tmp_path):  # noqa: F811
+    volume = tmp_path / "volume"
+    volume.mkdir()
+    mount("-t", "tmpfs", "-o", "size=64m", "none", volume)
+    cluster = make_cluster(validators=1)
+    cluster.stop("v0")
+    shutil.move(data_of(cluster, "v0") / "events", volume)
+    add_below(cluster.directory / "v0/node.toml", r"\[storage.paths\]", f'events = "{volume}"')
+    cluster.start("v0")
+    cluster.converge()
+    volumes = {each["folder"]: each for each in status_of(cluster, "v0")["volumes"]}
+    assert int(volumes[str(volume)]["free_bytes"]) <= 64 << 20
+    assert f"MiB free in {volume}" in cluster.run("status", "--node", "v0").stdout
+
+
+def test_status_names_a_write_that_hangs_in_the_background(make_cluster):
+    cluster = make_cluster("--allow-faults", "--accounts", 2, validators=1)
+    cluster.stop("v0")
+    add_below(cluster.directory / "v0/node.toml", "data_dir =", 'seal_interval = "100ms"')
+    cluster.start("v0")
+    cluster.fault("v0", "hold path=.sealed op=write")
+    cluster.submit([[transfer("n0000000000", "n0000000001", 5)]])
+
+    def says_so():
+        return re.search(r"a write of \S+\.sealed\S* has not ended", cluster.run("status").stdout)
+
+    wait_for(says_so, "status to name the write")
+    metrics = fetch(cluster.nodes()["v0"], "/metrics")[1]
+    assert max(map(float, re.findall(r"oldest_call_seconds{.*} (.*)", metrics))) >= 5
+    cluster.fault("v0", "release")
+    wait_for(lambda: not says_so(), "the write to end")
+
+
+def test_the_stub_says_how_many_more_validators_may_fail(cluster):
+    def has(spare, silent):
+        metrics = "".join(fetch(stub, "/metrics")[1] for stub in cluster.status()["stubs"])
+        lines = f"tallyfold_spare_validators {spare}", f"tallyfold_silent_validators {silent}"
+        return set(lines) <= set(metrics.splitlines())
+
+    wait_for(lambda: has(1, 0), "all to be heard")
+    cluster.kill("v3")
+    wait_for(lambda: has(0, 1), "one to be missed")
+
+
 def test_the_alerts_and_the_dashboard_use_metrics_that_exist(make_cluster):
     cluster = make_cluster("--accounts", 100)
     load = cluster.start_load("--rate", 500)
@@ -77,10 +124,12 @@ def test_the_alerts_and_the_dashboard_use_metrics_that_exist(make_cluster):
     files = "".join(
         (ROOT / "deploy" / name).read_text() for name in ("alerts.yml", "dashboard.json")
     )
-    metrics += fetch(cluster.status()["stubs"][0], "/metrics")[1]
+    metrics += "".join(fetch(stub, "/metrics")[1] for stub in cluster.status()["stubs"])
     only_at_times = {
         "tallyfold_halt_info",
         "tallyfold_sync_progress_ratio",
+        "tallyfold_spare_validators",
+        "tallyfold_silent_validators",
         "tallyfold_listed_certificate_expiry_timestamp_seconds",
     }
     used = set(re.findall(r"tallyfold_\w+", files)) - only_at_times

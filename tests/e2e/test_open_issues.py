@@ -1,8 +1,5 @@
 """Known issues of the stores, of their volumes and of a node's start."""
 
-import json
-import re
-import shutil
 import time
 
 from harness import wait_for
@@ -100,23 +97,6 @@ def test_a_value_on_the_main_disk_needs_no_cold_volume(make_cluster, tmp_path):
     read = node.cluster.run("get", *old, "account", PAYER, code=None)
     with promised():
         assert read.returncode == 0, read.stderr
-
-
-@known_issue("The free space of a store's own volume is not reported")
-def test_status_shows_the_volume_that_will_fill_first(mount, make_cluster, tmp_path):  # noqa: F811
-    volume = tmp_path / "volume"
-    volume.mkdir()
-    mount("-t", "tmpfs", "-o", "size=64m", "none", volume)
-    cluster = make_cluster(validators=1)
-    cluster.stop("v0")
-    shutil.move(data_of(cluster, "v0") / "events", volume)
-    add_below(cluster.directory / "v0/node.toml", r"\[storage.paths\]", f'events = "{volume}"')
-    cluster.start("v0")
-    cluster.converge()
-    shown = re.findall(r'free_bytes": "(\d+)"', json.dumps(status_of(cluster, "v0")))
-    assert shown
-    with promised():
-        assert min(map(int, shown)) <= 64 << 20
 
 
 @known_issue("The logs grow while the newest sealed records are lost")

@@ -142,6 +142,14 @@ Lines Detail(const v1::NodeStatus& status, const Activity& activity) {
                                  status.role() == "retired" ? "from" : "of", status.ledger()));
   add("state", status.state() + (status.reason().empty() ? "" : ": " + status.reason()));
   if (!status.files_problem().empty()) add("files", status.files_problem());
+  for (const v1::Volume& volume : status.volumes()) {
+    if (!volume.trouble().empty()) add("slow disk", volume.trouble());
+  }
+  if (status.gauges().contains("spare_validators")) {
+    add("validators",
+        fmt::format("{} heard, and {} more may fail", status.gauges().at("validators_heard"),
+                    status.gauges().at("spare_validators")));
+  }
   if (status.has_sync()) add("sync", SyncText(status.sync()));
   if (status.has_version()) {
     add("commit point",
@@ -166,6 +174,10 @@ Lines Detail(const v1::NodeStatus& status, const Activity& activity) {
                           growth > 0 ? ", full in " + TimeSpan(storage.free_bytes() / growth) +
                                            " if nothing were sealed"
                                      : ""));
+  for (const v1::Volume& volume : status.volumes()) {
+    if (!volume.has_free_bytes() || volume.folder() == status.process().data_dir()) continue;
+    add("volume", fmt::format("{} free in {}", FormatSize(volume.free_bytes()), volume.folder()));
+  }
   if (storage.has_floor()) add("history", fmt::format("from version {}", storage.floor()));
   if (storage.has_sealed_version()) {
     add("sealed", fmt::format("through version {}, in place of the logs below {}",
@@ -208,8 +220,13 @@ Lines Detail(const v1::NodeStatus& status, const Activity& activity) {
 std::string Remark(const v1::NodeStatus& status) {
   if (!status.files_problem().empty()) return status.files_problem();
   if (status.has_sync()) return SyncText(status.sync());
-  if (!status.reason().empty() || !status.history().has_missing()) return status.reason();
-  return "lacks " + RangeText(status.history().missing());
+  std::string remark = status.reason();
+  if (remark.empty() && status.history().has_missing())
+    remark = "lacks " + RangeText(status.history().missing());
+  for (const v1::Volume& volume : status.volumes()) {
+    if (!volume.trouble().empty()) return remark + (remark.empty() ? "" : "; ") + volume.trouble();
+  }
+  return remark;
 }
 
 // Keeps each member's last status, to show rates.

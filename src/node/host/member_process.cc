@@ -13,6 +13,7 @@
 #include "base/seconds.h"
 #include "base/text.h"
 #include "disk/batch_reader.h"
+#include "disk/timed_disk.h"
 #include "engine/cold/cold_volume.h"
 #include "engine/marker.h"
 #include "node/config/hold_list.h"
@@ -75,6 +76,20 @@ ServerOptions ServerOptionsOf(const MemberSetup& setup, Headroom& headroom, Rece
   return options;
 }
 
+// Those whose free space a status asks for. The cold folder and the pin's may hang instead.
+std::vector<std::string> StoreFoldersOf(const NodeConfig& config) {
+  std::vector<std::string> folders{config.data_dir};
+  for (const auto& [store, path] : config.store_paths) folders.push_back(path);
+  return folders;
+}
+
+std::vector<std::string> TimedFoldersOf(const NodeConfig& config) {
+  std::vector<std::string> folders = StoreFoldersOf(config);
+  if (!config.cold_path.empty()) folders.push_back(config.cold_path);
+  if (!config.pin.empty()) folders.push_back(config.pin.parent_path());
+  return folders;
+}
+
 // Owns the parts of one member, and starts and stops them in order.
 class MemberProcess {
  public:
@@ -95,6 +110,8 @@ class MemberProcess {
       faults_.emplace(setup_, members_, AbsolutePath(options.config).parent_path(),
                       faultless_disk(), server_.transport(), runtime);
     }
+    timed_disk_.emplace(faults_ ? faults_->disk() : faultless_disk(), runtime,
+                        TimedFoldersOf(setup_.config));
   }
 
   ~MemberProcess() { Stop(); }
@@ -209,7 +226,7 @@ class MemberProcess {
 
  private:
   Disk& faultless_disk() { return stand_in_ != nullptr ? *stand_in_ : *real_disk_; }
-  Disk& disk() { return faults_ ? faults_->disk() : faultless_disk(); }
+  Disk& disk() { return *timed_disk_; }
   Transport& transport() {
     return faults_ ? static_cast<Transport&>(faults_->partition()) : server_.transport();
   }
@@ -335,6 +352,11 @@ class MemberProcess {
       DescribeReplica(*replica_, members, status);
       DescribeDisk(disk(), setup_.config.data_dir, status);
       (*status.mutable_gauges())["backup_age_seconds"] = backups_.AgeSeconds();
+      // A volume that cannot say keeps its last figure.
+      for (const std::string& folder : StoreFoldersOf(setup_.config)) {
+        static_cast<void>(disk().FreeBytes(folder));
+      }
+      DescribeVolumes(*timed_disk_, status);
     } else {
       std::vector<Endpoint> validators = members;
       std::erase_if(validators, std::not_fn(&Endpoint::validates));
@@ -363,6 +385,7 @@ class MemberProcess {
   Server server_;
   LiveMembers members_;
   std::optional<FaultSeams> faults_;
+  std::optional<TimedDisk> timed_disk_;
   std::shared_ptr<ColdVolume> cold_;
   std::shared_ptr<replica::PinWriter> pin_writer_;
   // One of these two is set.

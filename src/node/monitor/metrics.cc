@@ -75,6 +75,23 @@ std::string InWords(std::string name) {
   return name;
 }
 
+std::string HelpForGauge(const std::string& name) {
+  static const std::map<std::string_view, const char*> kHelp{
+      {"blank", "1 while the validator counts as having lost its data."},
+      {"blocked_seconds", "How long the stub has seen no stub that a quorum can vote for."},
+      {"healed", "1 once the validator has caught up since its start, and may vote."},
+      {"history_withheld",
+       "1 if it may hold history that it cannot serve now, as on a volume that is away."},
+      {"noted_version", "The newest that it held before a snapshot, or that its backups had."},
+      {"pin_failing", "1 while the validator cannot write its pin."},
+      {"pin_version", "The version that the validator's pin names."},
+      {"silent_validators", "Validators that the ordering stub has not heard lately."},
+      {"spare_validators", "How many more validators may fail before commits stop."},
+      {"validates", "1 if the node is a validator of the present epoch."}};
+  const auto known = kHelp.find(name);
+  return known != kHelp.end() ? known->second : InWords(name) + ".";
+}
+
 void AddStanding(const v1::NodeStatus& status, Metrics& metrics) {
   metrics.Gauge("info", "Names the member.", 1,
                 {{"name", status.name()},
@@ -163,6 +180,22 @@ void AddStorage(const v1::Storage& storage, Metrics& metrics) {
   }
 }
 
+void AddVolume(const v1::Volume& volume, Metrics& metrics) {
+  const Labels labels{{"volume", volume.folder()}};
+  if (volume.has_free_bytes()) {
+    metrics.Gauge("volume_free_bytes", "Free space in the folder.", volume.free_bytes(), labels);
+  }
+  metrics.Gauge("volume_oldest_call_seconds", "The age of the oldest disk call that is under way.",
+                volume.oldest_call_seconds(), labels);
+  for (const v1::Volume::Calls& calls : volume.calls()) {
+    metrics.Summary("volume_call_seconds", "Disk calls that have ended.", calls.count(),
+                    calls.seconds(),
+                    {labels[0],
+                     {"operation", calls.operation()},
+                     {"work", calls.background() ? "background" : "foreground"}});
+  }
+}
+
 void AddHistory(const v1::HistoryStatus& history, Metrics& metrics) {
   // Each member that prunes adds a range, and the oldest have the fewest holders.
   constexpr int kMostRanges = 8;
@@ -205,11 +238,12 @@ std::string MetricsText(const v1::NodeStatus& status, const Timeline& timeline) 
     if (peer.linked()) AddLink(peer, metrics);
   }
   if (status.has_storage()) AddStorage(status.storage(), metrics);
+  for (const v1::Volume& volume : status.volumes()) AddVolume(volume, metrics);
   if (status.history().has_held()) AddHistory(status.history(), metrics);
   for (const auto& [name, value] : status.counters()) {
     metrics.Counter(name, InWords(name) + ", since the process started.", value);
   }
-  for (const auto& [name, value] : status.gauges()) metrics.Gauge(name, InWords(name) + ".", value);
+  for (const auto& [name, value] : status.gauges()) metrics.Gauge(name, HelpForGauge(name), value);
   for (const auto& [holder, seconds] : status.certificate_expiries()) {
     metrics.Gauge("listed_certificate_expiry_timestamp_seconds",
                   "When a member's certificate, or the first of those in a file, ends.",

@@ -281,6 +281,11 @@ void DescribeOrderer(const Orderer& orderer, std::span<const Endpoint> validator
                               {"validators_heard", status.validators_heard},
                               {"unlisted_by_validators", status.unlisted_by},
                               {"blocked_seconds", status.blocked_for / std::chrono::seconds(1)}});
+  if (const std::size_t quorum = QuorumOf(validators.size()); status.validators_heard >= quorum) {
+    (*out.mutable_gauges())["spare_validators"] = status.validators_heard - quorum;
+    (*out.mutable_gauges())["silent_validators"] =
+        validators.size() - std::min(status.validators_heard, validators.size());
+  }
   ToMessage(status.ordered_to_acknowledged, *out.mutable_commit_latency());
 }
 
@@ -304,6 +309,27 @@ void DescribeDisk(Disk& disk, const std::string& directory, v1::NodeStatus& out)
   if (!out.has_storage()) return;
   const Result<std::uint64_t> free_bytes = disk.FreeBytes(directory);
   if (free_bytes.ok()) out.mutable_storage()->set_free_bytes(*free_bytes);
+}
+
+void DescribeVolumes(const TimedDisk& disk, v1::NodeStatus& out) {
+  for (const VolumeTimes& times : disk.Times()) {
+    v1::Volume& volume = *out.add_volumes();
+    volume.set_folder(times.folder);
+    if (times.free_bytes) volume.set_free_bytes(*times.free_bytes);
+    volume.set_recent_sync_seconds(ToSeconds(times.recent_sync));
+    volume.set_trouble(times.Trouble());
+    for (const VolumeTimes::OfWork* work : {&times.foreground, &times.background}) {
+      const double age = work->oldest ? ToSeconds(work->oldest->age) : 0;
+      volume.set_oldest_call_seconds(std::max(volume.oldest_call_seconds(), age));
+      for (std::size_t call = 0; call < kDiskCallNames.size(); ++call) {
+        v1::Volume::Calls& calls = *volume.add_calls();
+        calls.mutable_operation()->assign(kDiskCallNames[call]);
+        calls.set_background(work == &times.background);
+        calls.set_count(work->ended[call].calls);
+        calls.set_seconds(ToSeconds(work->ended[call].time));
+      }
+    }
+  }
 }
 
 void DescribeProcess(v1::Process& out) {

@@ -4,6 +4,7 @@
 
 #include <span>
 
+#include "disk/timed_disk.h"
 #include "orderer/orderer.h"
 #include "replica/replica.h"
 #include "rpc/endpoint.h"
@@ -25,6 +26,7 @@ void DescribeOrderer(const Orderer& orderer, std::span<const Endpoint> validator
 // Tells a directory from every other, on this machine or not. Empty if it is missing.
 std::string DirectoryIdOf(Disk& disk, const std::string& directory);
 void DescribeDisk(Disk& disk, const std::string& directory, v1::NodeStatus& out);
+void DescribeVolumes(const TimedDisk& disk, v1::NodeStatus& out);
 // What the kernel knows of this process.
 void DescribeProcess(v1::Process& out);
 

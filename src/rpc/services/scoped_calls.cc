@@ -97,6 +97,7 @@ void Screen(v1::NodeStatus& status) {
     storage.clear_cold_error();
   }
   status.clear_history();
+  status.clear_volumes();
   status.clear_files_problem();
   status.clear_certificate_expiries();  // Their paths name other clients.
 }
