@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "base/allocator.h"
+#include "base/time_slice.h"
 #include "tallyfold/runtime.h"
 
 namespace tallyfold {
@@ -24,6 +25,7 @@ class RealThread final : public Thread {
       : thread_([name = std::string(name.substr(0, 15)), body] {
           pthread_setname_np(pthread_self(), name.c_str());
           KeepStackInSmallPages();
+          SetTimeSlice(TimeSliceFor(name));
           std::exchange(*body, nullptr)();
         }) {}
 

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/allocator.h"
+#include "base/time_slice.h"
 
 namespace tallyfold {
 
@@ -31,6 +32,8 @@ void ReadingThread::Await(Batch& batch) {
 void ReadingThread::Run() {
   pthread_setname_np(pthread_self(), "reader");
   KeepStackInSmallPages();
+  // The device's queue is empty within a millisecond of this thread's last turn.
+  SetTimeSlice(TimeSlice::kShort);
   std::unique_ptr<ReadQueue> queue;
   std::size_t in_flight = 0;
   std::unique_lock lock(mutex_);
