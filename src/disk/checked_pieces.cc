@@ -1,7 +1,5 @@
 #include "disk/checked_pieces.h"
 
-#include <xxhash.h>
-
 #include <algorithm>
 #include <optional>
 
@@ -9,6 +7,7 @@
 #include "base/check.h"
 #include "base/coding.h"
 #include "base/shortage.h"
+#include "disk/xxh3.h"
 
 namespace tallyfold {
 

@@ -1,12 +1,11 @@
 #include "disk/files.h"
 
-#include <xxhash.h>
-
 #include <algorithm>
 
 #include "base/aligned_buffer.h"
 #include "base/check.h"
 #include "base/coding.h"
+#include "disk/xxh3.h"
 
 namespace tallyfold {
 namespace {
