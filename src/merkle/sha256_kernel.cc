@@ -118,7 +118,16 @@ HWY_INLINE Words SmallSigma(Words x) {
 
 // Each bit from `one` where `mask` has it set, and otherwise from `zero`.
 HWY_INLINE Words Choose(Words mask, Words one, Words zero) { return ((one ^ zero) & mask) ^ zero; }
-HWY_INLINE Words Majority(Words a, Words b, Words c) { return Choose(b ^ c, a, b); }
+
+HWY_INLINE Words Majority(Words a, Words b, Words c) {
+#if HWY_TARGET <= HWY_AVX3
+  // g++ would spend two instructions on it.
+  constexpr int kTwoOrMore = 0b11101000;
+  return Words{_mm512_ternarylogic_epi32(c.raw, b.raw, a.raw, kTwoOrMore)};
+#else
+  return Choose(b ^ c, a, b);
+#endif
+}
 
 // Stops the compiler from regrouping a sum. Each round waits for the one before, so the terms that
 // are ready first must be added first.
