@@ -13,6 +13,7 @@ using namespace std::chrono_literals;
 
 constexpr Duration kLendingInterval = 20ms;
 constexpr Duration kRestingInterval = 250ms;
+constexpr std::uint64_t kStepBytes = LoanPolicy::kStepBytes;
 
 }  // namespace
 
@@ -84,21 +85,37 @@ void CacheLender::TakeBackBeyond(std::uint64_t most_bytes) {
   }
 }
 
+bool CacheLender::Advance() {
+  const std::lock_guard lock(mutex_);
+  // Just after a start, the rest of the process has not yet shown what it needs.
+  return keeper_ != nullptr && LentBytes() + kStepBytes <= policy_.margin_bytes() &&
+         Review(UINT64_MAX);
+}
+
+bool CacheLender::Review(std::uint64_t most_room_bytes) {
+  if (borrowers_.empty()) return false;
+  // A cache that grows meanwhile is counted twice, and not missed.
+  std::uint64_t room_bytes = 0;
+  for (const Borrower& borrower : borrowers_) room_bytes += borrower.room_bytes();
+  const std::uint64_t resident_bytes = resident_bytes_();
+  const std::uint64_t filled_bytes = resident_bytes == 0 ? 0 : resident_bytes + room_bytes;
+  const std::uint64_t most_bytes = policy_.Observe(runtime_.Now(), filled_bytes, LentBytes());
+  TakeBackBeyond(most_bytes);
+  const std::uint64_t lent_bytes = LentBytes();
+  for (Borrower& borrower : borrowers_) {
+    if (LentBytes() + kStepBytes <= most_bytes && borrower.room_bytes() <= most_room_bytes) {
+      borrower.set_loan(borrower.loan_bytes += kStepBytes);
+    }
+  }
+  return LentBytes() > lent_bytes;
+}
+
 void CacheLender::Keep() {
-  constexpr std::uint64_t kStepBytes = LoanPolicy::kStepBytes;
   std::unique_lock lock(mutex_);
   while (!wake_->WaitUntil(lock,
                            runtime_.Now() + (LentBytes() > 0 ? kLendingInterval : kRestingInterval),
                            [this] { return stopping_; })) {
-    if (borrowers_.empty()) continue;
-    const std::uint64_t most_bytes =
-        policy_.Observe(runtime_.Now(), resident_bytes_(), LentBytes());
-    TakeBackBeyond(most_bytes);
-    for (Borrower& borrower : borrowers_) {
-      if (LentBytes() + kStepBytes <= most_bytes && borrower.room_bytes() <= kStepBytes) {
-        borrower.set_loan(borrower.loan_bytes += kStepBytes);
-      }
-    }
+    Review(kStepBytes);
   }
 }
 

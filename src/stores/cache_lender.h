@@ -3,7 +3,9 @@
 // Lends the state's cache the memory that the rest of a process is not using. It is for a program
 // that owns its process, and has a bound on all of it.
 //
-//   - Only a cache that is full borrows, a step at a time, and as far as LoanPolicy allows.
+//   - A cache borrows a step at a time, and as far as LoanPolicy allows: when it is full, or when
+//     it asks, to make room for what it had before a start.
+//   - The process is judged as if every cache had filled its room.
 //   - While anything is lent, a thread looks at the process's size 50 times a second, and takes
 //     back what the rest has come to need.
 //   - Work that is known to be large recalls all of the loan before it starts.
@@ -40,6 +42,9 @@ class CacheLender {
   // The borrower is called for as long as the pin is held.
   std::unique_ptr<Pin> Enrol(Borrower borrower);
 
+  // Lends each borrower one more step, full or not, but no more in all than the policy's margin.
+  // Returns false if it cannot.
+  bool Advance();
   // Returns once nothing is lent. Nor will anything be for a minute.
   void Recall();
 
@@ -50,6 +55,9 @@ class CacheLender {
   // These need the lock.
   std::uint64_t LentBytes() const;
   void TakeBackBeyond(std::uint64_t most_bytes);
+  // Looks at the process, and takes back or lends. Those with more room than this get no more.
+  // Returns whether any did.
+  bool Review(std::uint64_t most_room_bytes);
 
   Runtime& runtime_;
   const std::function<std::uint64_t()> resident_bytes_;

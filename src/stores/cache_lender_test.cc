@@ -67,6 +67,30 @@ TEST_F(CacheLenderTest, ACacheGetsLittleMoreThanItFills) {
   Run(1024, [&](CacheLender& /*lender*/) { EXPECT_EQ(LoanAfter(5s), 28); });
 }
 
+TEST_F(CacheLenderTest, AnAdvanceNeedsNoFullCacheAndStopsAtTheMargin) {
+  wanted_mib_ = 0;
+  own_mib_ = 500;
+  Run(1024, [&](CacheLender& lender) {
+    while (lender.Advance()) {
+    }
+    EXPECT_EQ(loan_mib_, 128);
+  });
+}
+
+TEST_F(CacheLenderTest, ALoanThatIsNotYetFilledIsJudgedAsIfItWere) {
+  wanted_mib_ = 0;
+  own_mib_ = 800;
+  Run(1024, [&](CacheLender& lender) {
+    while (lender.Advance()) {
+    }
+    EXPECT_EQ(loan_mib_, 896 - 800);
+    own_mib_ = 860;
+    EXPECT_EQ(LoanAfter(300ms), 896 - 860);
+    lender.Recall();
+    EXPECT_FALSE(lender.Advance());
+  });
+}
+
 TEST_F(CacheLenderTest, ALoanFromBeforeARollbackIsTakenBackToo) {
   loan_mib_ = 200;
   Run(1024, [&](CacheLender& /*lender*/) { EXPECT_EQ(LoanAfter(300ms), 896 - 760); });

@@ -17,9 +17,8 @@ constexpr auto kPeriod = std::chrono::minutes(1);
 }  // namespace
 
 LoanPolicy::LoanPolicy(std::uint64_t memory_bytes)
-    : ceiling_bytes_(memory_bytes < kLeastLendingBytes
-                         ? 0
-                         : memory_bytes - memory_bytes / kMemoryPerMarginByte) {}
+    : margin_bytes_(memory_bytes / kMemoryPerMarginByte),
+      ceiling_bytes_(memory_bytes < kLeastLendingBytes ? 0 : memory_bytes - margin_bytes_) {}
 
 std::uint64_t LoanPolicy::Observe(Time now, std::uint64_t resident_bytes,
                                   std::uint64_t lent_bytes) {

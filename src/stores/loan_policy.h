@@ -22,6 +22,7 @@ class LoanPolicy {
   explicit LoanPolicy(std::uint64_t memory_bytes);
 
   bool ever_lends() const { return ceiling_bytes_ > 0; }
+  std::uint64_t margin_bytes() const { return margin_bytes_; }
 
   // The most that may be lent now. `lent_bytes` is part of `resident_bytes`.
   std::uint64_t Observe(Time now, std::uint64_t resident_bytes, std::uint64_t lent_bytes);
@@ -29,6 +30,7 @@ class LoanPolicy {
   void Recall(Time now) { Observe(now, ceiling_bytes_, 0); }
 
  private:
+  const std::uint64_t margin_bytes_;
   const std::uint64_t ceiling_bytes_;
   // The most that the process took without the loan, in this period and in the one before.
   std::uint64_t peak_bytes_ = 0;

@@ -197,6 +197,60 @@ TEST_F(HotKeys, ALoanHoldsMoreOfThemUntilItIsRecalled) {
   });
 }
 
+// All the keys are in one shard, so the cache as a whole is never full.
+TEST_F(HotKeys, AStartBorrowsTheRoomForThoseThatWereSaved) {
+  constexpr std::size_t kKeys = 60'000;
+  constexpr std::size_t kHotKeys = 400;
+  constexpr std::size_t kKeysPerBlock = 20;
+  std::vector<std::string> keys;
+  KeyValues genesis;
+  for (std::size_t i = 0; keys.size() < kKeys; ++i) {
+    std::string key = fmt::format("{:040}", i);
+    if (ShardOf(ModelSha256(key)) == 0) genesis[keys.emplace_back(std::move(key))] = "00000000";
+  }
+  const auto change = [&](std::size_t first) {
+    const std::string value = fmt::format("{:08}", Number(driver_->tip()));
+    std::vector<Write> writes(kKeysPerBlock);
+    for (std::size_t i = 0; i < writes.size(); ++i) writes[i] = {keys[first + i], value};
+    EXPECT_OK(driver_->Apply(BlockOf(writes)));
+    EXPECT_OK(driver_->Commit(driver_->tip()));
+    runtime_->Sleep(std::chrono::milliseconds(100));
+  };
+  const auto reads_of_hot_keys = [&] {
+    const std::uint64_t before = disk_->counters().reads;
+    for (std::size_t i = 0; i < kHotKeys; ++i) {
+      EXPECT_OK(driver_->state().ReadTip(HashesOf({keys[i]})));
+    }
+    return disk_->counters().reads - before;
+  };
+
+  runtime_->Run([&] {
+    CacheLender lender(1 << 30, *runtime_, [] { return 700 << 20; });
+    ASSERT_OK(CreateDirectories(*disk_, "/state"));
+    // The first cache has room for the hot keys, and the second needs a loan for most of them.
+    bool has_restarted = false;
+    const auto open = [&](StateOptions options) {
+      if (!has_restarted) return OpenPagedState(std::move(options));
+      options.memory_bytes /= 2;
+      return lender.Serving(OpenPagedState)(std::move(options));
+    };
+    const Layout layout{
+        .open = open, .tuning = {.replay_bytes = 256 << 10}, .memory_bytes = 6'000'000};
+    driver_.emplace(layout, *disk_, *runtime_, "/state");
+    EXPECT_OK(driver_->Load(genesis));
+    for (std::size_t block = 0; block < 100; ++block) change(block * kKeysPerBlock % kHotKeys);
+    // A replay will bring back only these.
+    for (int block = 0; block < 30; ++block) change(0);
+    EXPECT_LT(reads_of_hot_keys(), kHotKeys / 10);
+
+    has_restarted = true;
+    CutPower();
+    runtime_->Sleep(std::chrono::seconds(10));
+    EXPECT_LT(reads_of_hot_keys(), kHotKeys / 10);
+    driver_.reset();
+  });
+}
+
 TEST_F(HotKeys, MakingRoomGivesUpTheBucketsThatHaveDeltas) {
   constexpr std::size_t kKeys = 100'000;
   KeyValues genesis;

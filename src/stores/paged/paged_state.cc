@@ -605,8 +605,8 @@ class PagedState final : public State {
       shards_[index]->MendPagesAsMet(
           std::bind_front(&Checkpointer::RequestAnother, checkpointer_.get(), index));
     }
-    warmer_.emplace(options_, shards_);
     if (options_.lender != nullptr) enrolment_ = options_.lender->Enrol(AsBorrower());
+    warmer_.emplace(options_, shards_);
   }
 
   CacheLender::Borrower AsBorrower() {

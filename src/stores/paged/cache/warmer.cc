@@ -7,6 +7,7 @@
 #include "base/check.h"
 #include "base/io_purpose.h"
 #include "base/shortage.h"
+#include "stores/cache_lender.h"
 #include "stores/paged/cache/page_reader.h"
 #include "stores/paged/cache/saved_bucket.h"
 
@@ -26,7 +27,8 @@ constexpr std::size_t kMostCachesRevived = 2;
 // Puts saved buckets back into one tree's cache, a group at a time.
 class Refiller {
  public:
-  explicit Refiller(Tree& tree) : tree_(tree) {}
+  // The lender may be null.
+  Refiller(Tree& tree, CacheLender* lender) : tree_(tree), lender_(lender) {}
 
   void Add(const SavedBucket& saved) {
     saved_.push_back(saved);
@@ -41,7 +43,13 @@ class Refiller {
     std::erase_if(revived, [&](const BucketHandle* handle) {
       return tree_.pages().IsInNewFile(handle->page.address);
     });
-    for (const BucketHandle* handle : revived) revived_bytes_ += handle->bucket->size_bytes();
+    std::size_t bytes = 0;
+    for (const BucketHandle* handle : revived) bytes += handle->bucket->size_bytes();
+    revived_bytes_ += bytes;
+    // What was saved may have filled a loan too. Traffic takes minutes to find such keys again.
+    while (lender_ != nullptr && tree_.summary().unfilled_bytes < bytes) {
+      if (!lender_->Advance()) lender_ = nullptr;
+    }
     tree_.Admit(revived, Tree::Admission::kHot);
     saved_.clear();
     key_hashes_.clear();
@@ -51,6 +59,7 @@ class Refiller {
 
  private:
   Tree& tree_;
+  CacheLender* lender_;  // Until it has refused.
   BucketReviver reviver_;
   std::vector<SavedBucket> saved_;
   std::vector<Hash> key_hashes_;
@@ -91,7 +100,7 @@ void Warmer::ReadHotFiles(Shard& shard) {
   const Tree::Summary summary = shard.tree().summary();
   std::vector<bool> seen(summary.node_count);
   std::vector<Hash> whole;
-  Refiller refiller(shard.tree());
+  Refiller refiller(shard.tree(), shard.options().lender);
   shard.checkpoints().hot_files().Scan([&](std::string_view buckets, const FileSet& renewed) {
     for (Reader reader(buckets); !reader.done() && !stopping_;) {
       const SavedBucket saved = ReadSavedBucket(reader);
@@ -105,7 +114,8 @@ void Warmer::ReadHotFiles(Shard& shard) {
       }
     }
     refiller.Flush();
-    return !stopping_ && refiller.revived_bytes() < kMostCachesRevived * summary.cache_limit_bytes;
+    const std::size_t full_bytes = summary.cache_limit_bytes + shard.tree().summary().loan_bytes;
+    return !stopping_ && refiller.revived_bytes() < kMostCachesRevived * full_bytes;
   });
   std::ranges::sort(whole);
   ReadPagesOf(shard, whole);
