@@ -53,3 +53,28 @@ A node with 500,000 accounts and 1,000 versions of 200 transfers, through gRPC:
 | Opening accounts | A new key lands in a random bucket, so it costs what a uniform update does. The profile is that of the main job |
 | `submit` | About 155,000 tx/s to four validators on a busy machine. One client's numbers must arrive in order, so it keeps one request in flight |
 | Records of 512 bytes | 1,550 bytes of growth for each: the transaction, the write set and the state's log each hold the value. That is the stored format |
+
+## Statements of sealed history
+
+A bank's tester found that a statement of balances cost its nodes several times as much once its versions were sealed. Each line takes two old proofs, and I guessed that hashing the keys under a mark was the cost.
+A profile showed otherwise. Over half went on decoding 128 KiB of records to find a header, which one proof did two or three times: to open the version, to get its shards' roots, and to tie it to a later header. The next proof, one version earlier, then decoded the same pieces of records, marks and tables again.
+
+| Option | Verdict |
+|---|---|
+| Keep the version's boundary in its snapshot | It spares one decoding in three, and none between proofs |
+| Smaller pieces of records | More bytes for every transfer, and a new format |
+| One call that proves a whole page | The least work, but a new API for three clients |
+| **A cache of decoded pieces, which clients' reads share** | Chosen. It takes a 128th of the memory, up to 32 MiB. A piece of records is hashed only as far as some read has needed |
+
+Sealing, the scrub, repairs and `verify` never use it, so they still meet whatever is on the disk. A table's pieces serve only scans, whose entries are hashed.
+
+One validator of 1 GiB had a million accounts and 150,000 Zipf transfers, on a memory disk. The figures are its processor time and reads for `statement --limit 300` after a restart, from one run each on a busy machine.
+
+| | From the logs | Sealed, before | Sealed, with the cache |
+|---|---|---|---|
+| The busiest account | 1.0 s, 181 MB | 2.6 s, 170 MB | 0.62 s, 33 MB |
+| One that changes in some versions | 1.5 s, 255 MB | 4.5 s, 257 MB | 0.95 s, 62 MB |
+| The second, with `--entries` | 0.07 s | 0.12 s | 0.10 s |
+| 100 scattered old values, each on a new connection | 0.47 s | 0.55 s | 0.57 s |
+
+The three kinds of piece were cached together, so their own gains are known only from the profile. What is left is hashing the keys under the mark, which grows with the state.

@@ -69,11 +69,11 @@ Status Stack::StandOn(std::shared_ptr<const Table> snapshot) {
   return {};
 }
 
-std::vector<TableCursor> Stack::CursorsAt(Version version) const {
+std::vector<TableCursor> Stack::CursorsAt(Version version, PieceCache* decoded) const {
   std::vector<TableCursor> cursors;
-  if (snapshot_ != nullptr) cursors.emplace_back(*snapshot_, kOnDemand);
+  if (snapshot_ != nullptr) cursors.emplace_back(*snapshot_, kOnDemand, decoded);
   for (const auto& table : tables_) {
-    if (table->description().first <= version) cursors.emplace_back(*table, kOnDemand);
+    if (table->description().first <= version) cursors.emplace_back(*table, kOnDemand, decoded);
   }
   return cursors;
 }
@@ -151,7 +151,7 @@ Status Stack::Scan(const Prefix& prefix, Version version, const Visitor& visit) 
     TableCursor* cursor;
     Hash key_hash;
   };
-  std::vector<TableCursor> cursors = CursorsAt(version);
+  std::vector<TableCursor> cursors = CursorsAt(version, scanned_);
   std::vector<Head> heads;  // Oldest first. One goes when its cursor has no more.
   const auto settle = [&](std::size_t i, const Result<bool>& moved) -> Status {
     TF_ASSIGN(const bool found, SettleOnKey(*heads[i].cursor, moved, prefix, version));

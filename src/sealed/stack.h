@@ -38,6 +38,9 @@ class Stack {
   // version.
   Status StandOn(std::shared_ptr<const Table> snapshot);
 
+  // Only for scans whose entries are hashed, since a piece there may have met no digest.
+  void ShareScansIn(PieceCache* decoded) { scanned_ = decoded; }
+
   // Of the tables.
   const Description& description() const { return description_; }
   bool has_snapshot() const { return snapshot_ != nullptr || description_.kind == Kind::kSnapshot; }
@@ -62,11 +65,12 @@ class Stack {
  private:
   Status CheckHolds(const Hash& key_hash, Version version) const;
   // For the snapshot and the tables that start by that version, oldest first.
-  std::vector<TableCursor> CursorsAt(Version version) const;
+  std::vector<TableCursor> CursorsAt(Version version, PieceCache* decoded = nullptr) const;
 
   std::vector<std::shared_ptr<const Table>> tables_;
   std::shared_ptr<const Table> snapshot_;
   Description description_;
+  PieceCache* scanned_ = nullptr;
 };
 
 }  // namespace tallyfold::sealed

@@ -45,6 +45,11 @@ inline std::uint64_t SealedReadBytes(const EngineOptions& options) {
   return std::min<std::uint64_t>(options.memory_bytes / 64, 64 << 20);
 }
 
+// The share for the pieces that such reads have decoded.
+inline std::uint64_t DecodedPieceBytes(const EngineOptions& options) {
+  return std::min<std::uint64_t>(options.memory_bytes / 128, 32 << 20);
+}
+
 // Whether an error from a sealed file speaks of the file, and not of a passing shortage.
 bool IsSealedDamage(const Status& status);
 // Whether the file is cold, and its volume is away or its folder is another engine's.
@@ -110,6 +115,8 @@ class SealedFiles {
   BlockingMutex& whole_shard_turn() { return whole_shard_turn_; }
   // Several chunks lie under one mark, and each one's proof needs all that is under it hashed.
   sealed::PartCache& exported_parts() { return exported_parts_; }
+  // Reads of nearby versions need the same pieces, as all the proofs of a statement do.
+  sealed::PieceCache& decoded_pieces() { return decoded_pieces_; }
   // For sealed::RecordsCursor.
   BlockingMutex& large_piece_turn() { return large_piece_turn_; }
 
@@ -141,7 +148,8 @@ class SealedFiles {
   const Site& site_;
   bool has_sealer_ = true;
   sealed::Compressor compressor_;
-  sealed::ListCache lists_{SealedReadBytes(site_.options) / 2};
+  sealed::PieceCache lists_{SealedReadBytes(site_.options) / 2};
+  sealed::PieceCache decoded_pieces_{DecodedPieceBytes(site_.options)};
   // A sync takes the shards in turn, so it must hold more parts than there are shards.
   sealed::PartCache exported_parts_{
       std::min<std::size_t>(SealedReadBytes(site_.options) / 2, 8 << 20), kShardCount + 4};

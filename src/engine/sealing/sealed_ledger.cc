@@ -76,7 +76,7 @@ bool SealedLedger::GoTo(const ListedFile* file) {
     return false;
   }
   records_ = *std::move(opened);
-  cursor_.emplace(*records_, &view_.stores->sealed().large_piece_turn());
+  cursor_.emplace(*records_, &files_.large_piece_turn(), &files_.decoded_pieces());
   return true;
 }
 

@@ -96,7 +96,8 @@ Status SealedReads::ReadStack(const sealed::StackFiles& stack_files,
                               const std::function<Status(const sealed::Stack&)>& read) {
   if (stack_files.tables.empty() && stack_files.snapshot == nullptr) return Trouble();
   Status status = stores_.sealed().ReadTables([&](const sealed::TableOpener& open) -> Status {
-    TF_ASSIGN(const sealed::Stack stack, sealed::OpenStack(stack_files, open));
+    TF_ASSIGN(sealed::Stack stack, sealed::OpenStack(stack_files, open));
+    stack.ShareScansIn(&stores_.sealed().decoded_pieces());
     return read(stack);
   });
   if (!status.ok()) trouble_ = status;

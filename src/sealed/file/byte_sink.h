@@ -28,6 +28,7 @@ class ByteSink {
   }
 
   std::size_t size() const { return size_; }
+  std::size_t capacity() const { return capacity_; }
   std::string_view view() const { return {bytes_.get(), size_}; }
   // It keeps its memory.
   void Clear() { size_ = 0; }

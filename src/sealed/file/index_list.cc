@@ -3,12 +3,6 @@
 #include "base/check.h"
 
 namespace tallyfold::sealed {
-namespace {
-
-// A full list of a table, whose labels are the longest.
-constexpr std::size_t kListBytes = (80 + sizeof(Hash)) * kPiecesPerList;
-
-}  // namespace
 
 Result<IndexList> IndexList::Decode(std::string_view bytes, std::size_t label_bytes) {
   IndexList list;
@@ -24,26 +18,6 @@ Result<IndexList> IndexList::Decode(std::string_view bytes, std::size_t label_by
   }
   TF_TRY(reader.Finish("an index list"));
   return list;
-}
-
-ListCache::ListCache(std::size_t memory_bytes) : most_lists_(memory_bytes / kListBytes) {}
-
-std::shared_ptr<const IndexList> ListCache::Find(const Key& key) {
-  const std::lock_guard lock(mutex_);
-  const auto found = places_.find(key);
-  if (found == places_.end()) return nullptr;
-  uses_.splice(uses_.begin(), uses_, found->second);
-  return uses_.front().second;
-}
-
-void ListCache::Add(const Key& key, std::shared_ptr<const IndexList> list) {
-  const std::lock_guard lock(mutex_);
-  if (places_.contains(key)) return;
-  uses_.emplace_front(key, std::move(list));
-  places_.emplace(key, uses_.begin());
-  if (uses_.size() <= most_lists_) return;
-  places_.erase(uses_.back().first);
-  uses_.pop_back();
 }
 
 }  // namespace tallyfold::sealed

@@ -29,6 +29,7 @@
 #include <vector>
 
 #include "sealed/file/index_list.h"
+#include "sealed/file/piece_cache.h"
 #include "sealed/file/sectors.h"
 
 namespace tallyfold::sealed {
@@ -72,8 +73,9 @@ class PieceFile {
   static Result<PieceFile> Open(Disk& disk, const Address& address, Kind kind,
                                 std::size_t label_bytes);
 
-  // Before any read. The cache must outlive the file.
-  void KeepListsIn(ListCache* cache) { cache_ = cache; }
+  // Before any read. A seek that finds its list there takes one read, as a log's record does. The
+  // cache must outlive the file.
+  void KeepListsIn(PieceCache* cache) { cache_ = cache; }
   // Before any read. From then on, whatever does not lead to this digest is kCorrupt.
   Status Expect(const Hash& digest);
   // What the file says of itself. There is none if it was written without.
@@ -88,7 +90,7 @@ class PieceFile {
   // What lies before the root, or nothing unless that ends with its own digest.
   Result<std::string> ReadListHashes() const;
   std::shared_ptr<const IndexList> CachedList(std::size_t number) const {
-    return cache_ != nullptr ? cache_->Find({identity_, number}) : nullptr;
+    return cache_ != nullptr ? cache_->Find<IndexList>({identity_, number}) : nullptr;
   }
 
   std::unique_ptr<SectorReader> sectors_;
@@ -96,14 +98,17 @@ class PieceFile {
   IndexList root_;  // With a digest, each extent takes in the hashes after its list.
   std::vector<std::uint32_t> piece_counts_;
   Identity identity_;
-  ListCache* cache_ = nullptr;
+  PieceCache* cache_ = nullptr;
 };
 
 // Stands at one piece of a file, which must outlive it. A move that returns false or an error
 // leaves it where it was, which at first is nowhere. One thread at a time may call it.
 class PieceCursor {
  public:
-  explicit PieceCursor(const PieceFile& file) : file_(&file) {}
+  // Cursors with the same `decoded` share the pieces that their callers decode. One that is to find
+  // damage has none.
+  explicit PieceCursor(const PieceFile& file, PieceCache* decoded = nullptr)
+      : file_(&file), decoded_(decoded) {}
 
   // Goes to the last piece whose label is at most `bound`. Only as many bytes as `bound` has are
   // compared, from `skip_bytes` on, and that part of the labels must ascend too.
@@ -123,6 +128,15 @@ class PieceCursor {
   // The same for a piece that may well be asked for again.
   Result<std::string> ReadAndKeep();
 
+  // What some caller has made of this piece, or null.
+  template <typename Decoded>
+  std::shared_ptr<const Decoded> FindDecoded() const {
+    return decoded_ != nullptr ? decoded_->Find<Decoded>(KeyOfPiece()) : nullptr;
+  }
+  void KeepDecoded(std::shared_ptr<const void> piece, std::size_t memory_bytes) const {
+    if (decoded_ != nullptr) decoded_->Add(KeyOfPiece(), std::move(piece), memory_bytes);
+  }
+
   struct Seek {
     PieceCursor* cursor;
     std::string bound;
@@ -137,8 +151,10 @@ class PieceCursor {
   Result<IndexList> ReadList(std::size_t list) const;
   bool IsAhead(Extent extent) const;
   Result<std::string> Fetch(Extent extent) const;
+  PieceCache::Key KeyOfPiece() const { return {file_->identity_, list_->extents[piece_].offset}; }
 
   const PieceFile* file_;
+  PieceCache* decoded_;
   std::optional<std::size_t> list_number_;
   std::shared_ptr<const IndexList> list_;
   std::size_t piece_ = 0;

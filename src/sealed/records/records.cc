@@ -397,11 +397,22 @@ Status RecordsCursor::Load() {
     return {};
   }
   if (kept_.size() == kKeptPieces) kept_.pop_back();
+  if (auto shared = pieces_.FindDecoded<Piece>()) {
+    kept_.push_front(std::move(shared));
+    return {};
+  }
   std::unique_lock<BlockingMutex> turn;
   TF_ASSIGN(const std::string bytes, ReadPiece(turn));
-  TF_ASSIGN(RecordsPiece piece, records_->DecodePiece(pieces_.label(), bytes));
-  kept_.push_front({std::string(pieces_.label()), std::move(piece.slices), {piece.start}});
-  DropLargeTransaction();
+  TF_ASSIGN(RecordsPiece decoded, records_->DecodePiece(pieces_.label(), bytes));
+  const auto piece = std::make_shared<Piece>();
+  piece->label = pieces_.label();
+  piece->slices = std::move(decoded.slices);
+  piece->completed.resize(piece->slices.size());
+  piece->starts.resize(piece->slices.size() + 1);
+  piece->starts[0] = std::move(decoded.start);
+  DropLargeTransaction(*piece);
+  pieces_.KeepDecoded(piece, piece->memory_bytes());
+  kept_.push_front(piece);
   return {};
 }
 
@@ -417,12 +428,11 @@ Result<std::string> RecordsCursor::ReadPiece(std::unique_lock<BlockingMutex>& tu
   return bytes;
 }
 
-void RecordsCursor::DropLargeTransaction() {
-  Piece& piece = kept_.front();
+void RecordsCursor::DropLargeTransaction(Piece& piece) {
   Slice& last = piece.slices.back();
   const std::uint64_t bytes = last.size() == 0 ? 0 : BytesOf(last.records, last.size() - 1);
   if (bytes <= kRecordsPieceBytes) return;
-  StartOf(piece.slices.size());
+  piece.StartOf(piece.slices.size());
   BlockRecords rest;
   AppendFirst(last.records, last.size() - 1, rest);
   for (const auto list : kLists) (rest.*list).Add("");
@@ -438,14 +448,31 @@ Result<BlockRecords> RecordsCursor::Skim(Version version, std::uint32_t index) {
                                  records_->PieceLimitBytes());
 }
 
-const Boundary& RecordsCursor::StartOf(std::size_t slice) {
-  Piece& piece = kept_.front();
-  while (piece.starts.size() <= slice) {
-    Boundary next = piece.starts.back();
-    piece.completed.push_back(next.Pass(piece.slices[piece.starts.size() - 1]));
-    piece.starts.push_back(std::move(next));
+const Boundary& RecordsCursor::Piece::StartOf(std::size_t slice) const {
+  const std::lock_guard lock(mutex);
+  for (; hashed_slices < slice; ++hashed_slices) {
+    Boundary& next = starts[hashed_slices + 1] = starts[hashed_slices];
+    completed[hashed_slices] = next.Pass(slices[hashed_slices]);
   }
-  return piece.starts[slice];
+  return starts[slice];
+}
+
+// As it will be once it is all hashed.
+std::size_t RecordsCursor::Piece::memory_bytes() const {
+  constexpr std::size_t kBytesPerSlice = sizeof(Slice) + sizeof(Boundary) + 48 * sizeof(Hash);
+  constexpr std::size_t kBytesPerTransaction = 8 * sizeof(std::size_t) + 2 * sizeof(Hash);
+  std::size_t bytes = 0;
+  for (const Slice& slice : slices) {
+    bytes += kBytesPerSlice + slice.size() * kBytesPerTransaction;
+    // The lists have grown by doubling.
+    for (const auto list : kLists) bytes += (slice.records.*list).bytes().size() * 3 / 2;
+  }
+  return bytes;
+}
+
+const Boundary& RecordsCursor::StartOf(std::size_t slice) {
+  if (slice > 0) has_hashed_ = true;
+  return piece().StartOf(slice);
 }
 
 Result<std::size_t> RecordsCursor::Seek(Version version, std::uint32_t index) {
@@ -473,12 +500,10 @@ Result<Boundary> RecordsCursor::Start() {
 
 Result<StoredTransaction> RecordsCursor::Transaction(Version version, std::uint32_t index) {
   // A caller that has had a piece hashed will want this one hashed too.
-  const bool hashes =
-      std::ranges::any_of(kept_, [](const Piece& piece) { return !piece.completed.empty(); });
-  if (!hashes && records_->description().Holds(version)) {
+  if (!has_hashed_ && records_->description().Holds(version)) {
     TF_ASSIGN(const bool found, pieces_.SeekAtOrBefore(PlaceOf(version, index)));
     if (found && std::ranges::count(kept_, pieces_.label(), &Piece::label) == 0 &&
-        pieces_.label() != skimmed_label_) {
+        pieces_.label() != skimmed_label_ && pieces_.FindDecoded<Piece>() == nullptr) {
       skimmed_label_ = pieces_.label();
       const Result<BlockRecords> one = Skim(version, index);
       // Otherwise the whole piece tells what is wrong.
@@ -530,7 +555,7 @@ Result<Hash> RecordsCursor::Node(AccumulatorNode node) {
   TF_ASSIGN(const std::optional<Hash> stored, HighNodes::Find(high_nodes_, node));
   if (stored) return *stored;
   TF_ASSIGN(const std::size_t number, SeekLeaf(((node.index + 1) << node.level) - 1));
-  return *FindIn(kept_.front().completed[number], node);
+  return *FindIn(piece().completed[number], node);
 }
 
 Result<Frontier> RecordsCursor::FrontierBefore(std::uint64_t leaf_index) {
@@ -538,7 +563,7 @@ Result<Frontier> RecordsCursor::FrontierBefore(std::uint64_t leaf_index) {
   std::vector<Hash> peaks;
   // Those that the slice did not complete are the first of the peaks that it started from.
   for (const AccumulatorNode node : SubtreesOf(0, leaf_index)) {
-    const std::optional<Hash> completed = FindIn(kept_.front().completed[number], node);
+    const std::optional<Hash> completed = FindIn(piece().completed[number], node);
     peaks.push_back(completed ? *completed : StartOf(number).frontier.peaks().at(peaks.size()));
   }
   return Frontier::FromPeaks(leaf_index, std::move(peaks));

@@ -14,6 +14,8 @@
 #include <cstdint>
 #include <functional>
 #include <list>
+#include <memory>
+#include <mutex>
 #include <optional>
 #include <string>
 #include <vector>
@@ -91,7 +93,7 @@ struct PieceRun {
 class Records {
  public:
   static Result<Records> Open(Disk& disk, const Address& address, Compressor& compressor);
-  void KeepListsIn(ListCache* cache) { file_.KeepListsIn(cache); }
+  void KeepListsIn(PieceCache* cache) { file_.KeepListsIn(cache); }
 
   const SectorReader& sectors() const { return file_.sectors(); }
   const Description& description() const { return sectors().description(); }
@@ -135,10 +137,10 @@ class RecordsCursor {
  public:
   // A read may have to hash a large transaction that it does not give. It holds `large_turn`, if
   // there is one, for as long as it has those bytes, so callers need find no memory for them.
-  explicit RecordsCursor(const Records& records, BlockingMutex* large_turn = nullptr)
+  explicit RecordsCursor(const Records& records, BlockingMutex* large_turn = nullptr, PieceCache* decoded = nullptr)
       : records_(&records),
         large_turn_(large_turn),
-        pieces_(records.file_),
+        pieces_(records.file_, decoded),
         high_nodes_(records.file_) {}
 
   // Where the file starts. It has the header of the version before its first.
@@ -164,16 +166,24 @@ class RecordsCursor {
   Result<VersionRecords> Read(Version version);
 
  private:
+  // Cursors may share it. Its slices are hashed as far as any of them has needed.
   struct Piece {
+    const Boundary& StartOf(std::size_t slice) const;
+    std::size_t memory_bytes() const;
+
     std::string label;
     std::vector<Slice> slices;
-    std::vector<Boundary> starts;  // These two are of as many slices as have been needed.
-    std::vector<CompletedNodes> completed;
-    std::uint64_t dropped_bytes =
-        0;  // Of a large last transaction, which is left empty once hashed.
+    std::uint64_t dropped_bytes = 0;  // Of a large last transaction, left empty once it is hashed.
+
+    // The lists have their full sizes from the start, and an item is set only once.
+    mutable std::mutex mutex;
+    mutable std::size_t hashed_slices = 0;  // Guarded by mutex.
+    mutable std::vector<Boundary> starts;
+    mutable std::vector<CompletedNodes> completed;
   };
 
-  const std::vector<Slice>& slices() const { return kept_.front().slices; }
+  const Piece& piece() const { return *kept_.front(); }
+  const std::vector<Slice>& slices() const { return piece().slices; }
   bool IsGenesis(Version version) const {
     return version == Version{0} && records_->description().first == Version{1};
   }
@@ -184,9 +194,9 @@ class RecordsCursor {
   Result<std::size_t> SeekLeaf(std::uint64_t leaf_index);
   Status Load();
   Result<std::string> ReadPiece(std::unique_lock<BlockingMutex>& turn);
-  void DropLargeTransaction();
+  static void DropLargeTransaction(Piece& piece);
   std::uint64_t DroppedFrom(std::size_t slice) const {
-    return slice + 1 == slices().size() ? kept_.front().dropped_bytes : 0;
+    return slice + 1 == slices().size() ? piece().dropped_bytes : 0;
   }
   // Decodes one transaction of the piece that was sought last, and keeps nothing.
   Result<BlockRecords> Skim(Version version, std::uint32_t index);
@@ -198,7 +208,8 @@ class RecordsCursor {
   PieceCursor pieces_;
   PieceCursor high_nodes_;
   std::string skimmed_label_;  // Of the piece that last gave one transaction alone.
-  std::list<Piece> kept_;      // The one that was loaded last comes first.
+  bool has_hashed_ = false;
+  std::list<std::shared_ptr<const Piece>> kept_;      // The one that was loaded last comes first.
 };
 
 }  // namespace tallyfold::sealed

@@ -71,6 +71,22 @@ TEST_F(RecordsTest, EachWayToUnfoldCountsAgainstTheMemory) {
   }
 }
 
+TEST_F(RecordsTest, CursorsOnSeveralThreadsShareThePiecesThatTheyHash) {
+  Grow(40);
+  workshop.records_piece_bytes = 8000;
+  const auto records = Open<Records>(Seal(1, 40)->front());
+  std::vector<Boundary> ends;
+  for (std::uint64_t number = 1; number <= 40; ++number) ends.push_back(After(number));
+  PieceCache decoded(1 << 20);
+  const auto threads = NewRealRuntime();
+  WorkerPool(*threads, "readers", 4).ForEach(4 * ends.size(), [&](std::size_t call) {
+    const Boundary& end = ends[call / 4];
+    RecordsCursor cursor(*records, nullptr, &decoded);
+    EXPECT_TRUE(cursor.Summarise(end.header.version)->end == end);
+    EXPECT_EQ(cursor.Read(end.header.version)->records, model.block(end.header.version).records);
+  });
+}
+
 TEST_F(RecordsTest, EveryReadMatchesTheModel) {
   Grow(70);
   for (const std::size_t piece_bytes : {std::size_t{1}, std::size_t{2500}, kRecordsPieceBytes}) {

@@ -51,18 +51,28 @@ Result<MarksPiece> Marks::ReadPiece(PieceCursor& cursor, KeyedSum* sum) const {
   return piece;
 }
 
-Result<std::vector<Hash>> Marks::At(Version version) const {
-  TF_ASSIGN(const MarksPiece piece, PieceAt(version));
-  return piece.MarksAt(version);
+Result<std::vector<Hash>> Marks::At(Version version, PieceCache* decoded) const {
+  TF_ASSIGN(const std::shared_ptr<const MarksPiece> piece, Find(version, decoded));
+  return piece->MarksAt(version);
 }
 
 Result<MarksPiece> Marks::PieceAt(Version version) const {
-  PieceCursor cursor(file_);
+  TF_ASSIGN(const std::shared_ptr<const MarksPiece> piece, Find(version, nullptr));
+  return *piece;
+}
+
+Result<std::shared_ptr<const MarksPiece>> Marks::Find(Version version, PieceCache* decoded) const {
+  PieceCursor cursor(file_, decoded);
   TF_ASSIGN(const bool found,
             cursor.SeekAtOrBefore(LabelOf(std::max(version, description().first))));
   if (found) {
-    TF_ASSIGN(MarksPiece piece, ReadPiece(cursor));
-    if (piece.first <= Next(version) && version <= piece.last()) return piece;
+    std::shared_ptr<const MarksPiece> piece = cursor.FindDecoded<MarksPiece>();
+    if (piece == nullptr) {
+      TF_ASSIGN(MarksPiece read, ReadPiece(cursor));
+      piece = std::make_shared<const MarksPiece>(std::move(read));
+      cursor.KeepDecoded(piece, piece->plain_bytes() + piece->marks.size() * sizeof(Hash));
+    }
+    if (piece->first <= Next(version) && version <= piece->last()) return piece;
   }
   return file_.Blame(Error(Code::kNotFound, "there are no marks of version {}", Number(version)));
 }

@@ -44,13 +44,13 @@ class Marks {
  public:
   // Hashes do not compress. The compressor is taken so that every kind of file opens alike.
   static Result<Marks> Open(Disk& disk, const Address& address, Compressor& compressor);
-  void KeepListsIn(ListCache* cache) { file_.KeepListsIn(cache); }
+  void KeepListsIn(PieceCache* cache) { file_.KeepListsIn(cache); }
 
   const SectorReader& sectors() const { return file_.sectors(); }
   const Description& description() const { return sectors().description(); }
 
   // Reads one piece, for one of its versions or the one before them. The result may be empty.
-  Result<std::vector<Hash>> At(Version version) const;
+  Result<std::vector<Hash>> At(Version version, PieceCache* decoded = nullptr) const;
   Result<MarksPiece> PieceAt(Version version) const;
   // Oldest first. kCorrupt unless the pieces hold exactly the file's versions.
   // `sum` gets what AddUp would give it.
@@ -61,6 +61,7 @@ class Marks {
 
  private:
   explicit Marks(PieceFile file) : file_(std::move(file)) {}
+  Result<std::shared_ptr<const MarksPiece>> Find(Version version, PieceCache* decoded) const;
   Result<MarksPiece> ReadPiece(PieceCursor& cursor, KeyedSum* sum = nullptr) const;
 
   PieceFile file_;

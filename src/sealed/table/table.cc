@@ -79,7 +79,12 @@ Result<Table> Table::Open(Disk& disk, const Address& address, Compressor& compre
 
 Result<bool> TableCursor::Load(const Result<bool>& moved) {
   if (!moved.ok() || !*moved || pieces_.label() == label_) return moved;
-  piece_.reset();
+  piece_ = pieces_.FindDecoded<TablePiece>();
+  if (piece_ != nullptr) {
+    unread_bytes_ = 0;
+    label_ = pieces_.label();
+    return true;
+  }
   label_.clear();
   const bool is_long =
       large_values_ != LargeValues::kAlways && pieces_.stored_bytes() > kLargePieceBytes;
@@ -134,7 +139,9 @@ Status TableCursor::Decode(std::string_view bytes) {
     return table_->file_.Blame(
         Error(Code::kCorrupt, "a piece is not the one that the index names"));
   }
-  piece_ = *std::move(piece);
+  piece_ = std::make_shared<const TablePiece>(*std::move(piece));
+  if (unread_bytes_ <= kLargePieceBytes && bytes.size() <= kLargePieceBytes)
+    pieces_.KeepDecoded(piece_, piece_->memory_bytes());
   return {};
 }
 
@@ -165,7 +172,7 @@ Result<bool> TableCursor::SeekAtOrAfter(const Position& position) {
 }
 
 Result<bool> TableCursor::SeekFirst() {
-  pieces_ = PieceCursor(table_->file_);
+  pieces_ = PieceCursor(table_->file_, decoded_);
   row_ = 0;
   return Load(pieces_.Next());
 }

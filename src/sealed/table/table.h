@@ -54,7 +54,7 @@ class TableWriter {
 class Table {
  public:
   static Result<Table> Open(Disk& disk, const Address& address, Compressor& compressor);
-  void KeepListsIn(ListCache* cache) { file_.KeepListsIn(cache); }
+  void KeepListsIn(PieceCache* cache) { file_.KeepListsIn(cache); }
   Status Expect(const Hash& digest) { return file_.Expect(digest); }
 
   const PieceFile& pieces() const { return file_; }
@@ -79,8 +79,8 @@ class TableCursor {
   // On demand, a large value takes neither time nor memory until Read asks for it. To be copied,
   // nor does a large key, but the size of neither is known.
   enum class LargeValues : std::uint8_t { kAlways, kOnDemand, kCopied };
-  explicit TableCursor(const Table& table, LargeValues large_values = LargeValues::kAlways)
-      : table_(&table), large_values_(large_values), pieces_(table.file_) {}
+  explicit TableCursor(const Table& table, LargeValues large_values = LargeValues::kAlways, PieceCache* decoded = nullptr)
+      : table_(&table), large_values_(large_values), decoded_(decoded), pieces_(table.file_, decoded) {}
 
   Result<bool> SeekFirst();
   // To the last entry at or before the position, or to the first at or after it.
@@ -124,9 +124,10 @@ class TableCursor {
 
   const Table* table_;
   LargeValues large_values_;
+  PieceCache* decoded_;
   PieceCursor pieces_;
   std::string label_;  // Of piece_.
-  std::optional<TablePiece> piece_;
+  std::shared_ptr<const TablePiece> piece_;
   Position unread_;  // These two are of the one large entry of a piece that has not been decoded.
   std::size_t unread_bytes_ = 0;
   std::size_t row_ = 0;

@@ -59,6 +59,10 @@ class TablePiece {
   static Result<TablePiece> Decode(std::string_view piece, Compressor& compressor);
 
   std::size_t size() const { return rows_.size(); }
+  std::size_t memory_bytes() const {
+    return bytes_.capacity() + rows_.capacity() * sizeof(Row) +
+           keys_.capacity() * (sizeof(std::string_view) + sizeof(Hash));
+  }
   Entry operator[](std::size_t index) const {
     const Row& row = rows_[index];
     Entry entry{PositionOf(row), keys_[row.key]};
