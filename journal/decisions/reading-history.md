@@ -66,15 +66,16 @@ A profile showed otherwise. Over half went on decoding 128 KiB of records to fin
 | One call that proves a whole page | The least work, but a new API for three clients |
 | **A cache of decoded pieces, which clients' reads share** | Chosen. It takes a 128th of the memory, up to 32 MiB. A piece of records is hashed only as far as some read has needed |
 
-Sealing, the scrub, repairs and `verify` never use it, so they still meet whatever is on the disk. A table's pieces serve only scans, whose entries are hashed.
+The first form also skipped the read of a piece that it held. Four tests then failed, since a read no longer met a file that hung or had gone bad. That is how a node learns of damage and of an absent volume between scrubs, so the read stays, and only decoding and hashing are shared.
+It cost no processor time that I could measure on a memory disk. A slow cold volume would gain from the first form, which is the commit before.
 
 One validator of 1 GiB had a million accounts and 150,000 Zipf transfers, on a memory disk. The figures are its processor time and reads for `statement --limit 300` after a restart, from one run each on a busy machine.
 
-| | From the logs | Sealed, before | Sealed, with the cache |
-|---|---|---|---|
-| The busiest account | 1.0 s, 181 MB | 2.6 s, 170 MB | 0.62 s, 33 MB |
-| One that changes in some versions | 1.5 s, 255 MB | 4.5 s, 257 MB | 0.95 s, 62 MB |
-| The second, with `--entries` | 0.07 s | 0.12 s | 0.10 s |
-| 100 scattered old values, each on a new connection | 0.47 s | 0.55 s | 0.57 s |
+| | From the logs | Sealed, before | Skipping reads too | **Sharing what is decoded** |
+|---|---|---|---|---|
+| The busiest account | 1.0 s, 181 MB | 2.6 s, 170 MB | 0.62 s, 33 MB | 0.60 s, 165 MB |
+| One that changes in some versions | 1.5 s, 255 MB | 4.5 s, 257 MB | 0.95 s, 62 MB | 0.94 s, 243 MB |
+| The second, with `--entries` | 0.07 s | 0.12 s | 0.10 s | 0.09 s |
+| 100 scattered old values, each on a new connection | 0.47 s | 0.55 s | 0.57 s | 0.50 s |
 
 The three kinds of piece were cached together, so their own gains are known only from the profile. What is left is hashing the keys under the mark, which grows with the state.

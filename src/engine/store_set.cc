@@ -26,7 +26,8 @@ std::uint64_t StateBytes(const EngineOptions& options, const OverallMarker& mark
   const bool may_fill = !marker.older.empty() || !marker.set_aside.empty() ||
                         (floor > Version{0} && !options.prunes());
   return options.memory_bytes - LedgerCacheBytes(options) - SealingBytes(options) -
-         SealedReadBytes(options) - DecodedPieceBytes(options) - (may_fill ? FillingBytes(options) : 0);
+         SealedReadBytes(options) - DecodedPieceBytes(options) -
+         (may_fill ? FillingBytes(options) : 0);
 }
 
 }  // namespace

@@ -38,7 +38,7 @@ class Stack {
   // version.
   Status StandOn(std::shared_ptr<const Table> snapshot);
 
-  // Only for scans whose entries are hashed, since a piece there may have met no digest.
+  // A proof scans the same pieces two or three times.
   void ShareScansIn(PieceCache* decoded) { scanned_ = decoded; }
 
   // Of the tables.

@@ -29,7 +29,7 @@ struct Workshop {
   std::size_t table_piece_bytes = kTablePieceBytes;
   std::size_t marks_piece_bytes = kMarksPieceBytes;
   WorkerPool* workers = nullptr;  // Each takes about a MiB.
-  PieceCache* lists = nullptr;     // For the files that Open gives.
+  PieceCache* lists = nullptr;    // For the files that Open gives.
   Disk* cold_disk = &disk;
   std::shared_ptr<ProvedSums> sums = std::make_shared<ProvedSums>(runtime);
 

@@ -594,30 +594,6 @@ TEST(WithoutLogs, AProofComesFromTheFilesIfLogsThatRemainFail) {
   });
 }
 
-TEST(WithoutLogs, TheProofsOfAStatementReadEachSealedPieceOnce) {
-  CrashRig::Run({}, [](CrashRig& rig) {
-    const std::vector<std::string> keys = LongKeys(40);
-    Twins twins(rig, StateOf(keys));
-    for (int round = 0; round < 12; ++round) twins.Write(keys, std::to_string(round));
-    twins.CompareWithoutLogs(keys);
-    ASSERT_OK(rig.engine().Abort());
-    std::size_t reads = 0;
-    rig.observe = [&](Operations operation, const std::string& path) {
-      if (operation == Operations::kRead && path.ends_with(".sealed")) ++reads;
-    };
-    const auto reads_to_prove = [&](std::uint64_t number) {
-      reads = 0;
-      const auto proofs =
-          (*rig.engine().ReadAt(Version{number}))->Prove(std::array<std::string_view, 1>{keys[0]});
-      EXPECT_TRUE(proofs.ok() && proofs->front() == rig.model().Prove(Version{number}, keys[0]));
-      return reads;
-    };
-    EXPECT_GT(reads_to_prove(10), 0);
-    for (std::uint64_t number = 9; number > 1; --number) EXPECT_EQ(reads_to_prove(number), 0);
-    rig.observe = nullptr;
-  });
-}
-
 void GrowAndEmpty(CrashRig& rig, Twins& twins, std::span<const std::string> keys) {
   twins.Write(keys.first(4), "few");
   twins.Write(keys, "many");

@@ -73,7 +73,8 @@ Result<std::vector<Hash>> SealedMarksAt(SealedFiles& files, const sealed::Catalo
   if (file == nullptr) file = part.Find(Kind::kMarks, shard, Next(version));
   if (file == nullptr) return std::vector<Hash>();
   const auto opened = files.Open<sealed::Marks>(*file);
-  Result<std::vector<Hash>> marks = opened.ok() ? (*opened)->At(version, &files.decoded_pieces()) : opened.status();
+  Result<std::vector<Hash>> marks =
+      opened.ok() ? (*opened)->At(version, &files.decoded_pieces()) : opened.status();
   const bool is_damaged = IsSealedDamage(marks.status());
   if (is_damaged || (marks.ok() && (*opened)->sectors().mended_count() > 0)) {
     files.Suspect(file->identity);

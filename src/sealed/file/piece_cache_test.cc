@@ -7,8 +7,11 @@ namespace {
 
 TEST(PieceCache, KeepsWhatWasUsedLastWithinItsMemory) {
   PieceCache cache(100);
-  const auto key = [](std::uint64_t number) { return PieceCache::Key{{number % 2, 0}, number / 2}; };
-  for (int number = 0; number < 3; ++number) cache.Add(key(number), std::make_shared<int>(number), 30);
+  const auto key = [](std::uint64_t number) {
+    return PieceCache::Key{{number % 2, 0}, number / 2};
+  };
+  for (int number = 0; number < 3; ++number)
+    cache.Add(key(number), std::make_shared<int>(number), 30);
   const std::shared_ptr<const int> held = cache.Find<int>(key(1));
   EXPECT_EQ(*cache.Find<int>(key(0)), 0);
 

@@ -174,9 +174,8 @@ void PieceCursor::Preload(std::span<const Seek> seeks) {
     const Result<bool> found = cursor.SeekAtOrBefore(bound);
     const Extent piece = found.ok() && *found ? cursor.list_->extents[cursor.piece_] : Extent{};
     // The caller still has the piece that it read last.
-    const bool is_held = piece.offset + piece.length == cursor.run_end_ ||
-                         (piece.length > 0 && cursor.FindDecoded<void>() != nullptr);
-    return is_held || piece.length > kLargePieceBytes ? Extent{} : piece;
+    const bool is_last_read = piece.offset + piece.length == cursor.run_end_;
+    return is_last_read || piece.length > kLargePieceBytes ? Extent{} : piece;
   });
 }
 
@@ -187,7 +186,8 @@ Status PieceCursor::Load(std::size_t list) {
   } else {
     TF_ASSIGN(IndexList read, ReadList(list));
     list_ = std::make_shared<const IndexList>(std::move(read));
-    if (file_->cache_ != nullptr) file_->cache_->Add({file_->identity_, list}, list_, IndexList::kMemoryBytes);
+    if (file_->cache_ != nullptr)
+      file_->cache_->Add({file_->identity_, list}, list_, IndexList::kMemoryBytes);
   }
   list_number_ = list;
   return {};

@@ -105,8 +105,7 @@ class PieceFile {
 // leaves it where it was, which at first is nowhere. One thread at a time may call it.
 class PieceCursor {
  public:
-  // Cursors with the same `decoded` share the pieces that their callers decode. One that is to find
-  // damage has none.
+  // Cursors with the same `decoded` share what their callers make of the pieces.
   explicit PieceCursor(const PieceFile& file, PieceCache* decoded = nullptr)
       : file_(&file), decoded_(decoded) {}
 
@@ -128,13 +127,17 @@ class PieceCursor {
   // The same for a piece that may well be asked for again.
   Result<std::string> ReadAndKeep();
 
-  // What some caller has made of this piece, or null.
+  // What `decode` makes of the piece that has just been read, unless another caller already has.
+  // Every caller still reads it, and so meets damage or an absent volume at once.
   template <typename Decoded>
-  std::shared_ptr<const Decoded> FindDecoded() const {
-    return decoded_ != nullptr ? decoded_->Find<Decoded>(KeyOfPiece()) : nullptr;
-  }
-  void KeepDecoded(std::shared_ptr<const void> piece, std::size_t memory_bytes) const {
-    if (decoded_ != nullptr) decoded_->Add(KeyOfPiece(), std::move(piece), memory_bytes);
+  Result<std::shared_ptr<const Decoded>> Share(
+      const std::function<Result<std::shared_ptr<const Decoded>>()>& decode) const {
+    if (decoded_ == nullptr) return decode();
+    const PieceCache::Key key{file_->identity_, list_->extents[piece_].offset};
+    if (auto known = decoded_->Find<Decoded>(key)) return known;
+    Result<std::shared_ptr<const Decoded>> made = decode();
+    if (made.ok()) decoded_->Add(key, *made, (*made)->memory_bytes());
+    return made;
   }
 
   struct Seek {
@@ -151,7 +154,6 @@ class PieceCursor {
   Result<IndexList> ReadList(std::size_t list) const;
   bool IsAhead(Extent extent) const;
   Result<std::string> Fetch(Extent extent) const;
-  PieceCache::Key KeyOfPiece() const { return {file_->identity_, list_->extents[piece_].offset}; }
 
   const PieceFile* file_;
   PieceCache* decoded_;

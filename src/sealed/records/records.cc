@@ -397,22 +397,22 @@ Status RecordsCursor::Load() {
     return {};
   }
   if (kept_.size() == kKeptPieces) kept_.pop_back();
-  if (auto shared = pieces_.FindDecoded<Piece>()) {
-    kept_.push_front(std::move(shared));
-    return {};
-  }
   std::unique_lock<BlockingMutex> turn;
   TF_ASSIGN(const std::string bytes, ReadPiece(turn));
-  TF_ASSIGN(RecordsPiece decoded, records_->DecodePiece(pieces_.label(), bytes));
-  const auto piece = std::make_shared<Piece>();
-  piece->label = pieces_.label();
-  piece->slices = std::move(decoded.slices);
-  piece->completed.resize(piece->slices.size());
-  piece->starts.resize(piece->slices.size() + 1);
-  piece->starts[0] = std::move(decoded.start);
-  DropLargeTransaction(*piece);
-  pieces_.KeepDecoded(piece, piece->memory_bytes());
-  kept_.push_front(piece);
+  const auto decode = [&]() -> Result<std::shared_ptr<const Piece>> {
+    TF_ASSIGN(RecordsPiece decoded, records_->DecodePiece(pieces_.label(), bytes));
+    auto piece = std::make_shared<Piece>();
+    piece->label = pieces_.label();
+    piece->slices = std::move(decoded.slices);
+    piece->completed.resize(piece->slices.size());
+    piece->starts.resize(piece->slices.size() + 1);
+    piece->starts[0] = std::move(decoded.start);
+    DropLargeTransaction(*piece);
+    return std::shared_ptr<const Piece>(std::move(piece));
+  };
+  TF_ASSIGN(std::shared_ptr<const Piece> piece, pieces_.Share<Piece>(decode));
+  if (piece->dropped_bytes > 0) has_hashed_ = true;
+  kept_.push_front(std::move(piece));
   return {};
 }
 
@@ -503,7 +503,7 @@ Result<StoredTransaction> RecordsCursor::Transaction(Version version, std::uint3
   if (!has_hashed_ && records_->description().Holds(version)) {
     TF_ASSIGN(const bool found, pieces_.SeekAtOrBefore(PlaceOf(version, index)));
     if (found && std::ranges::count(kept_, pieces_.label(), &Piece::label) == 0 &&
-        pieces_.label() != skimmed_label_ && pieces_.FindDecoded<Piece>() == nullptr) {
+        pieces_.label() != skimmed_label_) {
       skimmed_label_ = pieces_.label();
       const Result<BlockRecords> one = Skim(version, index);
       // Otherwise the whole piece tells what is wrong.

@@ -137,7 +137,8 @@ class RecordsCursor {
  public:
   // A read may have to hash a large transaction that it does not give. It holds `large_turn`, if
   // there is one, for as long as it has those bytes, so callers need find no memory for them.
-  explicit RecordsCursor(const Records& records, BlockingMutex* large_turn = nullptr, PieceCache* decoded = nullptr)
+  explicit RecordsCursor(const Records& records, BlockingMutex* large_turn = nullptr,
+                         PieceCache* decoded = nullptr)
       : records_(&records),
         large_turn_(large_turn),
         pieces_(records.file_, decoded),
@@ -209,7 +210,7 @@ class RecordsCursor {
   PieceCursor high_nodes_;
   std::string skimmed_label_;  // Of the piece that last gave one transaction alone.
   bool has_hashed_ = false;
-  std::list<std::shared_ptr<const Piece>> kept_;      // The one that was loaded last comes first.
+  std::list<std::shared_ptr<const Piece>> kept_;  // The one that was loaded last comes first.
 };
 
 }  // namespace tallyfold::sealed

@@ -85,6 +85,7 @@ TEST_F(RecordsTest, CursorsOnSeveralThreadsShareThePiecesThatTheyHash) {
     EXPECT_TRUE(cursor.Summarise(end.header.version)->end == end);
     EXPECT_EQ(cursor.Read(end.header.version)->records, model.block(end.header.version).records);
   });
+  EXPECT_NE(decoded.Find<void>({records->sectors().identity(), 0}), nullptr);
 }
 
 TEST_F(RecordsTest, EveryReadMatchesTheModel) {

@@ -45,8 +45,11 @@ Result<Marks> Marks::Open(Disk& disk, const Address& address, Compressor& /*comp
 Result<MarksPiece> Marks::ReadPiece(PieceCursor& cursor, KeyedSum* sum) const {
   TF_ASSIGN(const std::string bytes, cursor.Read());
   if (sum != nullptr) sum->Add(KeyedSum::Item::kPiece, Sha256(bytes), cursor.label());
-  Result<MarksPiece> piece =
-      MarksPiece::Decode(Version{Reader(cursor.label()).ReadFixed64()}, bytes);
+  return DecodePiece(cursor.label(), bytes);
+}
+
+Result<MarksPiece> Marks::DecodePiece(std::string_view label, std::string_view bytes) const {
+  Result<MarksPiece> piece = MarksPiece::Decode(Version{Reader(label).ReadFixed64()}, bytes);
   TF_TRY(file_.Blame(piece.status()));
   return piece;
 }
@@ -66,12 +69,12 @@ Result<std::shared_ptr<const MarksPiece>> Marks::Find(Version version, PieceCach
   TF_ASSIGN(const bool found,
             cursor.SeekAtOrBefore(LabelOf(std::max(version, description().first))));
   if (found) {
-    std::shared_ptr<const MarksPiece> piece = cursor.FindDecoded<MarksPiece>();
-    if (piece == nullptr) {
-      TF_ASSIGN(MarksPiece read, ReadPiece(cursor));
-      piece = std::make_shared<const MarksPiece>(std::move(read));
-      cursor.KeepDecoded(piece, piece->plain_bytes() + piece->marks.size() * sizeof(Hash));
-    }
+    TF_ASSIGN(const std::string bytes, cursor.Read());
+    const auto decode = [&]() -> Result<std::shared_ptr<const MarksPiece>> {
+      TF_ASSIGN(MarksPiece piece, DecodePiece(cursor.label(), bytes));
+      return std::make_shared<const MarksPiece>(std::move(piece));
+    };
+    TF_ASSIGN(std::shared_ptr<const MarksPiece> piece, cursor.Share<MarksPiece>(decode));
     if (piece->first <= Next(version) && version <= piece->last()) return piece;
   }
   return file_.Blame(Error(Code::kNotFound, "there are no marks of version {}", Number(version)));

@@ -62,6 +62,7 @@ class Marks {
  private:
   explicit Marks(PieceFile file) : file_(std::move(file)) {}
   Result<std::shared_ptr<const MarksPiece>> Find(Version version, PieceCache* decoded) const;
+  Result<MarksPiece> DecodePiece(std::string_view label, std::string_view bytes) const;
   Result<MarksPiece> ReadPiece(PieceCursor& cursor, KeyedSum* sum = nullptr) const;
 
   PieceFile file_;

@@ -62,6 +62,7 @@ struct MarksPiece {
   Version last() const { return Version{Number(first) + ends.size() - 1}; }
   // About what it takes to hold and prove the versions, apart from `marks`.
   std::size_t plain_bytes() const { return (replaced.size() + ends.size()) * sizeof(Replaced); }
+  std::size_t memory_bytes() const { return plain_bytes() + marks.size() * sizeof(Hash); }
   // `later` is of the same depth, and starts just after this ends.
   void Append(const MarksPiece& later);
   // The versions from `from`, which is one of its own, up to `to` or until the limit is reached.

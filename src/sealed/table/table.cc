@@ -79,12 +79,7 @@ Result<Table> Table::Open(Disk& disk, const Address& address, Compressor& compre
 
 Result<bool> TableCursor::Load(const Result<bool>& moved) {
   if (!moved.ok() || !*moved || pieces_.label() == label_) return moved;
-  piece_ = pieces_.FindDecoded<TablePiece>();
-  if (piece_ != nullptr) {
-    unread_bytes_ = 0;
-    label_ = pieces_.label();
-    return true;
-  }
+  piece_.reset();
   label_.clear();
   const bool is_long =
       large_values_ != LargeValues::kAlways && pieces_.stored_bytes() > kLargePieceBytes;
@@ -133,15 +128,17 @@ std::optional<std::size_t> TableCursor::size_bytes() const {
 }
 
 Status TableCursor::Decode(std::string_view bytes) {
-  Result<TablePiece> piece = TablePiece::Decode(bytes, *table_->compressor_);
-  TF_TRY(table_->file_.Blame(piece.status()));
-  if (LabelOf((*piece)[0].position) != pieces_.label()) {
-    return table_->file_.Blame(
-        Error(Code::kCorrupt, "a piece is not the one that the index names"));
-  }
-  piece_ = std::make_shared<const TablePiece>(*std::move(piece));
-  if (unread_bytes_ <= kLargePieceBytes && bytes.size() <= kLargePieceBytes)
-    pieces_.KeepDecoded(piece_, piece_->memory_bytes());
+  const auto decode = [&]() -> Result<std::shared_ptr<const TablePiece>> {
+    Result<TablePiece> piece = TablePiece::Decode(bytes, *table_->compressor_);
+    TF_TRY(table_->file_.Blame(piece.status()));
+    if (LabelOf((*piece)[0].position) != pieces_.label()) {
+      return table_->file_.Blame(
+          Error(Code::kCorrupt, "a piece is not the one that the index names"));
+    }
+    return std::make_shared<const TablePiece>(*std::move(piece));
+  };
+  const bool is_large = std::max(unread_bytes_, bytes.size()) > kLargePieceBytes;
+  TF_ASSIGN(piece_, is_large ? decode() : pieces_.Share<TablePiece>(decode));
   return {};
 }
 

@@ -79,8 +79,12 @@ class TableCursor {
   // On demand, a large value takes neither time nor memory until Read asks for it. To be copied,
   // nor does a large key, but the size of neither is known.
   enum class LargeValues : std::uint8_t { kAlways, kOnDemand, kCopied };
-  explicit TableCursor(const Table& table, LargeValues large_values = LargeValues::kAlways, PieceCache* decoded = nullptr)
-      : table_(&table), large_values_(large_values), decoded_(decoded), pieces_(table.file_, decoded) {}
+  explicit TableCursor(const Table& table, LargeValues large_values = LargeValues::kAlways,
+                       PieceCache* decoded = nullptr)
+      : table_(&table),
+        large_values_(large_values),
+        decoded_(decoded),
+        pieces_(table.file_, decoded) {}
 
   Result<bool> SeekFirst();
   // To the last entry at or before the position, or to the first at or after it.
