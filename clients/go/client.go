@@ -58,6 +58,9 @@ func (c *Client) Close() {
 	c.roster.close()
 }
 
+// MoveOn has the next call choose its node afresh, for a caller that has caught one in a lie.
+func (c *Client) MoveOn() { c.current.Store(nil) }
+
 func shuffled(nodes []*node) []*node {
 	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
 	return nodes

@@ -216,58 +216,93 @@ func (s *statement) checkEnd(ctx context.Context, n *node, first uint64) error {
 // entriesOf gives a proved leaf's entries, newest first, and the net balance on either side of them.
 // Both are nil if it has none.
 func entriesOf(account string, at Entry, leaf []byte) (entries []Entry, after, before *big.Int) {
-	parts, transaction := reader{rest: leaf[1:]}, new(api.Transaction)
+	parts, executed := reader{rest: leaf[1:]}, &api.ExecutedTransaction{Transaction: new(api.Transaction)}
 	content, _, events, writes := parts.part(), parts.part(), parts.part(), parts.part()
-	for writes.more() {
-		key := writes.counted()
-		if value := writes.raw(int(min(max(writes.varint(), 1)-1, uint64(len(writes.rest))))); string(key) == "a/"+account && len(value) >= 8 {
-			after = netOf(decodeAccount(value))
-		}
-	}
-	if after == nil || !content.message(transaction.ProtoReflect()) {
+	if !content.message(executed.Transaction.ProtoReflect()) {
 		return nil, nil, nil
 	}
-	at.ID = transaction.GetPayment().GetId()
-	at.Reference = at.ID + transaction.GetGroup().GetReference()
-	steps := slices.DeleteFunc(stepsOf(transaction), func(step accountOperation) bool { return !namesAccount(step, "") })
-	isOpened := false
-	for entry := at; events.more(); {
-		kind, name := api.Event_Kind(events.byte()), string(events.counted())
-		var amount uint64
-		if hasAmount(kind) {
-			amount = events.varint()
+	for events.more() {
+		event := &api.Event{Kind: api.Event_Kind(events.byte()), Name: string(events.counted())}
+		if hasAmount(event.Kind) {
+			event.Amount = events.varint()
 		}
+		executed.Events = append(executed.Events, event)
+	}
+	for writes.more() {
+		key, value := writes.counted(), writes.raw(int(min(max(writes.varint(), 1)-1, uint64(len(writes.rest)))))
+		executed.WriteSet = append(executed.WriteSet, &api.StateWrite{Key: key, Value: value})
+	}
+	if entries = (Transaction{at.Index, executed}).Entries(account); len(entries) == 0 {
+		return nil, nil, nil
+	}
+	slices.Reverse(entries)
+	for i := range entries {
+		entries[i].Version, entries[i].Time = at.Version, at.Time
+	}
+	return entries, entries[0].Net(), entries[len(entries)-1].NetBefore()
+}
+
+// Net gives the balance after the entry, less drawn credit.
+func (e Entry) Net() *big.Int {
+	return netOf(Value{Found: true, Amount: e.Balance, Standing: Standing{Drawn: e.Drawn}})
+}
+
+// NetBefore gives what Net was before the entry, or nil if the entry opens the account.
+func (e Entry) NetBefore() *big.Int {
+	if e.Kind == "open" || e.Kind == "open_asset" {
+		return nil
+	}
+	net, amount := e.Net(), new(big.Int).SetUint64(e.Amount)
+	if e.Debit {
+		return net.Add(net, amount)
+	}
+	return net.Sub(net, amount)
+}
+
+// Reference gives a group's reference or a payment's id, and otherwise nothing.
+func (t Transaction) Reference() string {
+	return t.Transaction.GetPayment().GetId() + t.Transaction.GetGroup().GetReference()
+}
+
+// Entries gives the transaction's entries in one account, oldest first, with no Version or Time.
+// It gives none if an abridged transaction is malformed.
+func (t Transaction) Entries(account string) (entries []Entry) {
+	key := "a/" + account
+	written := slices.IndexFunc(t.WriteSet, func(write *api.StateWrite) bool { return string(write.Key) == key })
+	if written < 0 || len(t.WriteSet[written].Value) < 8 {
+		return nil
+	}
+	at := Entry{Index: t.Index, ID: t.Transaction.GetPayment().GetId(), Reference: t.Reference()}
+	steps := slices.DeleteFunc(stepsOf(t.Transaction), func(step accountOperation) bool { return !namesAccount(step, "") })
+	step := -1
+	for _, event := range t.Events {
+		kind := event.Kind
 		switch kind { // Each step that writes an account begins with one of these events, and has no second.
 		case api.Event_KIND_OPENED, api.Event_KIND_DEBITED, api.Event_KIND_RELEASED, api.Event_KIND_MINTED,
 			api.Event_KIND_TERMS_SET, api.Event_KIND_CLOSED:
-			if len(steps) == 0 {
-				return nil, nil, nil
+			step++
+		}
+		if event.Name == account && (kind <= api.Event_KIND_CREDITED || kind == api.Event_KIND_TERMS_SET || kind == api.Event_KIND_CLOSED) {
+			if step < 0 || step >= len(steps) {
+				return nil
 			}
-			entry, steps = describe(steps[0], account, at), steps[1:]
-		}
-		if name == account && (kind <= api.Event_KIND_CREDITED || kind == api.Event_KIND_TERMS_SET || kind == api.Event_KIND_CLOSED) {
-			entry.Amount, entry.Debit = amount, kind == api.Event_KIND_DEBITED
-			entries, isOpened = append(entries, entry), isOpened || kind == api.Event_KIND_OPENED
+			entry := describe(steps[step], account, at)
+			entry.Amount, entry.Debit = event.Amount, kind == api.Event_KIND_DEBITED
+			entries = append(entries, entry)
 		}
 	}
-	slices.Reverse(entries)
-	before = new(big.Int).Set(after)
-	for i := range entries {
-		entry, amount := &entries[i], new(big.Int).SetUint64(entries[i].Amount)
-		if before.Sign() < 0 {
-			entry.Drawn = new(big.Int).Neg(before).Uint64()
+	net := netOf(decodeAccount(t.WriteSet[written].Value))
+	for i := len(entries) - 1; i >= 0; i-- {
+		if net == nil || net.BitLen() > 64 {
+			return nil
+		} else if net.Sign() < 0 {
+			entries[i].Drawn = net.Neg(net).Uint64()
 		} else {
-			entry.Balance = before.Uint64()
+			entries[i].Balance = net.Uint64()
 		}
-		if entry.Debit {
-			amount.Neg(amount)
-		}
-		before.Sub(before, amount)
+		net = entries[i].NetBefore()
 	}
-	if isOpened {
-		before = nil
-	}
-	return entries, after, before
+	return entries
 }
 
 // describe adds what a step's entries in the account share.

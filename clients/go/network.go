@@ -36,6 +36,7 @@ type Network struct {
 	Cards      [][]byte        // Any that the members have signed.
 	Handovers  [][]byte        // In order, from the genesis on.
 	CardsFile  string          // The client adds each handover that it learns of, as LoadNetwork reads them.
+	HasOpening bool            // The genesis may open accounts.
 }
 
 // LoadNetwork reads genesis.toml and, where they exist, followers.toml, members.cards and client/.
@@ -44,6 +45,11 @@ func LoadNetwork(directory string) (Network, error) {
 	genesis := struct {
 		Ledger          string
 		Validator, Stub []Member
+		Opening         struct {
+			File      string
+			Accounts  map[string]any
+			Generated any `toml:"generated_accounts"`
+		}
 	}{Ledger: "tallyfold-dev"}
 	if _, err := toml.DecodeFile(in("genesis.toml"), &genesis); err != nil {
 		return Network{}, fail(ErrInvalid, "%s: %v", in("genesis.toml"), err)
@@ -62,6 +68,8 @@ func LoadNetwork(directory string) (Network, error) {
 	network := Network{
 		Ledger: genesis.Ledger, Validators: genesis.Validator, Identity: identity,
 		Endpoints: append(followers.Follower, genesis.Validator...), Stubs: genesis.Stub,
+		HasOpening: genesis.Opening.File != "" || len(genesis.Opening.Accounts) > 0 ||
+			genesis.Opening.Generated != nil && genesis.Opening.Generated != int64(0),
 	}
 	// The text is ASCII, so this undoes a byte-order mark and UTF-16.
 	cards = slices.DeleteFunc(cards, func(b byte) bool { return b == 0 || b >= 0x80 })
