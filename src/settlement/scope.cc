@@ -71,6 +71,9 @@ bool Scope::HasSent(const Transaction& transaction) const {
 // the proof must come from the state, and only a payment is kept there.
 Status Scope::CheckSubmitted(const Transaction& transaction) const {
   if (std::holds_alternative<Cover>(transaction.operation)) return {};
+  // An expired hold is voided with no signature, so that a late copy cannot end a later hold.
+  const auto* ending = std::get_if<VoidHold>(&transaction.operation);
+  if (!transaction.sender && ending != nullptr && Has(ending->from)) return {};
   if (!transaction.sender || !Has(transaction.sender->client)) {
     return Error(Code::kDenied, "a scoped caller must number it under a client of its own prefix");
   }
