@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 
-pytest.register_assert_rewrite("harness")
+pytest.register_assert_rewrite("gateways", "harness")
 
 from harness import Cluster, open_account, reserved_ports  # noqa: E402
 

@@ -85,7 +85,8 @@ class Relay(grpc.GenericRpcHandler):
             try:
                 self.delay(name, context.is_active)
                 self.rewrite(name, request)
-                replies = send(request.SerializeToString(), timeout=context.time_remaining())
+                seconds = min(context.time_remaining(), 10**6)  # No deadline reads as a vast one.
+                replies = send(request.SerializeToString(), timeout=seconds)
                 context.add_callback(replies.cancel)
                 for reply in map(GetMessageClass(method.output_type).FromString, replies):
                     instead = self.tamper(name, reply)

@@ -7,8 +7,8 @@ from pathlib import Path
 from harness import ROOT
 
 FOLDERS = (
-    "bench clients conformance deploy docs examples include journal proto src tests tools".split()
-)
+    "bench clients conformance deploy docs examples gateway include journal proto src tests tools"
+).split()
 SOURCES = (".cc", ".go", ".h", ".proto", ".py", ".service", ".yml")
 
 
