@@ -116,6 +116,8 @@ struct Acknowledgement {
 struct CertifiedSnapshot {
   std::shared_ptr<const Snapshot> snapshot;
   std::optional<Certificate> certificate;  // Empty at version 0.
+  // Only a stored replica may have a later version's certificate instead, and this path to it.
+  std::vector<Hash> path;
 };
 
 // Any thread may call it. Calls from clients fail with kHalted on a halted node, and with kNotReady

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <string>
 
@@ -28,6 +29,8 @@ struct Endpoint {
   bool is_stub = false;
   // If set, a client that cannot connect looks for the member's newer card, and keeps it here.
   std::shared_ptr<CardBook> cards;
+  // Set for a node inside this process, in place of an address. It gives a new socket to it, or -1.
+  std::function<int()> connect;
 };
 
 }  // namespace tallyfold

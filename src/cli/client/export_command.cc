@@ -7,7 +7,7 @@
 #include "base/check.h"
 #include "base/text.h"
 #include "cli/client/read_output.h"
-#include "cli/common/target_options.h"
+#include "cli/client/read_source.h"
 #include "cli/program.h"
 #include "merkle/sha256.h"
 #include "merkle/sparse_tree.h"
@@ -22,7 +22,7 @@ namespace tallyfold {
 namespace {
 
 struct ExportArguments {
-  TargetArguments target;
+  ReadSource source{.lists_state = true};
   std::optional<std::uint64_t> version;
   std::string after;
   std::string state_root;
@@ -185,7 +185,7 @@ Status Export(const ExportArguments& arguments) {
     }
   }
   TF_ASSIGN(const std::optional<Hash> state_root, ParseStateRoot(arguments.state_root));
-  TF_ASSIGN(const Target target, ResolveTarget(arguments.target));
+  TF_ASSIGN(const Target target, arguments.source.Open());
   TF_ASSIGN(Genesis genesis, target.network.ToGenesis());
   return Exporter(arguments, state_root, target.client, std::move(genesis)).Run();
 }
@@ -195,7 +195,7 @@ Status Export(const ExportArguments& arguments) {
 void AddExportCommand(Command program) {
   Command command = program.Subcommand("export", "Print the whole state at one version, verified");
   auto arguments = std::make_shared<ExportArguments>();
-  AddTargetOptions(command, arguments->target);
+  arguments->source.AddOptions(command);
   command.Add("--version", arguments->version, "Export this version, not the newest");
   command
       .Add("--after", arguments->after,

@@ -9,9 +9,9 @@
 #include "cli/client/proved_entries.h"
 #include "cli/client/proved_statement.h"
 #include "cli/client/read_output.h"
+#include "cli/client/read_source.h"
 #include "cli/client/saved_proof.h"
 #include "cli/common/ledger_time.h"
-#include "cli/common/target_options.h"
 #include "cli/program.h"
 #include "protocol/era.h"
 #include "rpc/client/verifier.h"
@@ -26,7 +26,7 @@ using Ledger = v1::Ledger::Stub;
 constexpr std::uint64_t kLinesWithoutBounds = 100;
 
 struct ReadArguments {
-  TargetArguments target;
+  ReadSource source;
   std::optional<std::uint64_t> version;
   bool json = false;
   bool prove = false;
@@ -42,7 +42,7 @@ struct ReadArguments {
   std::optional<std::uint64_t> limit;
   std::uint64_t number = 0;  // A transaction's index or a sequence.
 
-  bool proves() const { return prove || !save.empty(); }
+  bool proves() const { return prove || !save.empty() || !source.data.empty(); }
   std::uint64_t most_lines() const {
     const bool has_bound = version || since || !from_time.empty() || !to_time.empty();
     const std::uint64_t lines = limit.value_or(has_bound ? 0 : kLinesWithoutBounds);
@@ -92,7 +92,7 @@ Status Get(const ReadArguments& arguments) {
   TF_ASSIGN(*request.add_keys(), KeyOf(arguments));
   if (arguments.version) request.set_version(*arguments.version);
   request.set_prove(arguments.proves());
-  TF_ASSIGN(const Target target, ResolveTarget(arguments.target));
+  TF_ASSIGN(const Target target, arguments.source.Open());
   TF_ASSIGN(const auto reply, Ask(target, &Ledger::GetBatch, request));
   if (reply.entries_size() != 1) return Error(Code::kCorrupt, "the reply has no single entry");
   if (!arguments.save.empty())
@@ -306,7 +306,7 @@ Status Statement(const ReadArguments& arguments) {
   }
   TF_ASSIGN(const v1::Key key, KeyOf(arguments));
   TF_ASSIGN(const TimeRange times, ParseTimeRange(arguments.from_time, arguments.to_time));
-  TF_ASSIGN(const Target target, ResolveTarget(arguments.target));
+  TF_ASSIGN(const Target target, arguments.source.Open());
   TF_ASSIGN(const Genesis genesis, target.network.ToGenesis());
   Period period;
   std::optional<Hash> newest_hash;  // Of the header at the period's newest version.
@@ -342,7 +342,7 @@ Status ShowTransaction(const ReadArguments& arguments) {
   request.set_version(*arguments.version);
   request.set_index(static_cast<std::uint32_t>(arguments.number));
   request.set_prove(arguments.proves());
-  TF_ASSIGN(const Target target, ResolveTarget(arguments.target));
+  TF_ASSIGN(const Target target, arguments.source.Open());
   TF_ASSIGN(const auto reply, Ask(target, &Ledger::GetTransaction, request));
   if (!arguments.save.empty())
     TF_TRY(SaveProof(arguments.save, target.network.cards->chain(), reply));
@@ -351,7 +351,7 @@ Status ShowTransaction(const ReadArguments& arguments) {
 
 Status FindVersion(const ReadArguments& arguments) {
   TF_ASSIGN(const std::uint64_t time, ParseLedgerTime(arguments.name));
-  TF_ASSIGN(const Target target, ResolveTarget(arguments.target));
+  TF_ASSIGN(const Target target, arguments.source.Open());
   TF_ASSIGN(Genesis genesis, target.network.ToGenesis());
   ProvedLedger ledger(std::move(genesis), target.client, target.TrustedNodes());
   TF_ASSIGN(ProvedLedger::Sequences newest, ledger.LastSequences({}));
@@ -374,7 +374,7 @@ Status FindVersion(const ReadArguments& arguments) {
 
 Status ShowReceipt(const ReadArguments& arguments) {
   TF_TRY(CheckName("client", arguments.name));
-  TF_ASSIGN(const Target target, ResolveTarget(arguments.target));
+  TF_ASSIGN(const Target target, arguments.source.Open());
   TF_ASSIGN(Genesis genesis, target.network.ToGenesis());
   ProvedLedger ledger(std::move(genesis), target.client, target.TrustedNodes());
   const Sender sender{arguments.name, arguments.number};
@@ -404,7 +404,7 @@ Status ShowReceipt(const ReadArguments& arguments) {
 
 std::shared_ptr<ReadArguments> Declare(Command& command, Status (*action)(const ReadArguments&)) {
   auto arguments = std::make_shared<ReadArguments>();
-  AddTargetOptions(command, arguments->target);
+  arguments->source.AddOptions(command);
   command.AddFlag("--json", arguments->json, "Print one JSON object a line");
   command.Run([arguments, action] { return action(*arguments); });
   return arguments;

@@ -36,13 +36,23 @@ Status WriteList(const Path& path, const OpeningFile& file, const HoldKeys& keys
   return ReplaceFile(path, text + LastLine(file));
 }
 
+bool NeedsOpeningFile(const Network& network) {
+  return !network.orphan_holds && network.opening_file && network.opening.rules.number > 0;
+}
+
 }  // namespace
+
+Result<OrphanHolds> FindOrphans(const Network& network) {
+  if (network.orphan_holds) return OrphanHolds(*network.orphan_holds);
+  if (!NeedsOpeningFile(network)) return OrphanHolds();
+  TF_ASSIGN(HoldKeys found, network.opening_file->FindUnsoundHolds());
+  return OrphanHolds(std::move(found));
+}
 
 OrphanHolds LoadOrphans(const MemberSetup& setup, Runtime& runtime) {
   const Network& network = setup.network;
-  if (network.orphan_holds) return OrphanHolds(*network.orphan_holds);
+  if (!NeedsOpeningFile(network)) return *FindOrphans(network);
   const std::optional<OpeningFile>& file = network.opening_file;
-  if (!file || network.opening.rules.number == 0) return {};
   if (Result<HoldKeys> noted = ReadList(FindNote(setup.config, kHoldsNote), *file); noted.ok())
     return OrphanHolds(*std::move(noted));
 

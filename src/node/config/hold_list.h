@@ -12,5 +12,7 @@ namespace tallyfold {
 // From the genesis's own list, or else that note, or else the file. Failing all three, it warns,
 // and they are unknown.
 OrphanHolds LoadOrphans(const MemberSetup& setup, Runtime& runtime);
+// The same with no note, so it may read the whole opening file.
+Result<OrphanHolds> FindOrphans(const Network& network);
 
 }  // namespace tallyfold

@@ -39,6 +39,9 @@ class CardBook {
   bool Adopt(MemberChain chain);
   // From now on, `keep` is given whatever is taken of any news. Call it before the book is shared.
   void KeepWith(std::function<void(const News&)> keep) { keep_ = std::move(keep); }
+  // For a reader of what was stored long ago, which asks nobody. Call it before the book is shared.
+  void SetOffline() { is_offline_ = true; }
+  bool is_offline() const { return is_offline_; }
   // Counts the cards and handovers that it has taken.
   std::uint64_t changes() const;
   MemberChain chain() const;
@@ -81,6 +84,7 @@ class CardBook {
 
   const Hash ledger_;
   std::function<void(const News&)> keep_;
+  bool is_offline_ = false;
   mutable std::mutex mutex_;  // Guards everything below.
   std::vector<Member> entries_;
   std::optional<Member> own_;

@@ -1,6 +1,7 @@
 #include "rpc/client/channel.h"
 
 #include <grpcpp/create_channel.h>
+#include <grpcpp/create_channel_posix.h>
 #include <grpcpp/security/credentials.h>
 
 #include "grpc/health/v1/health.grpc.pb.h"
@@ -35,6 +36,8 @@ std::shared_ptr<grpc::Channel> OpenChannel(const Endpoint& endpoint, const TlsId
   arguments.SetInt(GRPC_ARG_KEEPALIVE_TIME_MS, kKeepaliveIntervalMs);
   arguments.SetInt(GRPC_ARG_KEEPALIVE_TIMEOUT_MS, kKeepaliveTimeoutMs);
   arguments.SetInt(GRPC_ARG_HTTP2_MAX_PINGS_WITHOUT_DATA, 0);
+  if (const int socket = endpoint.connect ? endpoint.connect() : -1; socket >= 0)
+    return grpc::CreateCustomInsecureChannelFromFd(std::string(kTlsServerName), socket, arguments);
   const auto credentials = grpc::SslCredentials({.pem_root_certs = current.certificate,
                                                  .pem_private_key = identity.private_key,
                                                  .pem_cert_chain = identity.certificate});

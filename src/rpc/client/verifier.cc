@@ -76,8 +76,10 @@ bool SameContent(const v1::Entry& a, const v1::Entry& b) {
          same(a.supply(), b.supply());
 }
 
-Verifier::Verifier(Genesis genesis, std::shared_ptr<CardBook> book)
-    : genesis_(std::move(genesis)), book_(std::move(book)), chain_(book_->chain()) {}
+Verifier::Verifier(Genesis genesis, const std::shared_ptr<CardBook>& book)
+    : genesis_(std::move(genesis)),
+      book_(book->is_offline() ? nullptr : book),
+      chain_(book->chain()) {}
 
 Verifier::Verifier(Genesis genesis, MemberChain chain)
     : genesis_(std::move(genesis)), chain_(std::move(chain)) {}

@@ -27,8 +27,8 @@ class Verifier {
  public:
   // The genesis state is read only for a ledger that is still at version 0.
   // It asks the book's members for any handover that it lacks, and trusts only the newest epoch
-  // (M8).
-  Verifier(Genesis genesis, std::shared_ptr<CardBook> book);
+  // (M8). With a book that is offline, it is the same as the next.
+  Verifier(Genesis genesis, const std::shared_ptr<CardBook>& book);
   // For what was saved long ago. It asks nobody, and trusts each epoch for its own versions.
   Verifier(Genesis genesis, MemberChain chain);
   explicit Verifier(const Genesis& genesis) : Verifier(genesis, MemberChain(genesis.Founders())) {}

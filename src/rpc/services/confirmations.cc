@@ -56,6 +56,13 @@ Result<RunConfirmations> RunConfirmations::Of(const Replica& replica,
   if (!run.empty()) {
     TF_ASSIGN(confirmations.paths_, ProveHeaders(*anchor.snapshot, run));
   }
+  if (anchor.path.empty()) return confirmations;
+  for (std::size_t index = 0; index < run.size(); ++index) {
+    std::vector<Hash>& path = confirmations.paths_[index];
+    TF_ASSIGN(path, ExtendPath(run[index].header, path, anchor.snapshot->header(), anchor.path,
+                               confirmations.certificate_->header));
+  }
+  if (certified == last) confirmations.paths_.push_back(std::move(anchor.path));
   return confirmations;
 }
 
