@@ -36,6 +36,7 @@ RangePipeline::RangePipeline(StoreSet& stores, Gate& gate, const SealingRoom& ro
       finishers_(site_.runtime, "sealer", threads),
       changed_(site_.runtime.NewCondition()) {
   pace_.PressUntil(Time::max());
+  io_backlog_.Set(1, 0, 1);
   const Status started = UnlessRefusedAThread([&] {
     finishing_ = site_.runtime.Spawn("sealer", [this] { FinishRanges(); });
     filling_ = site_.runtime.Spawn("sealer", [this] { FillRanges(); });
@@ -81,7 +82,7 @@ void RangePipeline::End(Status obstacle) {
 }
 
 void RangePipeline::FillRanges() {
-  const IoPurposeScope purpose(IoPurpose::kSealing, host_.backlog);
+  const IoPurposeScope purpose(IoPurpose::kSealing, &io_backlog_);
   RangeDraft::Plan plan{.first = first_, .may_borrow = false, .takes_marks = true};
   for (bool goes_on = true; goes_on;) {
     plan.memory_bytes = host_.memory_bytes();
@@ -144,7 +145,7 @@ Result<bool> RangePipeline::Fill(RangeDraft& draft) {
 }
 
 void RangePipeline::FinishRanges() {
-  const IoPurposeScope purpose(IoPurpose::kSealing, host_.backlog);
+  const IoPurposeScope purpose(IoPurpose::kSealing, &io_backlog_);
   for (std::unique_lock lock(mutex_);;) {
     changed_->Wait(lock, [this] { return filled_ || output_.has_ended; });
     if (output_.has_ended) return;

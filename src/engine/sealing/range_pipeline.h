@@ -35,7 +35,6 @@ class RangePipeline {
   struct Host {
     std::function<std::uint64_t()> memory_bytes;  // It may change at any time.
     std::function<void(Version next)> on_progress;
-    const IoBacklog* backlog = nullptr;
   };
   struct Finished {
     SealedRange range;
@@ -81,6 +80,9 @@ class RangePipeline {
   const Version first_;
   const Duration interval_;
   BackgroundPace pace_;
+  // Always at its highest. The stores keep only a fifth of a second of heavy commits in memory, and
+  // a pipeline that is held back for longer has ten times as much to read.
+  IoBacklog io_backlog_;
   StoppableDisk paced_disk_{site_.disk, [this] { return !pace_.Yield().ok(); }};
   // In one pool the long loops of finishing would leave filling no worker.
   WorkerPool fillers_;

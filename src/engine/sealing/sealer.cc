@@ -62,9 +62,9 @@ Sealer::Sealer(StoreSet& stores, Gate& gate, Committer& committer, const sealed:
       pace_(pace),
       publisher_(publisher),
       room_(room),
-      io_backlog_(io_backlog),
       host_(std::move(host)),
       interval_(SealingInterval(site_.options)),
+      brake_(stores, gate, pace, room, io_backlog),
       horizons_(stores, gate, committer, workshop, pace, publisher, marks_),
       seal_at_(site_.runtime.Now() + interval_) {
   // Long logs may be a backlog from before this start.
@@ -207,8 +207,7 @@ bool Sealer::StartPipeline(const sealed::Catalog& catalog, Version first,
   pipeline_ = std::make_unique<RangePipeline>(
       stores_, gate_, room_,
       RangePipeline::Host{.memory_bytes = memory_bytes,
-                          .on_progress = std::bind_front(&CommitBrake::NoteProgress, &brake_),
-                          .backlog = &io_backlog_},
+                          .on_progress = std::bind_front(&CommitBrake::NoteProgress, &brake_)},
       first, std::max<std::size_t>(PipelineThreads(site_.options), 2));
   return true;
 }

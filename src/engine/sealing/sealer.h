@@ -88,10 +88,9 @@ class Sealer {
   BackgroundPace& pace_;
   Publisher& publisher_;
   const SealingRoom& room_;
-  IoBacklog& io_backlog_;
   const Host host_;
   const Duration interval_;
-  CommitBrake brake_{stores_, gate_, pace_, room_, io_backlog_};
+  CommitBrake brake_;
   MarksSealer marks_{gate_, workshop_, pace_};
   HorizonRaiser horizons_;
 
