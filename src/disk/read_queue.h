@@ -8,8 +8,12 @@
 
 namespace tallyfold {
 
-// Deeper queues only add waiting, and on some devices they lower the rate as well.
+// For the small batches of many threads.
 inline constexpr std::size_t kReadsInFlight = 128;
+// For the one thread that streams a device's large batches. A virtual disk ends all that it holds
+// at about the same time, so as many again must be waiting. Linux takes 256 requests for a device,
+// and the rest of those are left for the logs. See journal/decisions/sparing-the-device.md.
+inline constexpr std::size_t kStreamedReadsInFlight = 224;
 
 struct QueuedRead {
   int descriptor = -1;
@@ -27,7 +31,7 @@ class ReadQueue {
  public:
   virtual ~ReadQueue() = default;
 
-  // Takes up to kReadsInFlight that have not ended. The kernel may read less than was asked.
+  // Takes as many that have not ended as its use allows. The kernel may read less than was asked.
   virtual void Queue(QueuedRead& transfer) = 0;
   // Submits what is queued, waits for about `wanted` transfers to end, and says how many did.
   // A brief wait ends after a few milliseconds in any case, and needs a queue that is not full.
@@ -43,7 +47,8 @@ struct OpenedQueue {
   bool refused() const;
 };
 
-// A queue that only the thread that opened it will use can be quicker.
+// A queue that only the thread that opened it will use can be quicker. It takes
+// kStreamedReadsInFlight, and any other kReadsInFlight.
 enum class QueueUse : std::uint8_t { kAnyThread, kThisThread };
 
 OpenedQueue OpenUringQueue(QueueUse use = QueueUse::kAnyThread);
