@@ -24,6 +24,11 @@ std::size_t IoPolicy::PieceBytes(double backlog) {
   return backlog >= 0.5 ? 2 * kShortestPieceBytes : kShortestPieceBytes;
 }
 
+std::size_t IoPolicy::FirstPiece(std::size_t wanted_bytes, double backlog) {
+  const std::size_t piece_bytes = PieceBytes(backlog);
+  return wanted_bytes <= piece_bytes + kLeastRequestBytes ? wanted_bytes : piece_bytes;
+}
+
 void IoPolicy::BeginCommitRead(Time now) {
   ++commit_reads_;
   NoteCommit(now);

@@ -33,8 +33,10 @@ class IoPolicy {
   // A batch counts each of its reads as at least this long.
   static constexpr std::size_t kLeastRequestBytes = 16 << 10;
 
-  // The longest request, which is a multiple of kLeastRequestBytes.
+  // What long requests are cut to, which is a multiple of kLeastRequestBytes.
   static std::size_t PieceBytes(double backlog);
+  // A request that is only a little longer, as sectors with their parity are, goes whole.
+  static std::size_t FirstPiece(std::size_t wanted_bytes, double backlog);
 
   void NoteCommit(Time now) { quiet_at_ = now + kQuietTime; }
   void BeginCommitRead(Time now);

@@ -5,6 +5,8 @@
 #include <random>
 #include <set>
 
+#include "disk/parity.h"
+
 namespace tallyfold {
 namespace {
 
@@ -31,6 +33,13 @@ TEST_F(IoPolicies, WithNoCommitsEverythingStarts) {
   EXPECT_FALSE(policy.HasCommits(now));
   Ask(50);
   EXPECT_THAT(policy.Start(now), SizeIs(50));
+}
+
+TEST_F(IoPolicies, NoScrapIsCutFromARequest) {
+  const std::size_t piece_bytes = IoPolicy::PieceBytes(0);
+  EXPECT_EQ(IoPolicy::FirstPiece(4096, 0), 4096);
+  EXPECT_EQ(IoPolicy::FirstPiece(parity::kGroupBytes, 0), parity::kGroupBytes);
+  EXPECT_EQ(IoPolicy::FirstPiece(piece_bytes + piece_bytes / 2, 0), piece_bytes);
 }
 
 TEST_F(IoPolicies, FewAreInFlightAndTheOldestGoesNext) {

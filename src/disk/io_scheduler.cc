@@ -33,7 +33,7 @@ IoScheduler::Turn::Turn(IoScheduler& scheduler, Access access, std::size_t wante
     std::unique_lock lock(scheduler.mutex_);
     const Time now = Now();
     if (!policy.HasCommits(now)) return;
-    bytes_ = std::min(wanted_bytes, IoPolicy::PieceBytes(*backlog));
+    bytes_ = IoPolicy::FirstPiece(wanted_bytes, *backlog);
     ticket_ = policy.Ask(now, bytes_, *backlog);
     scheduler.AwaitStart(*ticket_, lock);
   }

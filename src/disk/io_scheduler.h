@@ -37,7 +37,7 @@ class IoScheduler {
     std::optional<IoPolicy::Ticket> ticket_;
   };
 
-  // The most that a turn would give the calling thread now. Empty if it is not paced.
+  // What a turn would cut a long request of this thread to. Empty if it is not paced.
   std::optional<std::size_t> PieceBytes() const;
   bool HasCommits() const;
 
