@@ -171,6 +171,8 @@ OpenedQueue OpenUringQueue(QueueUse use) {
   return Checked(std::make_unique<UringQueue>(DepthFor(use), 0));
 }
 
-OpenedQueue OpenAioQueue(QueueUse use) { return Checked(std::make_unique<AioQueue>(DepthFor(use))); }
+OpenedQueue OpenAioQueue(QueueUse use) {
+  return Checked(std::make_unique<AioQueue>(DepthFor(use)));
+}
 
 }  // namespace tallyfold
