@@ -23,6 +23,7 @@ each design decision, with the options that lost and their figures. Both record 
 - [Following the large case to the disk's limit](decisions/disk-limit.md)
 - [Sealing at the main rate](decisions/sealing-at-the-main-rate.md)
 - [Sealing in a pipeline, from memory](decisions/sealing-pipeline.md)
+- [Sparing the device](decisions/sparing-the-device.md)
 - [A yardstick for the main job](decisions/yardstick.md)
 - [Where the time goes on one node](decisions/where-the-time-goes.md)
 - [The cost of encoding and merging sealed files](decisions/encoding-and-merging.md)
