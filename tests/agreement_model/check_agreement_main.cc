@@ -4,11 +4,12 @@
 //                   [extra] [begun] [forks-only] [fences] [twin] [superseded]
 //                   [settled] [follower] [pins] [unpinned=N] [losses=N] [without=CLAUSE]
 //                   [lists=abcd,abce epochs=001] [first=N] [pin-losses=N] [lingering] [onward]
-//                   [prompt] [swift] [millions=N]
+//                   [prompt] [swift] [lead=N] [promises]
+//                   [millions=N] [walks=THOUSANDS]
 //   check_agreement smaller
 //
 // model.h says what each means. Raising several bounds at once will not finish, so `millions`
-// limits the states.
+// limits the states. With `walks` it takes that many random schedules instead, which go far deeper.
 
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
@@ -22,12 +23,13 @@
 #include "agreement_model/closings.h"
 #include "agreement_model/rivals.h"
 #include "agreement_model/search.h"
+#include "agreement_model/wander.h"
 
 namespace tallyfold::agreement_model {
 namespace {
 
 // Returns false for an argument that it does not know.
-bool Parse(const std::string& argument, Options& options, int& millions) {
+bool Parse(const std::string& argument, Options& options, int& millions, int& walks) {
   const std::pair<std::string, std::string> parts = absl::StrSplit(argument, '=');
   const auto& [name, text] = parts;
   if (name == "without") return (options.without = ClauseNamed(text)).has_value();
@@ -51,6 +53,7 @@ bool Parse(const std::string& argument, Options& options, int& millions) {
                                                    {"onward", &options.changes.onward},
                                                    {"prompt", &options.changes.prompt},
                                                    {"swift", &options.changes.swift},
+                                                   {"promises", &options.promises},
                                                    {"pins", &options.pins}};
   if (const auto flag = flags.find(argument); flag != flags.end()) return *flag->second = true;
 
@@ -61,6 +64,8 @@ bool Parse(const std::string& argument, Options& options, int& millions) {
   if (name == "lost") return (options.lost = number).has_value();
   const std::map<std::string_view, std::pair<int*, int>> bounds = {
       {"validators", {&options.validators, kMostValidators}},
+      {"lead", {&options.lead, kMostVersions}},
+      {"walks", {&walks, 100'000}},
       {"unpinned", {&options.unpinned, kMostValidators}},
       {"first", {&options.changes.first, kMostVersions - 1}},
       {"pin-losses", {&options.changes.pin_losses, kMostValidators}},
@@ -88,8 +93,9 @@ int Main(std::span<char*> arguments) {
     return CheckSmallerModels();
   Options options;
   int millions = 100'000;
+  int walks = 0;
   for (const char* const argument : arguments) {
-    if (Parse(argument, options, millions)) continue;
+    if (Parse(argument, options, millions, walks)) continue;
     fmt::print(stderr, "{} is unknown or out of range. The clauses are: {}\n", argument,
                fmt::join(ClauseNames(), ", "));
     return 2;
@@ -97,7 +103,9 @@ int Main(std::span<char*> arguments) {
   options.twin = options.twin || options.superseded;
   options.begun = options.begun || options.settled;
   options.forks_only = options.forks_only || options.twin;
-  const Finding finding = Search(Model(options), millions * std::uint64_t{1'000'000});
+  const Model model(options);
+  const Finding finding = walks > 0 ? Wander(model, walks * std::uint64_t{1'000})
+                                    : Search(model, millions * std::uint64_t{1'000'000});
   fmt::print("{} in {} states, with {} versions certified and {} acknowledged\n",
              ViolationName(finding.violation), finding.states, finding.certified,
              finding.acknowledged);

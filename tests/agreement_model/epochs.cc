@@ -18,7 +18,7 @@ Options WithBoundsOfChanges(Options options) {
     options.validators = std::max(options.validators, std::ranges::max(list) - 'a' + 1);
   }
   options.terms = static_cast<int>(changes.epochs.size());
-  options.versions = changes.first + epochs - 1;
+  options.versions = std::max(options.versions, changes.first + epochs - 1);
   options.pins = true;
   return options;
 }

@@ -8,6 +8,7 @@
 #include "agreement_model/epochs.h"
 #include "agreement_model/steps.h"
 #include "base/check.h"
+#include "protocol/lead.h"
 
 namespace tallyfold::agreement_model {
 namespace {
@@ -55,6 +56,8 @@ class Rules {
         return true;
       case kAsk:
         return Ask(validator);
+      case kJoin:
+        return Join(validator, step.number);
       case kAnswer:
         return validators_[step.number].canvass != 0 &&
                Answer(validator, validators_[step.number].canvass);
@@ -90,6 +93,7 @@ class Rules {
   void Observe() {
     if (options_.fences) CheckFences();
     if (options_.twin) Retire();
+    if (options_.promises) CheckPromises();
     for (Validator& validator : validators_) {
       if (validator.keeps_pin && validator.healed) validator.pin = validator.commit;
     }
@@ -183,7 +187,8 @@ class Rules {
 
   bool BeginSecondRound(int index) {
     Canvass& canvass = state_.canvasses[index];
-    if (canvass.second || CountHeard(index, Heard::kOnce) < QuorumOf(index)) return false;
+    if (canvass.second || canvass.joins != 0) return false;
+    if (CountHeard(index, Heard::kOnce) < QuorumOf(index)) return false;
     canvass.second = true;
     for (Validator& validator : validators_) {
       if (!IsStubs(index) && validator.canvass == index) AnswerAgain(validator, index);
@@ -201,13 +206,15 @@ class Rules {
 
   // A8.
 
-  bool Ask(Validator& healer) {
+  bool Ask(Validator& healer) { return BeginCanvass(healer) && Answer(healer, healer.canvass); }
+
+  bool BeginCanvass(Validator& healer) {
     if (healer.healed || healer.canvass != 0 || !epochs_.Counts(healer, healer.epoch)) return false;
     for (int index = kMostTerms; index < kMostTerms + options_.healers; ++index) {
       if (Count([index](const Validator& one) { return one.canvass == index; }) > 0) continue;
       healer.canvass = static_cast<std::uint8_t>(index);
       state_.canvasses[index].epoch = healer.epoch;
-      return Answer(healer, index);
+      return true;
     }
     return false;
   }
@@ -215,6 +222,7 @@ class Rules {
   bool Answer(Validator& validator, int index) {
     Canvass& canvass = state_.canvasses[index];
     if (IsKeyHeard(validator, index) || !epochs_.Counts(validator, canvass.epoch)) return false;
+    if (canvass.joins != 0) return TellReach(validator, index);
     if (canvass.second || !Has(kSecondRound)) return AnswerAgain(validator, index);
     if (validator.heard[index] != Heard::kNot) return false;
     validator.heard[index] = Heard::kOnce;
@@ -243,6 +251,7 @@ class Rules {
   bool Heal(Validator& healer) {
     if (healer.canvass == 0 || !Suffices(healer.canvass)) return false;
     const Canvass& canvass = state_.canvasses[healer.canvass];
+    if (canvass.joins != 0) return Rejoin(healer);
     if (options_.follower && Has(kAskFollowers)) Commit(healer, state_.certified);
     if (Has(kHealUpToPin) && !MeetsPin(healer, canvass)) {
       // Within the limit on faults, no pin may keep a validator waiting.
@@ -258,10 +267,70 @@ class Rules {
     }
     healer.kept |= canvass.kept;
     Commit(healer, Has(kReachCommit) ? canvass.commit : 0);
+    FinishHealing(healer);
+    return true;
+  }
+
+  void FinishHealing(Validator& healer) {
     healer.healed = true;
-    if (canvass.knows_seat && Has(kAdoptSeats)) healer.knows_seat = true;
+    if (state_.canvasses[healer.canvass].knows_seat && Has(kAdoptSeats)) healer.knows_seat = true;
     healer.lost = healer.blank = false;
     Abandon(healer.canvass);
+  }
+
+  // A third round shows that no answerer restarted before the last had answered.
+  bool SpoilsClosing(const Validator& restarted, int index) const {
+    return options_.lead > 0 && Has(kThirdRound) && !IsStubs(index) &&
+           state_.canvasses[index].closing != 0 && restarted.heard[index] == Heard::kCounted &&
+           !Suffices(index);
+  }
+
+  // A16. The node asks twice, under boot ids, which only leaves out some of these runs.
+
+  bool Join(Validator& healer, int term) {
+    if (!StubOf(term).won || !CountsInTerm(healer, term) || !BeginCanvass(healer)) return false;
+    state_.canvasses[healer.canvass].joins = static_cast<std::uint8_t>(term);
+    if (healer.process != Process::kNewer) return true;
+    healer.knows_seat = true;
+    if (Has(kStubHearsSeat)) StubOf(term).knows_seat = true;
+    return true;
+  }
+
+  bool TellReach(Validator& validator, int index) {
+    Canvass& canvass = state_.canvasses[index];
+    const Validator& healer = *std::ranges::find(validators_, index, &Validator::canvass);
+    const bool is_twin = healer.process != Process::kOnly && validator.process != Process::kOnly;
+    if (is_twin || validator.heard[index] != Heard::kNot || IsFull(index)) return false;
+    if (!validator.healed && Has(kHealedTell)) return false;
+    if (validator.term != 2 * canvass.joins && Has(kJoinsTheirTerm)) return false;
+    if (healer.process == Process::kNewer) validator.knows_seat = true;
+    for (int i = 0; i < kMostVersions; ++i) {
+      if (validator.log[i] != 0 || (validator.kept >> i & 1) != 0) RaiseTo(canvass.commit, i + 1);
+    }
+    Merge(index, validator);
+    canvass.log = {};
+    return true;
+  }
+
+  bool Rejoin(Validator& healer) {
+    const Canvass& canvass = state_.canvasses[healer.canvass];
+    const int horizon = static_cast<int>(
+        Number(LastVotable(Version(canvass.commit), Has(kPassLead) ? options_.lead : 0)));
+    if (horizon > state_.certified || !epochs_.CanCheck(state_, healer, horizon)) return false;
+    Commit(healer, horizon);
+    // This speaks only of versions, so it would hold as well if a stub ordered two chains.
+    for (const auto& votes : healer.voted) {
+      const bool may_vote_twice =
+          std::find(votes.begin() + healer.commit, votes.end(), true) != votes.end();
+      if (options_.promises && may_vote_twice && healer.process == Process::kOnly)
+        Violate(Violation::kBrokenPromise);
+    }
+    if (healer.commit < healer.pin) {
+      if (options_.lost) return false;
+      Violate(Violation::kFalsePin);
+    }
+    Raise(healer, 2 * canvass.joins);
+    FinishHealing(healer);
     return true;
   }
 
@@ -344,6 +413,10 @@ class Rules {
       return false;
     if (!CountsInTerm(validator, term) || !epochs_.MayOrder(state_, term, version)) return false;
     if (version <= stub.base || version <= validator.commit) return false;
+    if (options_.lead > 0 && Has(kShortLead) &&
+        Version(version) > LastVotable(Version(validator.commit), options_.lead)) {
+      return false;
+    }
     const bool has_parent = version == validator.commit + 1
                                 ? Agree(state_.chain, stub.chain, validator.commit)
                                 : validator.log[version - 2] == term;
@@ -413,6 +486,29 @@ class Rules {
     for (int i = 0; i < state_.acknowledged; ++i) {
       const auto denied = [=](const Validator& one) { return (one.denied[i] & bit) != 0; };
       if (Count(denied) >= epochs_.Quorum(epoch)) Violate(Violation::kStaleRead);
+    }
+  }
+
+  void CheckPromises() {
+    const auto expect_quorum = [this](int epoch, const auto& keeps) {
+      const auto counts = [&](const Validator& one) {
+        if (one.process == Process::kOlder || !Epochs::Lists(epoch, one)) return false;
+        return keeps(one) || one.lost || (one.process == Process::kNewer && Older().lost);
+      };
+      if (Count(counts) < epochs_.Quorum(epoch)) Violate(Violation::kBrokenPromise);
+    };
+    const int epoch = state_.handovers;
+    for (int term = 1; term <= options_.terms; ++term) {
+      if (!StubOf(term).won || epochs_.OfTerm(term) != epoch) continue;
+      expect_quorum(epoch,
+                    [=](const Validator& one) { return one.term >= 2 * term || one.closed; });
+    }
+    for (int version = epochs_.Floor(epoch) + 1; version <= state_.certified; ++version) {
+      expect_quorum(epoch, [&](const Validator& one) {
+        const int voted_in = one.log[version - 1];
+        return one.commit >= version || (version > state_.acknowledged && voted_in != 0 &&
+                                         Agree(StubOf(voted_in).chain, state_.chain, version));
+      });
     }
   }
 
@@ -593,6 +689,7 @@ class Rules {
     if (disk_lost || !Has(kStoreSeats)) validator.knows_seat = false;
     if (options_.restarts) validator.term = validator.synced_term;
     for (int index = 0; index < kCanvasses; ++index) {
+      if (SpoilsClosing(validator, index)) Abandon(index);
       const bool boot_id_repeats =
           disk_lost && !Has(IsStubs(index) ? kStubBootIds : kHealerBootIds);
       if (validator.heard[index] != Heard::kOnce || boot_id_repeats) continue;

@@ -1,8 +1,8 @@
 #pragma once
 
 // A finite model of agreement, healing (A1 to A13) and changes of validators (epochs.h), small
-// enough to search completely. It shares no code with the node, and leaves out halting, permits,
-// fetching and timing.
+// enough to search completely. It shares only protocol/lead.h with the node, and leaves out
+// halting, permits, fetching and timing.
 //
 // - A reply goes straight to its collector, which may act on it at any later time. So grants,
 //   votes, reports and answers all outlive their sender's restart. A lost message is a step that is
@@ -29,7 +29,7 @@
 
 namespace tallyfold::agreement_model {
 
-inline constexpr int kMostValidators = 7;
+inline constexpr int kMostValidators = 8;  // Or seven and a twin.
 inline constexpr int kMostTerms = 3;
 inline constexpr int kMostVersions = 3;
 inline constexpr int kMostHealers = 2;
@@ -66,6 +66,12 @@ enum class Clause : std::uint8_t {
   kHealUpToPin,           //     and heals only from a quorum that accounts for the pin,
   kVotesMeetPin,          //     which their votes do too,
   kPinNamesBlock,         //     but only for the same block.
+  kShortLead,             // A2: a validator votes only so far beyond its commit point,
+  kPassLead,              // A16: and one that rejoins commits that far beyond a quorum's logs.
+  kHealedTell,            //     Only those that have healed tell it of theirs,
+  kJoinsTheirTerm,        //     and only while they are at the term that it joins,
+  kStubHearsSeat,         //     whose stub has heard of its seat.
+  kThirdRound,            // A8: those who closed a term for a healer all had it closed at once.
   kOnlyValidCloses,       // M1: an invalid change ends no epoch.
   kReadyList,             // M2: a change waits until enough of its list are not blank,
   kNothingAbove,          //     and its epoch certifies nothing above it.
@@ -124,6 +130,12 @@ struct Options {
   bool follower = false;  // Every healer hears a follower that holds every certificate.
   bool pins = false;      // Validators keep pins, which outlast their disks.
   int unpinned = 0;       // The first so many do not, as if whole machines were put back.
+  // A quorum, lost validators included, must keep each term that was won, each certified block and
+  // each acknowledged commit. That fails many steps before a client could be harmed.
+  bool promises = false;
+  // With one, a healer may rejoin an open term (A16), and votes lead commits by at most this much.
+  // Without, validators heal only by rounds, and vote as far ahead as they like.
+  int lead = 0;
   Changes changes;
   std::optional<Clause> without;
 };
@@ -170,6 +182,7 @@ struct Validator {
 
 struct Canvass {
   std::uint8_t epoch = 0;  // A healer's.
+  std::uint8_t joins = 0;  // The term that it asks about, if it rejoins. `commit` then counts logs.
   bool second = false;
   std::uint8_t closing = 0;
   // The answers that count, merged.
@@ -205,6 +218,7 @@ enum class Violation : std::uint8_t {
   kCommitLost,
   kFalseFence,
   kFalsePin,
+  kBrokenPromise,
   kDeadlock
 };
 std::string_view ViolationName(Violation violation);
@@ -232,6 +246,7 @@ struct Step {
     kCommit,     // `who` commits `version`.
     kHear,       // `who` hears term `number`'s bulletin.
     kAsk,        // `who` begins to heal.
+    kJoin,       // `who` tells stub `number` its seat, and begins to ask about that term.
     kAnswer,     // `who` answers validator `number`.
     kHeal,       // `who` adopts what it has heard.
     kNextRound,  // Canvass `number` ends its first round.

@@ -4,11 +4,77 @@
 #include <map>
 
 #include "agreement_model/schedules.h"
+#include "agreement_model/wander.h"
 
 namespace tallyfold::agreement_model {
 namespace {
 
 using enum Clause;
+
+// They commit the version before, and vote for this one.
+std::string Advance(std::string_view voters, int term, int version) {
+  return (version > 1 ? Each(voters, fmt::format("commits {}", version - 1)) : "") +
+         Each(voters, fmt::format("votes t{} v{}", term, version));
+}
+
+std::string Join(char healer, std::string_view others) {
+  return fmt::format("{} joins 1; ", healer) + Each(others, "hears 1") +
+         Each(others, fmt::format("answers {}", healer));
+}
+
+// Each ends in a fork. An older process has the letter after the last validator's.
+std::map<Clause, Counterexample> CounterexamplesOfRejoining() {
+  const Options four{.versions = 2, .begun = true, .forks_only = true, .lead = 1};
+  Options twins = four;
+  twins.twin = true;
+  twins.terms = 3;
+  const Options seven{.validators = 7,
+                      .versions = 3,
+                      .healers = 2,
+                      .images = true,
+                      .restarts = true,
+                      .begun = true,
+                      .forks_only = true,
+                      .twin = true,
+                      .lead = 1};
+  const auto replace = [](int term, int version, std::string_view by) {
+    return WinTerm(term, 1 << (version - 1), by) + Advance(by, term, version);
+  };
+  const auto answer_forgetful = [](char who) {
+    return fmt::format("{0} image 2t=2 c=0 log=0,0,0; {0} answers a; ", who);
+  };
+  const auto close_and_rejoin = [](char who, std::string_view others, int version) {
+    return fmt::format("{0} answers a; {0} restarts; ", who) + Join(who, others) +
+           Advance(others, 1, version) + fmt::format("{} heals; ", who);
+  };
+  return {
+      {kShortLead,
+       {four, "a votes t1 v1; a votes t1 v2; a wiped; " + Join('a', "bcd") + Advance("bcd", 1, 1) +
+                  "a heals; " + Advance("bc", 1, 2) + WipeAndHeal('b', "ad") +
+                  replace(2, 2, "abd")}},
+      {kPassLead,
+       {four, "a votes t1 v1; a wiped; " + Join('a', "bcd") + "a heals; " + Advance("bc", 1, 1) +
+                  WipeAndHeal('b', "ad") + replace(2, 1, "abd")}},
+      {kHealedTell,
+       {seven, Advance("abcde", 1, 1) + Advance("abcde", 1, 2) + "a wiped; " + Join('a', "fg") +
+                   answer_forgetful('b') + Heal('b', "cdef") + answer_forgetful('c') +
+                   Heal('c', "bdef") + answer_forgetful('d') + "a heals; b wiped; " +
+                   Heal('d', "abfg") + Heal('b', "adfg") + replace(2, 2, "abdfg")}},
+      {kJoinsTheirTerm,
+       {twins, "a twinned; " + WinTerm(2, 0, "bcd") + Join('a', "bcd") + Advance("bcde", 2, 1) +
+                   "a heals; " + Advance("bce", 2, 2) + WipeAndHeal('b', "ad") +
+                   replace(3, 2, "abd")}},
+      {kStubHearsSeat,
+       {twins, "a twinned; " + Join('a', "bcd") + Advance("bcd", 1, 1) + "a heals; " +
+                   Advance("bce", 1, 2) + WipeAndHeal('b', "ad") + replace(2, 2, "abd")}},
+      {kThirdRound,
+       {seven, "a twinned; a asks; " + Each("bcde", "answers a") +
+                   close_and_rejoin('b', "cdefg", 1) + close_and_rejoin('c', "bdefg", 2) +
+                   Each("de", "answers a") + "a heals; " + Each("fg", "is told") +
+                   Advance("bcfgh", 1, 3) + Each("bc", "wiped") + Heal('b', "acde") +
+                   Heal('c', "abde") + replace(2, 3, "abcde")}},
+  };
+}
 
 // The searches that found most of these are too long to repeat here.
 std::map<Clause, Counterexample> Counterexamples() {
@@ -32,7 +98,7 @@ std::map<Clause, Counterexample> Counterexamples() {
   const std::string put_back = Each("ab", "image 2t=0 c=0 log=0,0,0");
   const std::string replace =
       Heal('a', "bd") + Heal('b', "ad") + WinTerm(2, 1, "abd") + Each("abd", "votes t2 v1");
-  return {
+  std::map<Clause, Counterexample> all = {
       {kFenceAboveInherited, {{.begun = true, .fences = true}, certify + WinTerm(2, 0, "abc")}},
       {kStoreSeats,
        {{.restarts = true, .begun = true, .forks_only = true, .twin = true, .superseded = true},
@@ -134,12 +200,38 @@ std::map<Clause, Counterexample> Counterexamples() {
                         WinTerm(2, 1, "abd") + "d answers b; b heals; " +
                         Each("bcd", "votes t2 v1")}},
   };
+  all.merge(CounterexamplesOfRejoining());
+  return all;
 }
 
 TEST(AgreementModel, NoScheduleOfEmptyDisksAndOldImagesBreaksTheRulesInOneTerm) {
   const Finding finding = Search(Model({.terms = 1, .images = true}));
   EXPECT_EQ(finding.violation, Violation::kNone) << finding.schedule;
   EXPECT_GT(finding.states, 40'000);
+}
+
+TEST(AgreementModel, NorDoesAnyInWhichHealersRejoin) {
+  const Finding finding =
+      Search(Model({.terms = 1, .versions = 2, .begun = true, .promises = true, .lead = 1}));
+  EXPECT_EQ(finding.violation, Violation::kNone) << finding.schedule;
+  EXPECT_EQ(finding.acknowledged, 2);
+}
+
+TEST(AgreementModel, RandomSchedulesOfSevenBreakAPromiseOnlyWithoutAClause) {
+  Options options{.validators = 7,
+                  .terms = 3,
+                  .versions = 3,
+                  .healers = 2,
+                  .images = true,
+                  .restarts = true,
+                  .begun = true,
+                  .promises = true,
+                  .lead = 1};
+  const Finding finding = Wander(Model(options), 5'000);
+  EXPECT_EQ(finding.violation, Violation::kNone) << finding.schedule;
+  options.without = kPassLead;
+  const Model careless(options);
+  EXPECT_EQ(Play(careless, Wander(careless, 50'000).schedule), Violation::kBrokenPromise);
 }
 
 TEST(AgreementModel, ASearchFindsAScheduleThatReplays) {

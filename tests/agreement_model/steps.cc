@@ -12,7 +12,7 @@ namespace {
 using enum Step::Kind;
 
 // In the order of Clause.
-constexpr std::array<std::string_view, 49> kClauseNames = {"second-round",
+constexpr std::array<std::string_view, 55> kClauseNames = {"second-round",
                                                            "healer-boot-ids",
                                                            "adopt-term",
                                                            "adopt-blocks",
@@ -40,6 +40,12 @@ constexpr std::array<std::string_view, 49> kClauseNames = {"second-round",
                                                            "heal-up-to-pin",
                                                            "votes-meet-pin",
                                                            "pin-names-block",
+                                                           "short-lead",
+                                                           "pass-lead",
+                                                           "healed-tell",
+                                                           "joins-their-term",
+                                                           "stub-hears-seat",
+                                                           "third-round",
                                                            "only-valid-closes",
                                                            "ready-list",
                                                            "nothing-above",
@@ -92,7 +98,8 @@ void AddValidatorSteps(const Options& options, int who, std::vector<Step>& steps
   for (int term = 1; term <= options.terms; ++term) {
     steps.push_back({kGrant, who, term});
     steps.push_back({kConfirm, who, term});
-    if (!options.forks_only) steps.push_back({kHear, who, term});
+    if (!options.forks_only || options.lead > 0) steps.push_back({kHear, who, term});
+    if (options.lead > 0) steps.push_back({kJoin, who, term});
     for (int version = 1; version <= options.versions; ++version) {
       steps.push_back({kVote, who, term, version});
     }
@@ -154,6 +161,8 @@ std::string Describe(const Step& step) {
       return fmt::format("{} hears {}", who, step.number);
     case kAsk:
       return fmt::format("{} asks", who);
+    case kJoin:
+      return fmt::format("{} joins {}", who, step.number);
     case kAnswer:
       return fmt::format("{} answers {}", who, name(step.number));
     case kHeal:
@@ -205,6 +214,8 @@ std::string_view ViolationName(Violation violation) {
       return "a fence that voids a certificate";
     case Violation::kFalsePin:
       return "a pin that stops a sound healer";
+    case Violation::kBrokenPromise:
+      return "a promise that too few keep";
     case Violation::kDeadlock:
       return "a deadlock";
   }
