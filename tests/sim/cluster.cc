@@ -418,14 +418,17 @@ Status Cluster::Restore(NodeId id, RestoreOptions options) {
   if (runtime_.Random() % 2 == 0) {
     member.disk->Inject({.kind = Fault::Kind::kPowerCut, .after = runtime_.Random() % 600});
   }
-  Status restored = RestoreBackup(BackupContextOf(*member.disk), options).status();
+  // Its warnings tell the inventory what damage has cost.
+  BackupContext context = BackupContextOf(*member.disk);
+  context.runtime = member.runtime.get();
+  Status restored = RestoreBackup(context, options).status();
   if (!member.disk->down()) member.disk->CutPower();
   member.disk->Restart();
   // A node does not start on an unfinished restore, so its operator runs that again.
   if (!restored.ok()) {
     member.disk->ClearFaults();
     TF_TRY(member.disk->SetQuota({}));
-    restored = RestoreBackup(BackupContextOf(*member.disk), options).status();
+    restored = RestoreBackup(context, options).status();
   }
   if (member.wrong && restored.code() == Code::kMismatch) {
     // A member that executes wrongly cannot reach the certified headers.

@@ -79,11 +79,11 @@ TEST(DeadEnds, AStubThatIsShownACertificateAfterAllHaveGivenItUpLosesItsTerm) {
   Scenario::Run([](Scenario& s) {
     const auto late = std::make_shared<wire::Ballot>();
     s.network().SetFilter([late](NodeId from, NodeId /*to*/, const wire::Message* message) {
-      if (const auto* ballot = std::get_if<wire::Ballot>(message)) {
-        if (from == kA) late->seat = ballot->seat;
-        if (ballot->certificate && ballot->certificate->header.version == Version{20})
-          late->certificate = ballot->certificate;
-      }
+      const auto* const ballot = std::get_if<wire::Ballot>(message);
+      if (ballot != nullptr && from == kA) late->seat = ballot->seat;
+      const auto* const bulletin = std::get_if<wire::Bulletin>(message);
+      if (bulletin != nullptr && bulletin->certificate && bulletin->certified == Version{20})
+        late->certificate = bulletin->certificate;
       return true;
     });
     MeetALongerRun(s);

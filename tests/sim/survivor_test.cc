@@ -120,7 +120,13 @@ TEST_P(Survivor, GoesOnThroughPowerCuts) {
       s.Stop(victim, Ending::kPowerCut);
       s.Start(victim);
     }
+    // The cuts may have left no time to go on. Until it has, nothing tells the follower of a fence.
+    s.network().SetFilter([&](NodeId from, NodeId to, const wire::Message* /*message*/) {
+      return std::minmax(from, to) != std::minmax(kD, kFollower);
+    });
     s.Start(kD);
+    s.Await([&] { return has_gone_on(kFollower); });
+    s.Heal();
     AwaitContradiction(s, kD);
     ExpectToGoOn(s, members, held);
   };
