@@ -217,6 +217,45 @@ TEST(WrongClocks, WhatAQuorumVotedForIsInheritedThoughEveryClockGoesBack) {
   });
 }
 
+TEST(WrongClocks, TwoThatGoBackStopNothingWhileAThirdValidatorIsDown) {
+  Skews skews;
+  RunWithClocks(skews, [&](Scenario& s) {
+    s.BringAll();
+    s.AwaitServing(kNodes, s.Pay(kC));
+    s.Stop(kD, Ending::kKill);
+    s.Sleep(2s);
+    // They go back once the stub has read them.
+    s.network().SetFilter([&](NodeId from, NodeId, const wire::Message* message) {
+      if (from == kStub && Is<wire::Bulletin>(message) && std::get<wire::Bulletin>(*message).block)
+        skews[kA] = skews[kB] = -kDayMs;
+      return true;
+    });
+    s.Pay(kC, 3);
+    EXPECT_EQ(skews[kA], -kDayMs);
+    EXPECT_THAT(s.Log(), testing::Not(HasSubstr("refuse")));
+  });
+}
+
+TEST(WrongClocks, OneThatWasAheadAndIsMendedTakesNoFalseTime) {
+  Skews skews{{kA, kDayMs}};
+  RunWithClocks(skews, [&](Scenario& s) {
+    s.BringAll();
+    s.AwaitServing(kNodes, s.Pay(kC, 2));
+    skews[kA] = 0;
+    s.Stop(kStandby, Ending::kKill);
+    s.Stop(kStub, Ending::kKill);
+    const ReplicaStatus status = s.StatusOf(kA);
+    ByteList tick;
+    tick.Add(EncodeTransaction({Tick{s.NowMs() + kDayMs}}));
+    const BlockPointer block =
+        MakeBlock(Next(status.committed->version), status.committed->block, tick);
+    s.Claim(kStub, Next(status.term), kValidators);
+    s.Order(Next(status.term), block, kValidators);
+    EXPECT_TRUE(s.VotesFor(block, Next(status.term)).votes.empty());
+    EXPECT_THAT(s.Log(), HasSubstr("s ahead of this node's clock"));
+  });
+}
+
 TEST(WrongClocks, ARestartEndsTheStallOverABlockThatNoQuorumIsWithout) {
   Skews skews{{kA, -kDayMs}, {kB, -kDayMs}};
   RunWithClocks(skews, [](Scenario& s) {

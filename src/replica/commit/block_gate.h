@@ -7,6 +7,7 @@
 //   is certified                          whatever it holds
 //   is in its vote log, or is backed      if it decodes, since it may be certified elsewhere
 //
+// A tick is not early by a clock that has been set back since the ledger agreed with it.
 // A validator that goes on refusing one objects to every stub.
 
 #include <functional>
@@ -43,11 +44,21 @@ class BlockGate {
     Time object_at;
   };
 
+  struct Reading {
+    BlockId block;           // Its tick was near the wall clock.
+    std::int64_t offset_ms;  // Of that clock from the monotonic one.
+  };
+
   bool IsBacked(const Chain& chain, Version version) const;
+  std::int64_t MonotonicMs() const;
+  std::uint64_t ReadClock(const Chain::Link& link);
+  void ConfirmReading(const Chain& chain);
 
   Context& context_;
   std::optional<Refusal> refusal_;
   BlockId backed_;
+  std::optional<Reading> unconfirmed_;
+  std::optional<std::int64_t> offset_ms_;  // The greatest that a committed tick has borne out.
   Time warn_at_ = Time::min();
 };
 
