@@ -56,6 +56,7 @@ each design decision, with the options that lost and their figures. Both record 
 - [Mending the state beside commits](decisions/mending-beside-commits.md)
 - [Repairing the ledger stores](decisions/ledger-repair.md)
 - [Healing](decisions/healing.md)
+- [Healing without ending the term](decisions/rejoining.md)
 - [The halt record](decisions/halt-record.md)
 
 ## Agreement and the network

@@ -12,11 +12,15 @@
 
 **Options that were reasoned and rejected.** A seat that lists its ancestors changes the vote log's format, and a crash loop outruns any bound on the list. Healing again in silence would let an old process depose the one that operators mean to keep.
 
-**What is left.** If the clock has gone back to before the dead processes ran, it still stands down, until it is restarted. That is a known issue.
+**What that left.** If the clock had gone back to before the dead processes ran, it still stood down, until it was restarted.
 
 **A second failed attempt.** A trial build stood down only for a seat that names the process itself, and no longer for two higher seats in a row. That ended this case.
 But six cases of `SecondProcess` then failed, in which the earlier of two live processes must stand down after the later has restarted or an epoch has begun. Both cases show a process the same two seats, so parting them needs more in a seat, which changes A12.
 
+**The last fix.** A seat now says how far the ledger had got: the sum of term and commit point that over a third of its first round had reached. A later first round hears one of those, so no dead process's seat can show more than a live one heard of.
+A successor's does, since healing closes a term or passes 32 versions. That replaced the test for two higher seats, and the figure took the place of the earlier seat's number, so the vote log kept its format.
+Before a ledger's first term nothing has moved, so an earlier process that missed two seats then heals again and takes over.
+
 **Cost.** Up to seven more bytes in each ballot, and fourteen for each seat in a list.
 
-**Tests.** `Seats.NorDoTheSeatsOfTwoDeadProcessesMakeItStandDown`, which now runs real processes where it had planted a seat. `NotEvenIfItsClockWentBack` is expected to fail. `APermitOutranksThoseOfAClockThatWasAhead` has the tester's case.
+**Tests.** `Seats.NorDoTheSeatsOfTwoDeadProcessesMakeItStandDown`, which now runs real processes where it had planted a seat. `NotEvenIfItsClockWentBack` sets the clock back. `APermitOutranksThoseOfAClockThatWasAhead` has the tester's case.

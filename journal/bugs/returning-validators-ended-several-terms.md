@@ -14,9 +14,9 @@
 
 **What is left.** On [busy real hosts](../decisions/high-rates-and-bare-quorums.md#third-answers) a return still took three to five terms, against five before.
 
-Validators that start over 3 s apart still end a term each, which is a known issue. A trial build waited 12 s instead. Three validators that started 5 s apart then shared one term, and it broke none of some 500 other simulated tests.
+Validators that start over 3 s apart still ended a term each. A trial build waited 12 s instead. Three validators that started 5 s apart then shared one term, and it broke none of some 500 other simulated tests.
 It was not kept, since it only moves the limit, and would keep every restarted validator from voting for that long whenever a few others are down for good. That is when the network has least to spare.
 
-One more fix was only reasoned. A healer could instead close no term, and wait for a certificate of a block that was ordered after its seat was known. That changes A8, and needs the model first.
+**The last fix.** On a busy ledger a healer now [closes no term](../decisions/rejoining.md).
 
-**Tests.** `SharedTerm.*`, of which `ThoughTheyStartFiveSecondsApart` is expected to fail.
+**Tests.** `SharedTerm.*`.

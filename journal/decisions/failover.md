@@ -80,7 +80,7 @@ So the goals for stubs and silent nodes are met, and those for restarts are not.
 
 ## What stands in the way
 
-A validator's start still ends the term, which is two round trips with no votes. Only healing without closing the term removes that, and it needs the model first.
+A validator's start still ended the term, which is two round trips with no votes. [Rejoining](rejoining.md) later removed that.
 A killed stub's 900 ms is 300 of silence and the floor, so only a shorter silence could lower it.
 
 **A wait of 1,011 ms** in `WideArea.WeakHostsDoNotCollapse` appeared with this work. It was [one host's pause](weakened-tests.md#after-041), and no change of term.

@@ -210,6 +210,11 @@ class ThreadedOrderer final : public Orderer {
     } else if (const auto* answer = std::get_if<wire::Answer>(&message)) {
       if (context_.seats.Refuse(from, answer->seat, context_.messenger)) return;
       sequencer_->OnAnswer(from, *answer);
+    } else if (const auto* ask = std::get_if<wire::Ask>(&message)) {
+      if (!ask->seating || !context_.genesis.IsValidator(from)) return;
+      context_.seats.Learn({&*ask->seating, 1});
+      if (context_.seats.Refuse(from, ask->seating->seat, context_.messenger)) return;
+      context_.messenger.Send(from, wire::Answer{.nonce = ask->nonce, .term = sequencer_->term()});
     } else if (auto* offer = std::get_if<wire::Offer>(&message)) {
       sequencer_->OnOffer(from, std::move(*offer));
     } else if (const auto* recall = std::get_if<wire::Recall>(&message)) {

@@ -20,7 +20,7 @@ concept Is = std::is_same_v<std::remove_const_t<T>, Expected>;
 void Fields(auto& f, Is<BlockId> auto& m) { f(m.version, m.hash); }
 void Fields(auto& f, Is<Fence> auto& m) { f(m.term, m.version); }
 void Fields(auto& f, Is<Seat> auto& m) { f(m.number, m.boot); }
-void Fields(auto& f, Is<Seating> auto& m) { f(m.validator, m.seat, m.displaced); }
+void Fields(auto& f, Is<Seating> auto& m) { f(m.validator, m.seat, m.displaced, m.progress); }
 void Fields(auto& f, Is<Badge> auto& m) { f(m.key, m.identity); }
 void Fields(auto& /*f*/, Is<Unlisted> auto& /*m*/) {}
 void Fields(auto& f, Is<Seated> auto& m) { f(m.seating); }
@@ -60,8 +60,8 @@ void Fields(auto& f, Is<Backing> auto& m) { f(m.votes); }
 // clang-format on
 void Fields(auto& f, Is<Answer> auto& m) {
   f(m.nonce, m.term, m.live_stub, m.committed, m.evidence, m.boot, m.blank, m.voted, m.founding,
-    m.certified_in, m.fence, m.seat, m.seatings, m.reached, m.can_vote, m.seat_came_late,
-    m.term_is_unused, m.pinned, m.stub_silence_ms);
+    m.certified_in, m.fence, m.seat, m.seatings, m.reached, m.can_vote, m.seat_came_late, m.logged,
+    m.is_brisk, m.term_is_unused, m.pinned, m.stub_silence_ms);
 }
 void Fields(auto& f, Is<Grant> auto& m) {
   f(m.nonce, m.granted, m.term, m.certificate, m.voted, m.boot, m.blank, m.founding, m.fence,

@@ -8,6 +8,7 @@
 //   validator -> any of them Knock       nothing: it opens the lane that shards will take
 //   validator -> stub        Ballot      votes, and how far it has got
 //   anyone -> validator      Ask         answered by Answer: its term and commit point (A5, A7, A8)
+//   validator -> stub        Ask         the same: its term, once it knows a healer's seat (A16)
 //   stub -> validator        Claim       answered by Grant: a new term (A3)
 //   anyone -> anyone         Want        answered by Supply: recent blocks that went astray
 //   follower -> replica      Subscribe   for the bulletins that the replica gets
@@ -82,7 +83,9 @@ struct Seat {
 struct Seating {
   NodeId validator{};
   Seat seat;
-  Seat displaced;  // The one before it, as far as its process knew.
+  BootId displaced{};  // That of the one before it, as far as its process knew.
+  // A sum of term and commit point that over a third had reached. Only a later seat can show more.
+  std::uint64_t progress = 0;
 };
 
 // Who a stub says that it is, in each of its questions (A3). Its link shows who sent that.
@@ -171,7 +174,7 @@ struct Ask {
   // A healer's second round. The answer waits until the validator's term is at least this, and
   // lists its vote log.
   std::optional<Term> raise_to;
-  std::optional<Seating> seating;  // The one that the healer takes, in that round.
+  std::optional<Seating> seating;  // The healer's, in that round or as it rejoins (A16).
   std::optional<Badge> badge;      // If a stub asks.
   // From a reader. A validator that knows other seats lists them (A12).
   std::optional<std::uint64_t> seats_mark;
@@ -195,6 +198,8 @@ struct Answer {
   bool can_vote = true;  // As in a ballot.
   // It granted a term that this second round leaves open, before it had heard of the seat (A12).
   bool seat_came_late = false;
+  Version logged{};       // The highest that it has committed or has in its vote log (A16).
+  bool is_brisk = false;  // It commits so often that a healer can wait for the ledger.
   // Its term is still the one that it entered the epoch with, which stands for term 0 (M5).
   bool term_is_unused = false;
   CommitPoint pinned;  // How much of `committed` its pin holds, if it has reported no more (A7).

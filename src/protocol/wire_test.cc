@@ -67,7 +67,7 @@ TEST_F(Wire, EveryMessageDecodesToItselfAndNoPartOfOneDoes) {
       Probe{5, badge},
       Echo{5},
       Pace{80},
-      Seated{{NodeId{1}, {4, BootId{7}}, {3, BootId{6}}}},
+      Seated{{NodeId{1}, {4, BootId{7}}, BootId{6}, 3}},
       Unlisted{},
       Shard{{Term{2}, 9, 6, 10}, {}, 4, {Hash{}}, "shard"},
       Knock{},

@@ -83,6 +83,7 @@ void Protocol::OnMessage(NodeId from, const wire::Message& message, const wire::
     relay_.OnSubscribe(from);
   } else if (const auto* seated = std::get_if<wire::Seated>(&message)) {
     if (!context_.genesis.IsFollower(from)) voter_.LearnSeats({&seated->seating, 1});
+    if (seated->seating.validator == from) relay_.OpenLaneTo(from);
   } else if (const auto* closing = std::get_if<wire::Closing>(&message)) {
     if (context_.genesis.IsValidator(from)) OnClosing(closing->closing);
   } else if (const auto* muster = std::get_if<wire::Muster>(&message)) {
@@ -111,6 +112,7 @@ Time Protocol::Drive() {
   relay_.Drive(now);
   voter_.LearnFenceOfPermit();
   committer_.Drive(voter_.term());
+  briskness_.NoteCommitted(committer_.chain().base().version, now);
   const bool was_attached = committer_.attached();
   lifecycle_.Drive(now);
   // Both before the vote log is written afresh, and once the stores are empty.
@@ -215,8 +217,8 @@ void Protocol::OnBulletin(NodeId from, const wire::Bulletin& bulletin, const wir
   // A stub signs only once a quorum has granted its term.
   voter_.RaiseTerm(bulletin.term);
   committer_.OnBulletin(bulletin, voter_.term());
-  // A stub repeats split votes for as long as its term lasts. Healing ends that term, so they
-  // cannot halt a validator again once its halt is cleared.
+  // A stub repeats split votes for as long as its term lasts. Healing ends that term or passes
+  // them, so they cannot halt a validator again once its halt is cleared.
   if (bulletin.term == voter_.term() && (voter_.healed() || !context_.is_validator())) {
     for (const Certificate& votes : bulletin.dissent) committer_.CompareWithVotes(votes);
   }
@@ -259,6 +261,7 @@ void Protocol::OnAsk(NodeId from, const wire::Ask& ask) {
   }
   // A distant stub takes longer to win a term than a standby waits before it asks.
   const Time now = context_.runtime.Now();
+  answer->is_brisk = briskness_.IsBrisk(now, context_.timing);
   std::optional<NodeId> live_stub = relay_.LiveStub(now);
   // Nor may the stub that a claim has just deposed outbid it at once, though the claimant may have
   // died.

@@ -17,6 +17,7 @@
 #include "replica/context.h"
 #include "replica/lifecycle/lifecycle.h"
 #include "replica/lifecycle/storage.h"
+#include "replica/voting/rejoin_patience.h"
 #include "replica/voting/seat_probe.h"
 #include "replica/voting/voter.h"
 
@@ -88,6 +89,7 @@ class Protocol {
   Submitter submitter_;
   FreshReads reads_;
   PinnedPoint pinned_{context_};
+  Briskness briskness_;
   // These two are as of the last Drive.
   bool gives_up_ = false;
   bool has_version_ = false;

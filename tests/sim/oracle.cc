@@ -62,8 +62,10 @@ void Oracle::Observe(NodeId from, const wire::Message& message, Epoch epoch) {
 
 void Oracle::NoteStart(NodeId validator) {
   const std::lock_guard lock(mutex_);
-  validators_.at(Number(validator)).speaks_in.reset();
-  validators_.at(Number(validator)).listed = {};
+  Validator& known = validators_.at(Number(validator));
+  known.speaks_in.reset();
+  known.listed = {};
+  known.last_vote_before_start = known.last_vote;
   std::erase_if(second_rounds_,
                 [&](const auto& round) { return round.second.healer == validator; });
 }
@@ -79,6 +81,9 @@ void Oracle::NoteLoss(NodeId validator) {
   known = {.ever_reported = known.ever_reported,
            .lost = true,
            .speaks_in = known.speaks_in,
+           .only_rejoined = known.only_rejoined,
+           .last_vote = known.last_vote,
+           .last_vote_before_start = known.last_vote_before_start,
            .wrong = known.wrong,
            .excused = known.excused,
            .closed = known.closed};
@@ -380,6 +385,12 @@ void Oracle::ObserveBallot(NodeId from, const wire::Ballot& ballot) {
   }
   NoteReport(from, ballot.committed);
   for (const auto& [header, signature, held_us] : ballot.votes) {
+    const std::pair vote{Turn{epoch_, ballot.term}, header.version};
+    if (known.only_rejoined && vote <= known.last_vote_before_start && !known.excused) {
+      Violate(fmt::format("A16: {} rejoined, and voted for version {}, which is not past its votes",
+                          genesis_.Describe(from), Number(header.version)));
+    }
+    known.last_vote = std::max(known.last_vote, vote);
     const Header& first =
         known.votes.emplace(std::pair{header.version, Turn{epoch_, ballot.term}}, header)
             .first->second;
@@ -419,7 +430,8 @@ void Oracle::ObserveGrant(NodeId from, const wire::Grant& grant) {
 void Oracle::ObserveAsk(NodeId from, const wire::Ask& ask) {
   if (!ask.of_unhealed_too) asked_of_the_healed_.insert(ask.nonce);
   if (ask.seating) taken_.Learn(std::array{ByLink(*ask.seating)});
-  if (ask.raise_to) second_rounds_.try_emplace(ask.nonce, SecondRound{from, *ask.raise_to});
+  if (ask.seating || ask.raise_to)
+    second_rounds_.try_emplace(ask.nonce, SecondRound{from, ask.raise_to});
 }
 
 void Oracle::ObserveAnswer(NodeId from, const wire::Answer& answer) {
@@ -436,14 +448,14 @@ void Oracle::ObserveAnswer(NodeId from, const wire::Answer& answer) {
   SecondRound& round = found->second;
   if (answer.term < round.raise_to) {
     Violate(fmt::format("A8: {} answered a second round at term {}, below {}",
-                        genesis_.Describe(from), Number(answer.term), Number(round.raise_to)));
+                        genesis_.Describe(from), Number(answer.term), Number(*round.raise_to)));
   }
   ObserveSeats(from, answer.seatings);
   round.answered.insert(from);
-  if (round.answered.size() + 1 >= list().quorum()) {
-    std::optional<Epoch>& speaks_in = validators_.at(Number(round.healer)).speaks_in;
-    speaks_in = std::max(speaks_in, std::optional(epoch_));
-  }
+  if (round.answered.size() + (round.raise_to ? 1 : 0) < list().quorum()) return;
+  Validator& healer = validators_.at(Number(round.healer));
+  healer.only_rejoined = !round.raise_to && (healer.only_rejoined || healer.speaks_in != epoch_);
+  healer.speaks_in = std::max(healer.speaks_in, std::optional(epoch_));
 }
 
 void Oracle::ObserveSeats(NodeId from, std::span<const wire::Seating> all) {

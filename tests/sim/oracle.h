@@ -115,6 +115,9 @@ class Oracle {
     bool lost = false;
     // The last in which a quorum has answered a second round of this process.
     std::optional<Epoch> speaks_in = Epoch{0};
+    bool only_rejoined = false;          // That round closed no term (A16).
+    std::pair<Turn, Version> last_vote;  // Of any of its processes, whatever they have lost.
+    std::pair<Turn, Version> last_vote_before_start;
     bool wrong = false;
     bool excused = false;
     Seats listed;  // By this process, when no block above `listed_at` had been ordered.
@@ -126,7 +129,7 @@ class Oracle {
 
   struct SecondRound {
     NodeId healer{};
-    Term raise_to{};
+    std::optional<Term> raise_to;  // None if it rejoins.
     std::set<NodeId> answered;
   };
 

@@ -1,4 +1,4 @@
-// Every validator's start ends the stub's term (A8). These bound what that costs the ledger.
+// A start that cannot rejoin ends the stub's term (A8). These bound what starts cost the ledger.
 
 #include <fmt/core.h>
 #include <gtest/gtest.h>
@@ -51,6 +51,14 @@ class Meter {
   Duration longest_pause_{};
 };
 
+void CrashRepeatedly(Scenario& s, const std::function<void(Duration)>& live_for) {
+  for (int life = 0; life < 24; ++life) {
+    s.Stop(kA, Ending::kKill);
+    s.Start(kA);
+    live_for(milliseconds(life % 8 == 7 ? 400 : 20 + 10 * (life % 8)));
+  }
+}
+
 // The parameter is the number of validators.
 class Restarts : public testing::TestWithParam<std::size_t> {
  protected:
@@ -71,7 +79,7 @@ INSTANTIATE_TEST_SUITE_P(Few, Restarts, testing::Values(7));
 INSTANTIATE_TEST_SUITE_P(Many, Restarts, testing::Values(120));
 #endif
 
-TEST_P(Restarts, AllThatMayBeSparedShareTheirChangesOfTerm) {
+TEST_P(Restarts, AllThatMayBeSparedComeBackInTheSameTerm) {
   Run([](Scenario& s, Meter& meter) {
     std::vector<NodeId> spared(s.replicas().begin(), s.replicas().end() - s.genesis().quorum());
     for (const NodeId validator : spared) s.CutPower(validator);
@@ -85,18 +93,24 @@ TEST_P(Restarts, AllThatMayBeSparedShareTheirChangesOfTerm) {
     }
     meter.RunFor(milliseconds(1500));
     EXPECT_TRUE(s.Serve(spared));
-    EXPECT_LE(meter.terms(), 3);
+    EXPECT_EQ(meter.terms(), 0);
   });
 }
 
 TEST_P(Restarts, ACrashLoopDoesNotStopTheLedger) {
   Run([](Scenario& s, Meter& meter) {
+    CrashRepeatedly(s, [&](Duration life) { meter.RunFor(life); });
+    EXPECT_EQ(meter.terms(), 0);
+  });
+}
+
+TEST(IdleLedger, ACrashLoopLeavesEachTermSomeTime) {
+  Scenario::Run({.validators = 7, .stubs = 2}, [](Scenario& s) {
+    s.BringAll();
+    s.Pay(kA);
+    const Meter meter(s);
     const Time began = s.runtime().Now();
-    for (int life = 0; life < 24; ++life) {
-      s.Stop(kA, Ending::kKill);
-      s.Start(kA);
-      meter.RunFor(milliseconds(life % 8 == 7 ? 400 : 20 + 10 * (life % 8)));
-    }
+    CrashRepeatedly(s, [&](Duration life) { s.Sleep(life); });
     EXPECT_GT(meter.terms(), 0);
     EXPECT_LE(meter.terms(), 1 + (s.runtime().Now() - began) / milliseconds(250));
   });

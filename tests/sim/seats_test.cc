@@ -1,7 +1,6 @@
 // Two processes with one validator's key (A12).
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "sim/changes.h"
 #include "sim/revival.h"
@@ -311,7 +310,7 @@ TEST(Seats, AProcessThatGetsNoMessagesFindsOutByACall) {
     s.network().SetFilter([](NodeId, NodeId to, const wire::Message* message) {
       return to != kA || message == nullptr;
     });
-    const wire::Seated later{{kA, {seat.number + 1, wire::BootId{1}}, seat}};
+    const wire::Seated later{{kA, {seat.number + 1, wire::BootId{1}}, seat.boot}};
     for (const NodeId peer : {kB, kC, kD}) s.network().Inject(kA, peer, wire::Encode(later));
     s.AwaitState(kA, ReplicaState::kStarting);
     EXPECT_THAT(s.StatusOf(kA).reason, HasSubstr("another process has the same key"));
@@ -347,7 +346,7 @@ TEST(Seats, ALaterSeatOfADeadProcessOnlyMakesItHealAgain) {
     s.BringAll();
     s.Pay(kB);
     const wire::Seating dead{
-        kA, {s.oracle().SeatOf(kA).number + 1000, wire::BootId{1}}, {0, wire::BootId{2}}};
+        kA, {s.oracle().SeatOf(kA).number + 1000, wire::BootId{1}}, wire::BootId{2}};
     s.network().Inject(kB, kStub, wire::Encode(wire::Seated{dead}));
     s.Stop(kD, Ending::kKill);
     s.AwaitServing({kA}, s.Pay(kB));
@@ -421,11 +420,7 @@ TEST(Seats, NorDoTheSeatsOfTwoDeadProcessesMakeItStandDown) {
   EXPECT_TRUE(ServesAfterDeadProcesses({}));
 }
 
-// Known issue: A validator whose clock went back can stand down for dead processes
-TEST(Seats, NotEvenIfItsClockWentBack) {
-  const bool serves = ServesAfterDeadProcesses(seconds(600));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(serves) << "stood down", "stood down");
-}
+TEST(Seats, NotEvenIfItsClockWentBack) { EXPECT_TRUE(ServesAfterDeadProcesses(seconds(600))); }
 
 }  // namespace
 }  // namespace tallyfold::sim

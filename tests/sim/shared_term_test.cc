@@ -1,7 +1,5 @@
 // Validators that start at about the same time, while the rest commit, end only one term.
 
-#include <gtest/gtest-spi.h>
-
 #include "protocol/window.h"
 #include "sim/scenario.h"
 
@@ -69,7 +67,6 @@ TEST(SharedTerm, ThoughTheLastStartsWhileTheFirstIsStillCatchingUp) {
   });
 }
 
-// Known issue: Validators that return some seconds apart end several terms
 TEST(SharedTerm, ThoughTheyStartFiveSecondsApart) {
   Scenario::Run({.validators = 10}, [](Scenario& s) {
     s.BringAll();
@@ -81,8 +78,7 @@ TEST(SharedTerm, ThoughTheyStartFiveSecondsApart) {
       PayFor(s, 5s);
     }
     s.AwaitServing(s.replicas());
-    const std::uint64_t taken = s.StubStatusOf(kOnlyStub).terms_taken - before;
-    EXPECT_NONFATAL_FAILURE(EXPECT_LE(taken, 1) << "several terms", "several terms");
+    EXPECT_EQ(s.StubStatusOf(kOnlyStub).terms_taken, before);
   });
 }
 

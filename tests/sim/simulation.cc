@@ -6,6 +6,7 @@
 #include <random>
 
 #include "disk/files.h"
+#include "protocol/lead.h"
 #include "sim/banks.h"
 #include "sim/clients.h"
 #include "support/sim_runtime.h"
@@ -78,7 +79,8 @@ ClusterOptions ShapeForHistory(ClusterOptions options, std::mt19937_64& random) 
   return options;
 }
 
-// A validator serves only in a later term than any that a stub held before it started (A8).
+// A validator serves only in a later term than any that a stub held before it started (A8), or else
+// in that term, and beyond any vote that it could have given by then (A16).
 class TermWatch {
  public:
   void Look(Cluster& cluster) {
@@ -86,12 +88,17 @@ class TermWatch {
     for (const NodeId id : cluster.replicas()) {
       const std::shared_ptr<Replica> replica = cluster.replica(id);
       Life& life = lives_[id];
-      if (life.replica.lock() != replica) life = {replica, held_};
+      if (life.replica.lock() != replica) life = {replica, held_, certified_};
       const ReplicaStatus status = cluster.StatusOf(id);
       const auto [epoch, term] = life.held_before;
       if (status.state == ReplicaState::kServing && std::ranges::count(validators, id) > 0 &&
           term != Term{0} && status.epoch == cluster.chain().epoch() && status.epoch == epoch &&
           status.term <= term) {
+        if (status.term == term &&
+            status.committed->version >= LastVotable(life.certified_before)) {
+          rejoined_ += std::exchange(life.has_rejoined, true) ? 0 : 1;
+          continue;
+        }
         cluster.oracle().Report("A8: {} serves in term {}, but started after a stub held term {}",
                                 cluster.genesis().Describe(id), Number(status.term), Number(term));
       }
@@ -100,16 +107,23 @@ class TermWatch {
       const OrdererStatus status = cluster.StubStatusOf(id);
       if (status.ordering) held_ = std::max(held_, {status.epoch, status.term});
     }
+    certified_ = cluster.oracle().certified();
   }
+
+  std::uint64_t rejoined() const { return rejoined_; }
 
  private:
   struct Life {
     std::weak_ptr<Replica> replica;
     std::pair<Epoch, Term> held_before;
+    Version certified_before{};
+    bool has_rejoined = false;
   };
 
   std::map<NodeId, Life> lives_;
   std::pair<Epoch, Term> held_;  // Each epoch counts its own terms.
+  Version certified_{};
+  std::uint64_t rejoined_ = 0;
 };
 
 std::string DescribeReplicas(Cluster& cluster) {
@@ -219,6 +233,7 @@ void Run(Runtime& runtime, const SimulationOptions& options, SimulationResult& r
   if (result.verdict.ok()) result.verdict = CheckFinalLedgers(cluster, nemesis);
   Count(cluster, nemesis, clients, result);
   result.tallies["reads from sealed files"] = sealed_reads;
+  result.tallies["validators that rejoined"] = terms.rejoined();
   result.tallies["nodes whose logs sealed files replaced"] = short_logs;
 }
 

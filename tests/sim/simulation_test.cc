@@ -40,11 +40,12 @@ void ExpectReached(std::uint64_t first_seed, std::set<std::string> unreached) {
 }
 
 TEST(Simulation, ReachesTheRarePaths) {
-  ExpectReached(1, {"blocks replaced", "halts: root_mismatch", "reads from sealed files",
-                    "nodes whose logs sealed files replaced", "repairs", "restores that finished",
-                    "retries given their first receipt", "rollbacks",
-                    "rounds of forgetting that finished", "shards lost, damaged or forged",
-                    "snapshot syncs", "superseded processes that came back", "versions fetched"});
+  ExpectReached(
+      1, {"blocks replaced", "halts: root_mismatch", "reads from sealed files",
+          "nodes whose logs sealed files replaced", "repairs", "restores that finished",
+          "retries given their first receipt", "rollbacks", "rounds of forgetting that finished",
+          "shards lost, damaged or forged", "snapshot syncs", "superseded processes that came back",
+          "validators that rejoined", "versions fetched"});
 }
 
 TEST(Simulation, ReachesEveryRiskToHistory) {

@@ -88,8 +88,21 @@ TEST_F(Takeover, OneThatIsKilledIsMissedSoon) {
   EXPECT_EQ(terms_, 1);
 }
 
+TEST_F(Takeover, AValidatorsRestartCostsNoTermAndNoTime) {
+  Run([](Scenario& s) {
+    s.Stop(kD, Ending::kKill);
+    s.Bring({kD});
+  });
+  EXPECT_LT(worst_, 350ms);
+  EXPECT_EQ(terms_, 0);
+}
+
 TEST_F(Takeover, AStubWhoseTermAHealerEndedClaimsTheNextAtOnce) {
   Run([](Scenario& s) {
+    // With no answer from the stub it cannot rejoin.
+    s.network().SetFilter([](NodeId from, NodeId to, const wire::Message* message) {
+      return from != kD || Number(to) < kValidators || !Is<wire::Ask>(message);
+    });
     s.Stop(kD, Ending::kKill);
     s.Bring({kD});
   });

@@ -86,7 +86,7 @@ TEST(WideArea, ABareQuorumsStallsDoNotSpaceItsBlocksOut) {
   EXPECT_GT(figures.blocks_per_second, 28);
 }
 
-TEST(WideArea, StartsThatAreSpreadOutShareOneChangeOfTerm) {
+TEST(WideArea, StartsThatAreSpreadOutEndNoTerm) {
   const WideAreaFigures figures = Measure({.validators = 16,
                                            .fan_out = 4,
                                            .transfers_per_second = 500,
@@ -95,7 +95,7 @@ TEST(WideArea, StartsThatAreSpreadOutShareOneChangeOfTerm) {
                                            .between_starts = 400ms,
                                            .warm_up = 1s,
                                            .measured = 1s});
-  EXPECT_EQ(figures.terms_until_all_serve, 1);
+  EXPECT_EQ(figures.terms_until_all_serve, 0);
   EXPECT_LT(figures.until_all_serve, 10s);
 }
 

@@ -114,7 +114,11 @@ void Relay::NoteHelpers(const wire::Bulletin& bulletin, Time now) {
   for (std::vector<NodeId>* list : {&holders_, &leaves_}) std::erase(*list, context_.self());
 }
 
-// A dial takes three round trips. Every validator's start brings a new term, and so new knocks.
+void Relay::OpenLaneTo(NodeId validator) {
+  if (context_.is_validator() && is_relayed()) context_.messenger.Send(validator, wire::Knock{});
+}
+
+// A dial takes three round trips, which no block should wait for.
 void Relay::OpenLanes(const wire::Bulletin& bulletin) {
   if (!context_.is_validator() || !is_relayed() || bulletin.term <= lanes_opened_in_) return;
   lanes_opened_in_ = bulletin.term;

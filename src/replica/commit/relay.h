@@ -27,6 +27,8 @@ class Relay {
   bool OnBulletin(NodeId from, const wire::Bulletin& bulletin, const wire::Bytes& bytes);
   // The stub has shown in another way that its term goes on.
   void NoteOrdering(NodeId stub);
+  // For one that has started again.
+  void OpenLaneTo(NodeId validator);
   void OnSubscribe(NodeId from);
   void ForgetNews();
   // Forgets the earlier epoch's bulletins, and tells its subscribers of the handover.

@@ -42,6 +42,8 @@ Healer::Healer(Context& context, const Committer& committer, Voter& voter, Commi
 
 void Healer::OnAnswer(NodeId from, const wire::Answer& answer) {
   if (step_ != Step::kRounds || wire::IsGivenUp(answer, voter_.earlier_fence())) return;
+  if (rejoin_ && rejoin_->OnAnswer(from, answer)) return;
+  if (roll_call_ && roll_call_->OnAnswer(from, answer)) return;
   if (context_.genesis.IsValidator(from)) {
     rounds_->Add(from, answer);
   } else if (answer.nonce == first_ask_.nonce) {
@@ -86,6 +88,10 @@ std::string Healer::obstacle() const {
     case Step::kSyncing:
       return "healing: syncing its vote log";
   }
+  if (waits_to_rejoin_ && rejoin_ && rejoin_->footing()) {
+    return fmt::format("healing: it votes again once the ledger has passed version {}",
+                       Number(rejoin_->footing()->horizon));
+  }
   const Headcount first(context_.genesis, rounds_->first());
   if (voter_.lacks_permitted_version()) {
     const std::string others = first.suffices() ? "start a member that does" : first.Describe();
@@ -121,6 +127,10 @@ void Healer::Begin() {
   boot_ = voter_.boot();
   fence_ = committer_.fence();
   adoption_.reset();
+  roll_call_.reset();
+  patience_.reset();
+  rejoin_.reset();
+  waits_to_rejoin_ = false;
   begin_again_at_.reset();
   others_due_at_.reset();
   second_began_.reset();
@@ -151,9 +161,10 @@ Canvass<wire::Answer> Healer::AskAgain(const Answers& first) {
   second_ask_.raise_to = highest == Term{0} ? highest : Next(highest);
   // The fence of a node that goes back is true only of terms that a quorum has closed.
   second_ask_.raise_to = std::max(*second_ask_.raise_to, committer_.fence().term);
-  second_ask_.seating = voter_.TakeSeat(*second_ask_.raise_to);
+  second_ask_.seating = voter_.TakeSeat(*second_ask_.raise_to, first);
   Announce(*second_ask_.seating);
   answered_itself_ = false;
+  roll_call_.reset();
   if (!second_began_) second_began_ = context_.runtime.Now();
   return {context_.genesis, context_.self(), second_ask_, context_.timing.retry,
           context_.timing.heartbeat};
@@ -180,6 +191,7 @@ void Healer::DriveRounds(Time now) {
   AskFollowers(now);
   WatchLedger(now);
   if (SeeksPermittedVersion()) return rounds_->Poll(context_.messenger, now);
+  if (DriveRejoin(now)) return Finish({});
   if (!rounds_->done() || begin_again_at_)
     rounds_->Drive(context_.messenger, now, WhomToSpare(now));
   AnswerItself();
@@ -188,6 +200,7 @@ void Healer::DriveRounds(Time now) {
   if (!rounds_->done()) return;
   // A stub that has not heard of the seat would go on counting an earlier process.
   if (Highest(*rounds_->second(), &wire::Answer::seat_came_late)) return Begin();
+  if (!IsClosedAtOnce(now)) return;
   if (AwaitsOthers(now)) {
     if (!HasHeardEveryValidator()) rounds_->Poll(context_.messenger, now);
     return;
@@ -215,11 +228,77 @@ void Healer::WatchLedger(Time now) {
   if (before != Version{0} && certified_ > before) certified_at_ = now;
 }
 
+bool Healer::IsBehind() const {
+  return Number(voter_.held()) + kWindowVersions < Number(certified_);
+}
+
+bool Healer::WaitsToRejoin(Time now) {
+  const Answers& first = rounds_->first();
+  const std::size_t unable = std::ranges::count_if(
+      first, [](const auto& entry) { return !entry.second.can_vote || !entry.second.live_stub; });
+  const Committer::Order& order = committer_.order();
+  const bool has_committed = std::exchange(held_, voter_.held()) != voter_.held();
+  return patience_->Waits(
+      {.is_brisk = Highest(first, &wire::Answer::is_brisk),
+       .may_certify = context_.genesis.validators.size() - unable >= context_.genesis.quorum(),
+       .certified_at = certified_at_,
+       .is_idle = order.term != Term{0} && order.head.version <= order.certified &&
+                  now >= certified_at_ + context_.timing.takeover / 2,
+       .is_behind = IsBehind(),
+       .advances = has_committed || !committer_.attached()},
+      now);
+}
+
+// Only rounds close the terms that a permit gives up.
+bool Healer::DriveRejoin(Time now) {
+  const bool is_permitted = voter_.permit() && !voter_.permit()->founds();
+  waits_to_rejoin_ = false;
+  if (is_permitted || voter_.fences().goes_back()) return false;
+  if (!patience_ && !Headcount(context_.genesis, rounds_->first()).suffices()) return false;
+  if (!patience_) patience_.emplace(context_.timing, now);
+  const Answers* const second = rounds_->second();
+  waits_to_rejoin_ = WaitsToRejoin(now) && (second == nullptr || second->empty());
+  if (!waits_to_rejoin_ || second == nullptr) return false;  // It takes its seat with that round.
+  if (!rejoin_) rejoin_.emplace(context_, voter_, *second_ask_.seating);
+  rejoin_->Drive(now);
+
+  const std::optional<Rejoin::Footing>& footing = rejoin_->footing();
+  if (!footing || !target_.reached() || voter_.held() < footing->horizon) return false;
+  const Term certified_in = TermOf(*committer_.committed());
+  const Pin& pin = voter_.pin();
+  if (certified_in < footing->term) return false;
+  if (pin.epoch == context_.epoch() && pin.IsAheadOf(certified_in, voter_.held())) return false;
+  voter_.RaiseTerm(footing->term);
+  context_.Log(Severity::kInfo, "rejoined term {} at version {}", Number(footing->term),
+               Number(voter_.held()));
+  return true;
+}
+
+// Whoever is missing for long must answer the second question again, or be replaced in it.
+bool Healer::IsClosedAtOnce(Time now) {
+  if (second_ask_.raise_to == Term{0}) return true;
+  const Answers& second = *rounds_->second();
+  if (!roll_call_) {
+    roll_call_.emplace(context_, second);
+    roll_call_ends_at_ = now + roll_call_patience_;
+  }
+  const std::vector<NodeId> missing = roll_call_->Missing(second);
+  if (second.size() - missing.size() >= context_.genesis.quorum()) return true;
+  roll_call_->Drive(now);
+  if (now < roll_call_ends_at_) return false;
+  for (const NodeId validator : missing) rounds_->RejectSecond(validator);
+  roll_call_.reset();
+  roll_call_patience_ = std::min(2 * roll_call_patience_, LongestSparing(context_.timing));
+  return false;
+}
+
 // The second question ends the term, so while the ledger commits without this node it is held back,
 // as a slow network might hold it. It waits for others that are away to start too, and for longer
 // while this node is too far behind to vote. And it goes to voters first, since only they know how
 // long to rest after the last change of term.
 IsDeferred Healer::WhomToSpare(Time now) const {
+  // If the term has ended anyway, the rounds cost nothing and are quicker.
+  if (waits_to_rejoin_) return [this](NodeId) { return voter_.term() < second_ask_.raise_to; };
   const Duration waited = now - second_began_.value_or(now);
   const Answers& first = rounds_->first();
   const auto votes = [](const Answers::value_type& entry) {
@@ -233,9 +312,7 @@ IsDeferred Healer::WhomToSpare(Time now) const {
   const bool commits = now < certified_at_ + context_.timing.takeover;
   const bool is_early = waited < LongestGathering(context_.timing) &&
                         (commits || voters + on_their_way >= context_.genesis.quorum());
-  const bool is_behind =
-      waited < LongestSparing(context_.timing) && commits &&
-      Number(committer_.chain().base().version) + kWindowVersions < Number(certified_);
+  const bool is_behind = waited < LongestSparing(context_.timing) && commits && IsBehind();
   if (!is_early && !is_behind) return {};
   // Answers from before the others had healed show too few voters, or none.
   const std::size_t voting = std::max(voters, commits ? context_.genesis.quorum() : 0);
@@ -442,8 +519,13 @@ void Healer::DriveAdoption(Time now) {
   adoption_->Drive(now);
   if (adoption_->IsStuck(now)) return Begin();
   if (adoption_->missing() > 0 || !target_.reached()) return;
-  voter_.FinishHealing(adoption_->blocks());
+  Finish(adoption_->blocks());
+}
+
+void Healer::Finish(const std::map<Version, VoteRecord::Voted>& adopted) {
+  voter_.FinishHealing(adopted);
   adoption_.reset();
+  rejoin_.reset();
   rounds_.reset();
   step_ = Step::kSyncing;
 }

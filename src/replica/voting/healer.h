@@ -1,11 +1,14 @@
 #pragma once
 
-// Rule A8. A validator cannot know what its disk has forgotten, so at every start it closes the
-// terms in which it may have made promises, and takes over what a quorum promised in them.
+// Rule A8. A validator cannot know what its disk has forgotten, so at every start it heals. If
+// the ledger goes on without it, it rejoins the open term (rejoin.h), and holds round two back.
+// Otherwise it closes the terms in which it may have made promises, and takes over what a quorum
+// promised in them.
 //
 //   step         it waits for
 //   round one    a quorum's boot ids and highest term, H, and the version that any permit names
 //   round two    a quorum of the same processes to move past H, note its seat, and give their votes
+//   round three  a quorum of those to show that they still run (roll_call.h)
 //                every other member, briefly, unless the ledger is going on
 //                answers that account for the version in its pin (A13)
 //   catching up  its own commit point to reach the highest of theirs
@@ -20,6 +23,9 @@
 #include "protocol/two_rounds.h"
 #include "replica/voting/adoption.h"
 #include "replica/voting/commit_target.h"
+#include "replica/voting/rejoin.h"
+#include "replica/voting/rejoin_patience.h"
+#include "replica/voting/roll_call.h"
 #include "replica/voting/voter.h"
 
 namespace tallyfold::replica {
@@ -53,6 +59,11 @@ class Healer {
   void Announce(const wire::Seating& seating);
   void DriveRounds(Time now);
   void WatchLedger(Time now);
+  bool IsBehind() const;
+  bool WaitsToRejoin(Time now);
+  // Returns true once it has rejoined.
+  bool DriveRejoin(Time now);
+  bool IsClosedAtOnce(Time now);
   IsDeferred WhomToSpare(Time now) const;
   bool HaveAllTakenSeats() const;
   void FollowFirstRound();
@@ -74,6 +85,7 @@ class Healer {
   void AskFollowers(Time now);
   void AskThoseBehind(Time now);
   void DriveAdoption(Time now);
+  void Finish(const std::map<Version, VoteRecord::Voted>& adopted);
 
   Context& context_;
   const Committer& committer_;
@@ -89,6 +101,13 @@ class Healer {
   bool answered_itself_ = false;  // In the second round.
   bool said_too_blank_ = false;
   std::optional<TwoRounds<wire::Answer>> rounds_;
+  std::optional<RollCall> roll_call_;
+  Duration roll_call_patience_ = context_.timing.takeover;
+  Time roll_call_ends_at_;
+  std::optional<RejoinPatience> patience_;  // From when a quorum sufficed in the present rounds.
+  std::optional<Rejoin> rejoin_;
+  bool waits_to_rejoin_ = false;
+  Version held_{};                            // As of the last Drive.
   std::map<NodeId, wire::Answer> followers_;  // Their answers that have not been weighed yet.
   // Those that came before the present rounds began, and their question.
   std::map<NodeId, wire::Answer> earlier_followers_;

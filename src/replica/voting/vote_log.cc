@@ -125,21 +125,21 @@ void PutSeats(std::string& out, const Seats& seats) {
   PutVarint(out, seatings.size());
   for (const wire::Seating& seating : seatings) {
     PutFixed32(out, Number(seating.validator));
-    for (const wire::Seat& seat : {seating.seat, seating.displaced}) {
-      PutVarint(out, seat.number);
-      PutFixed64(out, static_cast<std::uint64_t>(seat.boot));
-    }
+    PutVarint(out, seating.seat.number);
+    PutFixed64(out, static_cast<std::uint64_t>(seating.seat.boot));
+    PutVarint(out, seating.progress);
+    PutFixed64(out, static_cast<std::uint64_t>(seating.displaced));
   }
 }
 
 Seats ReadSeats(Reader& reader) {
-  const auto read_seat = [&reader] {
-    return wire::Seat{reader.ReadVarint(), wire::BootId{reader.ReadFixed64()}};
-  };
   Seats seats;
   std::uint32_t least = 0;  // The validators ascend.
   for (std::size_t left = reader.ReadCount(); left > 0 && reader.ok(); --left) {
-    const wire::Seating seating{NodeId{reader.ReadFixed32()}, read_seat(), read_seat()};
+    wire::Seating seating{NodeId{reader.ReadFixed32()},
+                          {reader.ReadVarint(), wire::BootId{reader.ReadFixed64()}}};
+    seating.progress = reader.ReadVarint();
+    seating.displaced = wire::BootId{reader.ReadFixed64()};
     const std::uint32_t number = Number(seating.validator);
     if (number < least || number >= kMaxValidators) reader.Fail();
     least = number + 1;

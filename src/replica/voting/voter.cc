@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "protocol/era.h"
+#include "protocol/lead.h"
 
 namespace tallyfold::replica {
 namespace {
@@ -286,7 +287,7 @@ CommitPoint Voter::Report() const {
 
 std::vector<wire::Ballot::Signed> Voter::SignVotes() {
   std::vector<wire::Ballot::Signed> fresh;
-  while (signed_ < std::min(logged_, committer_.order().followed)) {
+  while (signed_ < std::min({logged_, committer_.order().followed, LastVotable(held())})) {
     const std::optional<Header>& header = committer_.chain().At(Next(signed_))->header;
     if (!header) break;
     signed_ = header->version;

@@ -4,7 +4,8 @@
 //
 // - It votes for a version once the block is in the log under this term, and all 22 stores have
 //   synced it. The two syncs overlap. Versions are logged in order from the commit point, so every
-//   parent is committed or was voted for in the same term (A2).
+//   parent is committed or was voted for in the same term. No vote is further above the commit
+//   point than lead.h allows (A2).
 // - It logs from a stub only what the gate has admitted (A14).
 // - It grants only a strictly higher term, and from then on logs no block of an older one (A3).
 // - What it reports as committed never falls, whatever happens to the stores. It reports to a stub
@@ -108,7 +109,7 @@ class Voter {
   void UsePermit(Term highest);
   void BeginHealing();
   // For a second round that moves the quorum to `term`. It keeps the seat that it has, if any.
-  wire::Seating TakeSeat(Term term);
+  wire::Seating TakeSeat(Term term, const std::map<NodeId, wire::Answer>& first);
   // From a validator or a stub.
   void LearnSeats(std::span<const wire::Seating> seatings);
   // Logs each block that is of a higher term than its own vote. It has healed once that is durable.
@@ -221,6 +222,7 @@ class Voter {
   wire::BootId boot_;
   Seats seats_;
   std::optional<wire::Seat> seat_;
+  std::uint64_t progress_before_seat_ = 0;        // The most that any of its first round had made.
   Term confirmed_term_{};                         // The last that it granted a second time.
   std::map<NodeId, Term> confirmed_before_seat_;  // The same, when it heard of each latest seat.
   bool superseded_ = false;

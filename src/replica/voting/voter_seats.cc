@@ -1,6 +1,7 @@
 // How a voter comes to count: its seat, its blankness and its permit (A8, A9, A12).
 
 #include <algorithm>
+#include <functional>
 #include <utility>
 
 #include "protocol/era.h"
@@ -28,13 +29,23 @@ void Voter::BeginHealing() {
 // A permit's term outranks the seats that blank disks have forgotten, and the clock those of dead
 // processes that its quorum missed. A wrong clock does no other harm, since any higher number is
 // legal.
-wire::Seating Voter::TakeSeat(Term term) {
+wire::Seating Voter::TakeSeat(Term term, const std::map<NodeId, wire::Answer>& first) {
   const NodeId self = context_.self();
   const wire::Seating last = seats_.Of(self).value_or(wire::Seating{});
   if (seat_ == last.seat) return last;
   const std::uint64_t by_clock = SeatNumberAt(term, context_.options.wall_clock_ms());
   seat_ = {std::max({last.seat.number + 1, Number(term), by_clock}), boot_};
-  const wire::Seating taken{self, *seat_, last.seat};
+  // Any later quorum hears one of those who had reached the progress that a seat shows.
+  std::vector<std::uint64_t> progress;
+  for (const auto& [validator, answer] : first) {
+    if (validator != self)
+      progress.push_back(Number(answer.term) + Number(answer.committed.value_or(Version{0})));
+  }
+  std::ranges::sort(progress, std::greater());
+  progress.resize(std::max(progress.size(), context_.genesis.over_a_third()));
+  progress_before_seat_ = progress.front();
+  const wire::Seating taken{self, *seat_, last.seat.boot,
+                            progress[context_.genesis.over_a_third() - 1]};
   KeepSeats({&taken, 1});
   return taken;
 }
@@ -48,14 +59,14 @@ void Voter::KeepSeats(std::span<const wire::Seating> seatings) {
 }
 
 // A higher seat may be a dead process's, which the first round missed. One that names this process
-// was taken while this one ran. So was one that follows a seat above that with which it healed.
+// was taken while this one ran. So was one that shows more progress than that round heard of.
 void Voter::LearnSeats(std::span<const wire::Seating> seatings) {
   if (!knows_seats()) return;
   KeepSeats(seatings);
   if (!outranked()) return;
-  const wire::Seat displaced = seats_.Of(context_.self())->displaced;
-  const bool is_twice_outranked = has_healed_with_seat() && displaced.number > seat_->number;
-  if (displaced.boot != boot_ && !is_twice_outranked) return;
+  const wire::Seating latest = *seats_.Of(context_.self());
+  const bool is_newer = has_healed_with_seat() && latest.progress > progress_before_seat_;
+  if (latest.displaced != boot_ && !is_newer) return;
   context_.Log(
       Severity::kError,
       "another process has the same key and has taken over, so this one takes no further part");

@@ -8,10 +8,11 @@
 namespace tallyfold::replica {
 namespace {
 
-// Every start ends the stub's term. So after each rise of its term a validator rests, and keeps
-// healers waiting: starts then share one change of term, and a crash loop leaves the ledger most of
-// its time. The rest is this many times as long as the stub took from the grant to its bulletin.
-// Until that bulletin it rests for as long as it hears a stub, which may be several trips away.
+// A start that cannot rejoin ends the stub's term. So after each rise of its term a validator
+// rests, and keeps healers waiting: starts then share one change of term, and a crash loop leaves
+// the ledger most of its time. The rest is this many times as long as the stub took from the grant
+// to its bulletin. Until that bulletin it rests for as long as it hears a stub, which may be
+// several trips away.
 constexpr int kRestPerCampaign = 8;
 Duration LeastRest(const Timing& timing) { return timing.takeover / 4; }
 Duration LongestRest(const Timing& timing) { return 4 * timing.takeover; }
@@ -124,17 +125,19 @@ wire::Answer Voter::AnswerOf(const wire::Ask& ask) {
   answer.term_is_unused = term_is_unused_;
   answer.reached = permit_.reached();
   if (ask.raise_to) answer.voted = ListVotes();
-  if (ask.raise_to || ask.seats_mark.value_or(seats_.mark()) != seats_.mark()) {
+  if (ask.seating || ask.raise_to || ask.seats_mark.value_or(seats_.mark()) != seats_.mark()) {
     answer.seatings = seats_.List();
   }
-  if (ask.seating) {
+  if (ask.seating && ask.raise_to) {
     const auto confirmed = confirmed_before_seat_.find(ask.seating->validator);
     answer.seat_came_late = confirmed != confirmed_before_seat_.end() &&
                             confirmed->second != Term{0} && confirmed->second >= ask.raise_to;
   }
+  if (!record_.voted.empty()) answer.logged = record_.voted.rbegin()->first;
   if (!record_.committed) return answer;
   const Header& header = record_.committed->header;
   answer.committed = header.version;
+  answer.logged = std::max(answer.logged, header.version);
   answer.pinned = Pinned(/*for_fresh_read=*/ask.seats_mark.has_value());
   answer.certified_in = TermOf(*record_.committed);
   // A reader is told only of a rival to its own commit point.
