@@ -8,6 +8,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -80,6 +81,11 @@ func (s *stream) follow(caller context.Context, n *node) error {
 	defer cancel(nil)
 	silence := time.AfterFunc(s.patience, func() { cancel(context.DeadlineExceeded) })
 	defer silence.Stop()
+	idle, endIdleness := context.WithCancel(ctx)
+	defer endIdleness()
+	if next := s.previous.Version + 1; s.patience > s.client.AttemptTimeout && s.client.knowledge().newest < next {
+		go s.client.leaveIfLate(idle, next, cancel)
+	}
 	request := &api.SubscribeRequest{Prove: true, WholeTransactions: true, AccountPrefix: s.prefix,
 		After: s.previous.message()}
 	var falsehood error
@@ -94,6 +100,7 @@ func (s *stream) follow(caller context.Context, n *node) error {
 			if err = parts.RecvMsg(&part); err != nil {
 				break
 			}
+			endIdleness()
 			if received = append(received, part.Transactions...); part.Last {
 				silence.Stop()
 				falsehood, received = s.finish(ctx, &part, received), nil
@@ -104,10 +111,29 @@ func (s *stream) follow(caller context.Context, n *node) error {
 		}
 		return true, err
 	})
-	if ctx.Err() != nil {
+	if errors.Is(context.Cause(ctx), errLate) {
+		s.patience = s.client.AttemptTimeout
+	} else if ctx.Err() != nil {
 		s.waitLonger(caller, n)
 	}
 	return errors.Join(falsehood, err)
+}
+
+var errLate = fmt.Errorf("%w: it does not send a version that another call has seen", context.DeadlineExceeded)
+
+// leaveIfLate takes back the patience that an idle ledger has earned, once a version is known to exist.
+func (c *Client) leaveIfLate(idle context.Context, version uint64, leave context.CancelCauseFunc) {
+	for isKnown := false; ; isKnown = c.knowledge().newest >= version {
+		select {
+		case <-idle.Done():
+			return
+		case <-time.After(c.AttemptTimeout / 2):
+		}
+		if isKnown {
+			leave(errLate)
+			return
+		}
+	}
 }
 
 // waitLonger gives the next node more time. A paused or false node is as silent as an idle ledger,

@@ -291,6 +291,18 @@ def test_the_books_follow_every_operation_and_any_text(ledger, database, start, 
         assert (row["amount"], row["balance"]) == (entry["amount"], entry["balance"])
 
 
+def test_a_bank_may_have_several_prefixes(ledger, start):
+    bank = start(ledger.directory, "AE", "--prefix", "E")
+    # Terms with no asset must be sent under the issuer's prefix.
+    terms = {"terms": {"account": "A/eur", "credit": 1, "block": "none"}}
+    assert bank.pay("E/1", open_euros("E/own"), terms)["status"] == "paid"
+    assert bank.pay("A/1", transfer("A/eur", "E/own", 101))["status"] == "paid"
+    bank.assert_mirrors(ledger, "A", "E")
+    impostor = start(ledger.directory, "A", "--prefix", "B")
+    theft = {"id": "B/1", "steps": [transfer("B/eur", "A/eur", 1)]}
+    assert impostor.call("payments", theft)[1]["error"] == "unsigned"
+
+
 def test_adjoining_periods_list_each_entry_once_and_become_final(ledger, database, start):
     bank = start(ledger.directory, "A", *database)
     for number in range(5):  # More entries than a page of CSV has.
