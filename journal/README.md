@@ -95,6 +95,7 @@ each design decision, with the options that lost and their figures. Both record 
 - [Reading history: verification, statements and old proofs](decisions/reading-history.md)
 - [A statement's entries](decisions/statement-entries.md)
 - [How a snapshot is cut, fetched and trusted](decisions/sync-protocol.md)
+- [A catalog of a million files](decisions/long-catalogs.md)
 - [How fast a node syncs](decisions/sync-speed.md)
 - [What a backup or a restore may claim](decisions/backup-claims.md)
 - [Backups in a bucket](decisions/backups-in-buckets.md)

@@ -53,3 +53,25 @@ So the goal of 100 ms at any age is missed, and small ledgers miss it first. Non
 | Snapshots after every few MB | No format changes, but ten million transfers would add some 32 files that never merge, and a sparse statement visits every table |
 | Shallower marks for small shards | A new depth is a new format |
 | Computing a small shard's marks from its writes while sealing | No format changes, and it is the best next step. It is a second way to make marks, and leaves the bound of 0.2 s |
+
+## A bounded old read, and its price
+
+This is a design. Nothing here is built, and its figures are computed.
+
+An old value or proof hashes all the keys under a mark of depth 16: 8.8 MB at 500 GB, and 32 to 65 MB at 2 TB. The goal is 1 MB, for at most 3% more bytes written, which is 39 of the main job's 1,288 for each transfer.
+
+To read 1 MB, a proof must be given the 63 nodes of depth 22 beside its own, at its version. Any that is not stored costs 0.5 MB to hash again. So nearly every change of such a node must be stored: 32 bytes for each of a transfer's 1.6 distinct nodes, or **51 bytes at the least.**
+
+| Option | An old read at 2 TB | More bytes for a transfer |
+|---|---|---|
+| Nodes of depth 22 in bases and snapshots only | No gain. Days of writes change them all | None |
+| That whole level, every so many writes | 3 MB, if a tenth have changed since | 540 |
+| Marks at depth 20 in place of 16 | About 10 MB, since a piece holds a whole level | About 20 |
+| Value hashes beside large values | An eighth for records of 512 bytes, and no gain for accounts | None for accounts |
+| **The nodes' changes as entries of tables, in order of place** | 63 neighbouring seeks and 0.5 MB of keys: about 1.3 MB | 56 as sealed, and as much again for each merge |
+| The same in files by time, like marks, with a group for each mark and the level in each snapshot | One read for each file back to the snapshot | 56, and never merged |
+
+A piece of marks must also shrink from 2 MiB to about 512 KiB, which adds 15 bytes. So the goal costs 5.5% at the least, and **no design meets both limits.** Only a shard of over 17 million keys has that tier, so smaller ledgers would pay nothing.
+The tables are the one to build if that price is accepted. Their entries can be proved against the marks above them, and a lost file only makes reads slow again.
+
+Meanwhile [reads share the pieces that they decode](reading-history.md#statements-of-sealed-history), which helps a statement and not a lone read.

@@ -1,6 +1,7 @@
 #include "sealed/catalog.h"
 
 #include <algorithm>
+#include <bitset>
 #include <map>
 #include <tuple>
 #include <utility>
@@ -12,6 +13,7 @@ namespace {
 
 constexpr std::string_view kMagic = "TFCATLOG";
 constexpr std::string_view kTwoHistories = "files of two histories";
+constexpr std::string_view kOverlap = "files that overlap";
 constexpr std::uint32_t kFormat = 1;
 constexpr std::size_t kUsualFileBytes = 220;
 constexpr std::uint64_t kEndOfNotes = 0;
@@ -26,26 +28,56 @@ SeriesName SeriesOf(const ListedFile& file) {
   return {file.range, file.description.kind, file.description.shard};
 }
 
+SeriesName NameOfRun(const FileList::Run& run) { return SeriesOf(run.series.files().front()); }
+
+std::uint64_t RangeOfRun(const FileList::Run& run) { return run.series.files().front().range; }
+
 auto OrderOf(const ListedFile& file) { return std::pair(SeriesOf(file), file.description.first); }
 
-// Moves the files of these identities out of the list, in their order. Nothing if one is not there.
-std::optional<std::vector<ListedFile>> Take(std::vector<ListedFile>& files,
-                                            std::span<const Identity> identities) {
-  std::map<Identity, std::size_t> places;
-  for (const Identity& identity : identities) places.emplace(identity, places.size());
-  if (places.size() < identities.size()) return std::nullopt;
-  std::vector<ListedFile> taken(identities.size());
-  if (taken.empty()) return taken;
-  const std::size_t count = std::erase_if(files, [&](const ListedFile& file) {
-    const auto place = places.find(file.identity);
-    if (place != places.end()) taken[place->second] = file;
-    return place != places.end();
-  });
-  return count == taken.size() ? std::optional(std::move(taken)) : std::nullopt;
+// The `added` files are in the series, and only they can overlap another.
+bool Overlaps(std::span<const ListedFile> series, std::span<const ListedFile> added) {
+  const auto first_of = [](const ListedFile& file) { return file.description.first; };
+  auto begin = std::ranges::lower_bound(series, first_of(added.front()), {}, first_of);
+  auto end = std::ranges::upper_bound(series, first_of(added.back()), {}, first_of);
+  if (begin != series.begin()) --begin;
+  if (end != series.end()) ++end;
+  const auto clash = [](const ListedFile& a, const ListedFile& b) {
+    return a.description.last >= b.description.first;
+  };
+  return std::adjacent_find(begin, end, clash) != end;
 }
 
-// The `known` files agree among themselves.
-bool NamesOneHistory(std::span<const ListedFile> known, std::span<const ListedFile> fresh) {
+// False unless the list has each of these once.
+bool Erase(std::vector<ListedFile>& files, std::span<const Identity> identities) {
+  const std::set<Identity> all(identities.begin(), identities.end());
+  const auto is_one = [&](const ListedFile& file) { return all.contains(file.identity); };
+  return std::erase_if(files, is_one) == identities.size();
+}
+
+// Visits the files that may have these identities, which are all that do and few others.
+void VisitLikely(FileList files, const auto& identities, const auto& visit) {
+  constexpr std::size_t kBits = 1 << 16;
+  if (identities.empty()) return;
+  std::bitset<kBits> is_wanted;
+  for (const Identity& identity : identities) is_wanted.set(FileSeries::TagOf(identity) % kBits);
+  for (const FileList::Run& run : files.runs()) {
+    const std::span<const std::uint32_t> tags = run.series.tags();
+    for (std::size_t index = 0; index < tags.size(); ++index) {
+      if (is_wanted[tags[index] % kBits]) visit(run.series.files()[index]);
+    }
+  }
+}
+
+// The files that end at this version or later.
+std::span<const ListedFile> From(std::span<const ListedFile> series, Version version) {
+  const auto is_earlier = [&](const ListedFile& file) { return file.description.last < version; };
+  return {std::ranges::partition_point(series, is_earlier), series.end()};
+}
+
+// The `known` files agree among themselves, and do not overlap.
+bool NamesOneHistory(FileList known, std::span<const ListedFile> fresh) {
+  // A search costs about as much as looking at this many files.
+  constexpr std::size_t kFilesPerSearch = 8;
   std::map<std::pair<std::uint64_t, Version>, Hash> headers;
   const auto agree = [&](std::span<const ListedFile> files, bool are_fresh) {
     for (const ListedFile& file : files) {
@@ -61,7 +93,16 @@ bool NamesOneHistory(std::span<const ListedFile> known, std::span<const ListedFi
     }
     return true;
   };
-  return fresh.empty() || (agree(fresh, true) && agree(known, false));
+  if (!agree(fresh, true)) return false;
+  return std::ranges::all_of(known.runs(), [&](const FileList::Run& run) {
+    const std::span<const ListedFile> series = run.series.files();
+    if (series.size() < kFilesPerSearch * headers.size()) return agree(series, false);
+    // Only the oldest file can start at version 0, whose parent is in no order.
+    return agree(series.first(1), false) && std::ranges::all_of(headers, [&](const auto& named) {
+             const std::span<const ListedFile> later = From(series, named.first.second);
+             return agree(later.first(std::min<std::size_t>(later.size(), 2)), false);
+           });
+  });
 }
 
 void SetColdFolder(std::span<ListedFile> files, const std::string& path) {
@@ -113,12 +154,12 @@ Status ReadNotes(Reader& reader, ColdFolder& cold, ListedFile* file = nullptr) {
 
 }  // namespace
 
-std::string Catalog::Encode() const {
+std::string Catalog::EncodeLists(const auto& listed) const {
   std::string out(kMagic);
   PutFixed32(out, kFormat);
   PutFixed64(out, sequence_);
-  out.reserve((listed_.size() + retired_.size()) * kUsualFileBytes);
-  for (const std::span<const ListedFile> files : {listed_, retired_}) {
+  out.reserve((listed.size() + retired_.size()) * kUsualFileBytes);
+  const auto put = [&](const auto& files) {
     PutVarint(out, files.size());
     for (const ListedFile& file : files) {
       PutIdentity(out, file.identity);
@@ -148,7 +189,9 @@ std::string Catalog::Encode() const {
       }
       PutVarint(out, kEndOfNotes);
     }
-  }
+  };
+  put(listed);
+  put(retired_);
   if (!cold_.path.empty()) {
     std::string note;
     PutBytes(note, cold_.path);
@@ -159,6 +202,13 @@ std::string Catalog::Encode() const {
   }
   PutVarint(out, kEndOfNotes);
   return out;
+}
+
+std::string Catalog::Encode() const { return EncodeLists(listed_); }
+
+std::string Catalog::EncodeWith(std::vector<ListedFile> listed) const {
+  std::ranges::sort(listed, {}, OrderOf);
+  return EncodeLists(listed);
 }
 
 Result<Catalog> Catalog::Decode(std::string_view bytes) {
@@ -172,8 +222,9 @@ Result<Catalog> Catalog::Decode(std::string_view bytes) {
   Catalog catalog;
   ColdFolder cold{"unknown"};
   catalog.sequence_ = reader.ReadFixed64();
-  Files all;
-  for (std::vector<ListedFile>* files : {&all.listed, &all.retired}) {
+  std::vector<ListedFile> listed;
+  std::vector<ListedFile> retired;
+  for (std::vector<ListedFile>* files : {&listed, &retired}) {
     files->resize(reader.ReadCount(sizeof(Identity) + kDescriptionBytes));
     for (ListedFile& file : *files) {
       file = {ReadIdentity(reader), ReadDescription(reader), reader.ReadVarint()};
@@ -184,15 +235,33 @@ Result<Catalog> Catalog::Decode(std::string_view bytes) {
   TF_TRY(reader.Finish("the catalog"));
   if (!cold.path.empty()) {
     catalog.cold_ = cold;
-    SetColdFolder(all.listed, cold.path);
-    SetColdFolder(all.retired, cold.path);
+    SetColdFolder(listed, cold.path);
+    SetColdFolder(retired, cold.path);
   }
-  catalog.SetFiles(std::move(all));
-  auto rule = catalog.BrokenRule(catalog.listed_);
+  std::optional<std::string_view> rule;
+  if (!std::ranges::is_sorted(listed, {}, OrderOf)) rule = kOverlap;
+  if (!rule) rule = catalog.SetFiles({}, {}, std::move(listed), std::move(retired));
   if (!rule) rule = catalog.BrokenRule(catalog.retired_);
-  if (!rule && !NamesOneHistory({}, catalog.listed_)) rule = kTwoHistories;
   if (rule) return Error(Code::kCorrupt, "the catalog has {}", *rule);
   return catalog;
+}
+
+Result<Catalog> Catalog::Over(const Catalog& earlier, std::span<const Identity> removed) const {
+  std::vector<const ListedFile*> gone;
+  for (const auto& [identity, file] : earlier.FindListed({removed.begin(), removed.end()}))
+    gone.push_back(file);
+  Catalog joined;
+  joined.sequence_ = sequence_;
+  joined.cold_ = cold_;
+  std::optional<std::string_view> rule;
+  if (gone.size() != removed.size() || cold_.path != earlier.cold_.path) rule = "another start";
+  if (!rule) {
+    rule = joined.SetFiles(earlier.listed_, std::move(gone), {listed_.begin(), listed_.end()},
+                           {retired_.begin(), retired_.end()});
+  }
+  if (!rule) rule = joined.BrokenRule(joined.retired_);
+  if (rule) return Error(Code::kCorrupt, "the catalog has {}", *rule);
+  return joined;
 }
 
 bool Catalog::operator==(const Catalog& other) const {
@@ -200,18 +269,63 @@ bool Catalog::operator==(const Catalog& other) const {
          std::ranges::equal(listed_, other.listed_) && std::ranges::equal(retired_, other.retired_);
 }
 
-void Catalog::SetFiles(Files files) {
+std::optional<std::string_view> Catalog::SetFiles(FileList before,
+                                                  std::vector<const ListedFile*> removed,
+                                                  std::vector<ListedFile> fresh,
+                                                  std::vector<ListedFile> retired) {
+  struct Edit {
+    FileSeries series;
+    std::vector<std::size_t> removed;
+    std::span<const ListedFile> added;
+  };
+  std::map<SeriesName, Edit> edits;
+  for (const FileList::Run& run : before.runs()) edits[NameOfRun(run)].series = run.series;
+  std::ranges::sort(removed);
+  for (const ListedFile* const file : removed) {
+    Edit& edit = edits.at(SeriesOf(*file));
+    edit.removed.push_back(file - edit.series.files().data());
+  }
+  if (!std::ranges::is_sorted(fresh, {}, OrderOf)) std::ranges::sort(fresh, {}, OrderOf);
+  for (std::span<const ListedFile> rest = fresh; !rest.empty();) {
+    const SeriesName name = SeriesOf(rest.front());
+    edits[name].added = std::ranges::equal_range(rest, name, {}, SeriesOf);
+    rest = rest.subspan(edits[name].added.size());
+  }
+
+  std::vector<FileSeries> listed;
+  for (const auto& [name, edit] : edits) {
+    const bool is_same = edit.removed.empty() && edit.added.empty();
+    FileSeries series = is_same ? edit.series : edit.series.With(edit.removed, edit.added);
+    if (!series.files().empty()) listed.push_back(std::move(series));
+  }
+  Hold(std::move(listed), std::move(retired));
+  if (const auto rule = BrokenRule(fresh)) return rule;
+  for (const auto& [name, edit] : edits) {
+    if (edit.added.empty()) continue;
+    const auto [range, kind, shard] = name;
+    if (Overlaps(Part(range).Series(kind, shard), edit.added)) return kOverlap;
+  }
+  if (!NamesOneHistory(before.empty() ? before : listed_, fresh)) return kTwoHistories;
+  return std::nullopt;
+}
+
+void Catalog::Hold(std::vector<FileSeries> listed, std::vector<ListedFile> retired) {
+  Files files{.runs = {{}}, .retired = std::move(retired)};
+  for (FileSeries& series : listed) {
+    const std::ptrdiff_t end = files.runs.back().start + std::ssize(series.files());
+    files.runs.back().series = std::move(series);
+    files.runs.push_back({end, {}});
+  }
   files_ = std::make_shared<const Files>(std::move(files));
-  listed_ = files_->listed;
+  listed_ = FileList(std::span(files_->runs).first(listed.size()));
   retired_ = files_->retired;
-  for (auto begin = listed_.begin(), end = begin; begin != listed_.end(); begin = end) {
-    const std::uint64_t range = begin->range;
-    end = std::find_if(begin, listed_.end(), [&](const auto& file) { return file.range != range; });
-    if (range == range_) continue;
+  for (const FileList::Run& run : listed_.runs()) {
+    const std::uint64_t range = RangeOfRun(run);
+    if (range == range_ || parts_.contains(range)) continue;
     const auto part = std::make_shared<Catalog>();
     part->range_ = range;
     part->files_ = files_;
-    part->listed_ = {begin, end};
+    part->listed_ = FileList(std::ranges::equal_range(listed_.runs(), range, {}, RangeOfRun));
     parts_[range] = part;
   }
 }
@@ -233,8 +347,17 @@ bool Catalog::Lists(const ListedFile& file) const {
   return cover != nullptr && cover->identity == file.identity;
 }
 
-std::span<const ListedFile> Catalog::files() const {
-  return std::ranges::equal_range(listed_, range_, {}, &ListedFile::range);
+std::map<Identity, const ListedFile*> Catalog::FindListed(
+    const std::set<Identity>& identities) const {
+  std::map<Identity, const ListedFile*> found;
+  VisitLikely(listed_, identities, [&](const ListedFile& file) {
+    if (identities.contains(file.identity)) found.emplace(file.identity, &file);
+  });
+  return found;
+}
+
+FileList Catalog::files() const {
+  return FileList(std::ranges::equal_range(listed_.runs(), range_, {}, RangeOfRun));
 }
 
 std::optional<std::string_view> Catalog::BrokenRule(std::span<const ListedFile> fresh) const {
@@ -243,20 +366,22 @@ std::optional<std::string_view> Catalog::BrokenRule(std::span<const ListedFile> 
     if (!file.description.IsValid()) return "a file that no writer makes";
     is_met.emplace(file.identity, false);
   }
-  for (const std::span<const ListedFile> files : {listed_, retired_}) {
-    for (const ListedFile& file : files) {
-      const ListedFile& first = listed_.empty() ? retired_.front() : listed_.front();
-      if (file.description.ledger != first.description.ledger) return "files of two ledgers";
-      if (file.is_cold() && file.cold_folder != cold_.path) return "a file in an unknown folder";
-      const auto met = is_met.find(file.identity);
-      if (met != is_met.end() && std::exchange(met->second, true)) return "one file twice";
-    }
-  }
-  const auto clash = [](const ListedFile& a, const ListedFile& b) {
-    return std::pair(SeriesOf(a), a.description.last) >= OrderOf(b);
+  std::optional<std::string_view> rule;
+  const auto check = [&](const ListedFile& file) {
+    const ListedFile& first = listed_.empty() ? retired_.front() : listed_.front();
+    if (file.description.ledger != first.description.ledger) rule = "files of two ledgers";
+    if (file.is_cold() && file.cold_folder != cold_.path) rule = "a file in an unknown folder";
+    const auto met = is_met.find(file.identity);
+    if (met != is_met.end() && std::exchange(met->second, true)) rule = "one file twice";
   };
-  if (std::ranges::adjacent_find(listed_, clash) != listed_.end()) return "files that overlap";
-  return std::nullopt;
+  VisitLikely(listed_, std::views::keys(is_met), check);
+  std::ranges::for_each(retired_, check);
+  if (is_met.size() >= listed_.size()) return rule;
+  // The first may be fresh itself. The others share one ledger, so one of them will do.
+  const auto is_fresh = [&](const ListedFile& file) { return is_met.contains(file.identity); };
+  if (const auto other = std::ranges::find_if_not(listed_, is_fresh); other != listed_.end())
+    check(*other);
+  return rule;
 }
 
 bool Catalog::Covers(const Description& file, Version expired_through) const {
@@ -274,19 +399,30 @@ Result<Catalog> Catalog::With(const CatalogChange& change) const {
   const auto refuse = [](std::string_view what) {
     return Error(Code::kInvalid, "the next catalog would have {}", what);
   };
-  Files files{.retired = {retired_.begin(), retired_.end()}};
-  files.listed.reserve(listed_.size() + change.added.size());
-  files.listed.assign(listed_.begin(), listed_.end());
-  if (!Take(files.retired, change.deleted)) return refuse("deleted a file that was not retired");
+  std::vector<ListedFile> retired(retired_.begin(), retired_.end());
+  if (!Erase(retired, change.deleted)) return refuse("deleted a file that was not retired");
+  std::set<Identity> leaving(change.given_up.begin(), change.given_up.end());
+  leaving.insert(change.retired.begin(), change.retired.end());
+  for (const ListedFile& file : change.moved) leaving.insert(file.identity);
+  std::map<Identity, const ListedFile*> untaken = FindListed(leaving);
+  std::vector<const ListedFile*> removed;
+  const auto take = [&](const Identity& identity) {
+    const auto found = untaken.extract(identity);
+    if (found) removed.push_back(found.mapped());
+    return !found.empty();
+  };
   for (const std::vector<Identity>* identities : {&change.given_up, &change.retired}) {
-    const auto taken = Take(files.listed, *identities);
-    if (!taken) return refuse("retired a file that was not listed");
-    files.retired.insert(files.retired.end(), taken->begin(), taken->end());
+    if (!std::ranges::all_of(*identities, take))
+      return refuse("retired a file that was not listed");
+  }
+  for (const ListedFile* const file : removed) retired.push_back(*file);
+  if (!std::ranges::all_of(change.moved, take, &ListedFile::identity)) {
+    return refuse("moved a file that was not listed");
   }
   std::map<Identity, const ListedFile*> moved;
   for (const ListedFile& file : change.moved) moved[file.identity] = &file;
   // A retired file may yet have to stand in for its cover, so it stays in the same range.
-  for (ListedFile& file : files.retired) {
+  for (ListedFile& file : retired) {
     const ListedFile* const cover = CoverOf(file);
     const auto place = cover == nullptr ? moved.end() : moved.find(cover->identity);
     if (place == moved.end()) continue;
@@ -294,15 +430,8 @@ Result<Catalog> Catalog::With(const CatalogChange& change) const {
     file.is_set_aside = place->second->is_set_aside;
     if (file.range != kLiveRange) file.log_span = {};
   }
-  const auto is_moved = [&](const ListedFile& file) { return moved.contains(file.identity); };
-  if (!moved.empty() && std::erase_if(files.listed, is_moved) != change.moved.size()) {
-    return refuse("moved a file that was not listed");
-  }
   std::vector<ListedFile> fresh = change.moved;
   fresh.insert(fresh.end(), change.added.begin(), change.added.end());
-  std::ranges::sort(fresh, {}, OrderOf);
-  const auto middle = files.listed.insert(files.listed.end(), fresh.begin(), fresh.end());
-  std::ranges::inplace_merge(files.listed, middle, {}, OrderOf);
 
   Catalog next;
   next.sequence_ = sequence_ + 1;
@@ -310,14 +439,17 @@ Result<Catalog> Catalog::With(const CatalogChange& change) const {
   next.range_ = range_;
   if (change.cold && !change.cold->path.empty()) {
     next.cold_ = *change.cold;
-    SetColdFolder(files.listed, next.cold_.path);
-    SetColdFolder(files.retired, next.cold_.path);
+    for (const ListedFile& file : next.cold_.path == cold_.path ? FileList() : listed_) {
+      if (!file.is_cold() || leaving.contains(file.identity)) continue;
+      removed.push_back(&file);
+      fresh.push_back(file);
+    }
+    SetColdFolder(fresh, next.cold_.path);
+    SetColdFolder(retired, next.cold_.path);
   }
-  next.SetFiles(std::move(files));
-  if (const auto rule = next.BrokenRule(fresh)) return refuse(*rule);
-  if (!NamesOneHistory(next.listed_, fresh) || !NamesOneHistory(listed_, change.added)) {
-    return refuse(kTwoHistories);
-  }
+  auto rule = next.SetFiles(listed_, std::move(removed), std::move(fresh), std::move(retired));
+  if (!rule && !NamesOneHistory(listed_, change.added)) rule = kTwoHistories;
+  if (rule) return refuse(*rule);
   for (const ListedFile& file : next.retired().last(change.retired.size())) {
     if (!next.Part(file.range).Covers(file.description, change.expired_through)) {
       return refuse("retired a file that nothing replaces");
@@ -327,16 +459,14 @@ Result<Catalog> Catalog::With(const CatalogChange& change) const {
 }
 
 std::span<const ListedFile> Catalog::Series(Kind kind, std::size_t shard) const {
-  const auto series =
-      std::ranges::equal_range(listed_, SeriesName(range_, kind, shard), {}, SeriesOf);
-  return {series.begin(), series.end()};
+  const auto run =
+      std::ranges::equal_range(listed_.runs(), SeriesName(range_, kind, shard), {}, NameOfRun);
+  return run.empty() ? std::span<const ListedFile>() : run.front().series.files();
 }
 
 const ListedFile* Catalog::Find(Kind kind, std::size_t shard, Version version) const {
-  const std::span<const ListedFile> series = Series(kind, shard);
-  const auto found = std::ranges::partition_point(
-      series, [&](const ListedFile& file) { return file.description.last < version; });
-  return found != series.end() && found->description.Holds(version) ? &*found : nullptr;
+  const std::span<const ListedFile> later = From(Series(kind, shard), version);
+  return !later.empty() && later.front().description.Holds(version) ? &later.front() : nullptr;
 }
 
 const ListedFile* Catalog::SnapshotAt(std::size_t shard, Version version) const {

@@ -26,33 +26,16 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <string_view>
 #include <vector>
 
-#include "sealed/file/description.h"
+#include "sealed/file_series.h"
 #include "tallyfold/status.h"
 
 namespace tallyfold::sealed {
-
-inline constexpr std::uint64_t kLiveRange = 0;
-
-struct ListedFile {
-  Identity identity;
-  Description description;
-  std::uint64_t file_bytes = 0;
-  LogSpan log_span;         // Only for a table.
-  std::string cold_folder;  // The catalog's, if the file lies there and not with its store.
-  std::uint64_t range = kLiveRange;
-  bool is_set_aside = false;  // Its range is not known to be of this history, and is never read.
-  std::string
-      certificate;  // Of its last version, if it ended the records when they were set aside.
-  std::optional<Hash> digest;  // Of a table (file/pieces.h), unless release 0.4.0 wrote it.
-
-  bool is_cold() const { return !cold_folder.empty(); }
-  friend bool operator==(const ListedFile&, const ListedFile&) = default;
-};
 
 // See engine/cold/cold_folder.h.
 struct ColdFolder {
@@ -80,12 +63,18 @@ struct CatalogChange {
   std::vector<ListedFile> moved;
 };
 
-// Copies share their lists, so they cost nothing. Any thread may call its const methods.
+// Copies share their lists, so they cost nothing, and a change copies only the series that it
+// alters in the middle. Any thread may call its const methods.
 class Catalog {
  public:
   // kNewerFormat for a later release's, and kCorrupt for bytes that break the format or the rules.
   static Result<Catalog> Decode(std::string_view bytes);
   std::string Encode() const;
+  // The same with only these as its listed files.
+  std::string EncodeWith(std::vector<ListedFile> listed) const;
+  // Joins a catalog that was decoded from such bytes to the files of an earlier one, but for those
+  // that have been `removed` since. kCorrupt if they do not fit.
+  Result<Catalog> Over(const Catalog& earlier, std::span<const Identity> removed) const;
 
   // The next catalog. kInvalid if it would break a rule, or lose a version that has not expired.
   Result<Catalog> With(const CatalogChange& change) const;
@@ -93,7 +82,7 @@ class Catalog {
   std::uint64_t sequence() const { return sequence_; }
   const ColdFolder& cold() const { return cold_; }
   // In order of range, kind, shard and version.
-  std::span<const ListedFile> listed() const { return listed_; }
+  FileList listed() const { return listed_; }
   // The only files that may be deleted, once this catalog is durable. In order of retirement.
   std::span<const ListedFile> retired() const { return retired_; }
 
@@ -103,10 +92,12 @@ class Catalog {
   // The listed file of the same range and series that holds this one's last version, or null.
   const ListedFile* CoverOf(const ListedFile& file) const;
   bool Lists(const ListedFile& file) const;
+  // The listed files that have these identities.
+  std::map<Identity, const ListedFile*> FindListed(const std::set<Identity>& identities) const;
 
   // The rest are of one part.
 
-  std::span<const ListedFile> files() const;
+  FileList files() const;
   // Oldest first.
   std::span<const ListedFile> Series(Kind kind, std::size_t shard = 0) const;
   // Null in a gap, and beyond either end.
@@ -120,19 +111,25 @@ class Catalog {
 
  private:
   struct Files {
-    std::vector<ListedFile> listed;
+    std::vector<FileList::Run> runs;  // With an empty one at the end.
     std::vector<ListedFile> retired;
   };
 
-  // The rule that is broken, or nothing. Only what involves one of the `fresh` files can be.
+  // Takes its listed files from `before`, without those that are `removed` and with the `fresh`.
+  // Returns the rule that this breaks, or nothing.
+  std::optional<std::string_view> SetFiles(FileList before, std::vector<const ListedFile*> removed,
+                                           std::vector<ListedFile> fresh,
+                                           std::vector<ListedFile> retired);
+  void Hold(std::vector<FileSeries> listed, std::vector<ListedFile> retired);
+  // Only what involves one of the `fresh` files can be broken.
   std::optional<std::string_view> BrokenRule(std::span<const ListedFile> fresh) const;
-  void SetFiles(Files files);
+  std::string EncodeLists(const auto& listed) const;
   bool Covers(const Description& file, Version expired_through) const;
 
   std::uint64_t sequence_ = 0;
   ColdFolder cold_;
   std::shared_ptr<const Files> files_;
-  std::span<const ListedFile> listed_;  // These two are in files_.
+  FileList listed_;  // These two are in files_.
   std::span<const ListedFile> retired_;
   std::uint64_t range_ = kLiveRange;
   std::map<std::uint64_t, std::shared_ptr<const Catalog>> parts_;

@@ -1,5 +1,8 @@
 #include "sealed/catalog.h"
 
+#include <algorithm>
+#include <random>
+
 #include "sealed/current_catalog.h"
 #include "support/expect.h"
 
@@ -64,6 +67,85 @@ TEST(CatalogTest, RetiresOnlyWhatIsCoveredOrExpired) {
   EXPECT_EQ(merged.listed().size(), 2);
   EXPECT_EQ(merged.retired().size(), 2);
   EXPECT_TRUE(merged.With({.deleted = both})->retired().empty());
+}
+
+TEST(CatalogTest, EveryEarlierOneStaysAsItWasThoughTheyShareTheirFiles) {
+  const auto order = [](const ListedFile& file) {
+    return std::tuple(file.range, file.description.kind, file.description.first);
+  };
+  std::mt19937_64 random(1);
+  std::vector<std::pair<Catalog, std::vector<ListedFile>>> all(1);
+  std::size_t refused = 0;
+  for (std::uint64_t step = 1; step < 3000; ++step) {
+    // Some changes start from a catalog that already has a successor.
+    auto [catalog, files] = all[all.size() - 1 - (random() % 8 == 0 && all.size() > 1 ? 1 : 0)];
+    CatalogChange change;
+    if (!files.empty() && random() % 4 == 0) {
+      const auto lost = files.begin() + (random() % 2 == 0 ? 0 : random() % files.size());
+      change.given_up = {lost->identity};
+      files.erase(lost);
+    }
+    for (const ListedFile& file : catalog.retired()) change.deleted.push_back(file.identity);
+    const std::uint64_t first = 1 + 2 * (random() % 4 == 0 ? random() % step : step);
+    ListedFile fresh =
+        FileOf(first, first + random() % 3, step % 2 == 0 ? Kind::kRecords : Kind::kMarks);
+    fresh.identity = {random(), random()};
+    fresh.range = random() % 3;
+    const bool is_twice = !files.empty() && random() % 50 == 0;
+    if (is_twice) fresh.identity = files[random() % files.size()].identity;
+    const bool overlaps = std::ranges::any_of(files, [&](const ListedFile& file) {
+      return file.range == fresh.range && file.description.kind == fresh.description.kind &&
+             (file.description.Holds(fresh.description.first) ||
+              fresh.description.Holds(file.description.first));
+    });
+    change.added = {fresh};
+    const Result<Catalog> next = catalog.With(change);
+    ASSERT_EQ(next.ok(), !is_twice && !overlaps) << step;
+    refused += next.ok() ? 0 : 1;
+    files.insert(std::ranges::upper_bound(files, order(fresh), {}, order), fresh);
+    if (next.ok()) all.emplace_back(*next, std::move(files));
+    if (all.size() > 40) all.erase(all.begin());
+    const auto& [oldest, expected] = all.front();
+    ASSERT_TRUE(std::ranges::equal(oldest.listed(), expected)) << step;
+  }
+  EXPECT_GT(refused, 50);
+  const auto& [catalog, files] = all.back();
+  EXPECT_TRUE(
+      std::ranges::equal(catalog.listed() | std::views::reverse, files | std::views::reverse));
+  for (std::ptrdiff_t i = 0; i < std::ssize(files); ++i) ASSERT_EQ(catalog.listed()[i], files[i]);
+  EXPECT_TRUE(std::ranges::equal(catalog.Part(1).files(),
+                                 std::ranges::equal_range(files, 1, {}, &ListedFile::range)));
+  EXPECT_TRUE(*Catalog::Decode(catalog.Encode()) == catalog);
+}
+
+TEST(CatalogTest, ALongSeriesStillRefusesAnotherHistoryOrLedger) {
+  CatalogChange all;
+  for (std::uint64_t first = 1; first < 400; first += 2)
+    all.added.push_back(FileOf(first, first + 1));
+  const Catalog catalog = *Catalog().With(all);
+  for (const std::uint64_t first : {1, 101, 399, 401}) {
+    ListedFile marks = FileOf(first, first + 1, Kind::kMarks);
+    EXPECT_OK(catalog.With({.added = {marks}}));
+    for (Hash Description::* const hash :
+         {&Description::parent_header, &Description::last_header, &Description::ledger}) {
+      ListedFile other = marks;
+      (other.description.*hash).bytes[0] = 1;
+      const bool is_unnamed = first == 401 && hash == &Description::last_header;
+      EXPECT_EQ(catalog.With({.added = {other}}).ok(), is_unnamed);
+    }
+  }
+}
+
+TEST(CatalogTest, SealingAndPruningCopyNoFileOfALongSeries) {
+  CatalogChange all;
+  for (std::uint64_t version = 1; version <= 80; ++version)
+    all.added.push_back(FileOf(version, version));
+  const Catalog before = *Catalog().With(all);
+  const Catalog after = *before.With({.added = {FileOf(81, 81)},
+                                      .retired = {FileOf(1, 1).identity},
+                                      .expired_through = Version{1}});
+  EXPECT_EQ(&after.listed().front(), &before.listed()[1]);
+  EXPECT_EQ(before.listed().size(), 80);
 }
 
 TEST(CatalogTest, DeletionWaitsOnlyForThePinsThatListAFile) {

@@ -116,7 +116,7 @@ TEST_F(GoldenTest, HighNodesMarksAndASnapshot) {
   const std::array names = {"nodes.sealed", "", "marks.sealed", "snapshot.sealed"};
   const Catalog catalog = *Catalog::Decode(Golden("second-catalog"));
   EXPECT_EQ(catalog.Encode(), Golden("second-catalog"));
-  const std::span<const ListedFile> files = catalog.listed();
+  const FileList files = catalog.listed();
   ASSERT_EQ(files.size(), names.size());
   for (const std::size_t i : {0, 2, 3}) {
     ASSERT_OK(WriteRawFile(*disk, workshop.AddressOf(files[i]).path(), Golden(names[i])));

@@ -178,11 +178,10 @@ std::vector<ListedFile> NextCold(const Catalog& catalog, const ColdLimits& limit
 std::vector<ListedFile> NextColdOfOlder(const Catalog& part, Version old_through, bool may_grow,
                                         MergeLimits limits) {
   std::vector<ListedFile> files;
-  for (Files rest = part.files(); !rest.empty();) {
-    const Kind kind = rest.front().description.kind;
-    const std::size_t shard = rest.front().description.shard;
-    Files series = part.Series(kind, shard);
-    rest = rest.subspan(series.size());
+  for (const FileList::Run& run : part.files().runs()) {
+    Files series = run.series.files();
+    const Kind kind = series.front().description.kind;
+    const std::size_t shard = series.front().description.shard;
     const Files snapshots = part.Series(Kind::kSnapshot, shard);
     limits.snapshots = kind == Kind::kTable ? snapshots : Files();
     limits.records = kind == Kind::kMarks ? part.Series(Kind::kRecords) : Files();
@@ -305,6 +304,12 @@ std::optional<StackFiles> NextSnapshot(const Catalog& catalog, std::size_t shard
 std::uint64_t BytesOf(Files files) {
   std::uint64_t bytes = 0;
   for (const ListedFile& file : files) bytes += file.file_bytes;
+  return bytes;
+}
+
+std::uint64_t BytesOf(FileList files) {
+  std::uint64_t bytes = 0;
+  for (const FileList::Run& run : files.runs()) bytes += BytesOf(run.series.files());
   return bytes;
 }
 

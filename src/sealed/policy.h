@@ -15,6 +15,7 @@ namespace tallyfold::sealed {
 std::span<const ListedFile> LastRun(std::span<const ListedFile> files);
 
 std::uint64_t BytesOf(std::span<const ListedFile> files);
+std::uint64_t BytesOf(FileList files);
 
 // A shard's tables that lead up to a version with no gap. The last one holds it.
 std::span<const ListedFile> TablesThrough(const Catalog& catalog, std::size_t shard,

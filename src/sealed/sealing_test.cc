@@ -197,7 +197,7 @@ TEST(SealingTest, RecordsThatStartWithoutRootsMayFollowOthers) {
       Version{1}, Version{2}, [&](Version version, const ShardRoots& roots) {
         EXPECT_TRUE(roots == rig.After(Number(version)).shard_roots) << Number(version);
       }));
-  EXPECT_OK(Merged<Records>(rig, catalog, catalog.listed()));
+  EXPECT_OK(Merged<Records>(rig, catalog, catalog.Series(Kind::kRecords)));
 }
 
 TEST(SealingTest, RefusesGapsAndWhatLiesOutside) {

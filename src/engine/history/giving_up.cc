@@ -38,9 +38,8 @@ std::set<sealed::Identity> NeededFiles(const OverallMarker& marker,
 Status RemoveFiles(const Site& site, const OverallMarker& marker, const sealed::Catalog& catalog,
                    const std::set<sealed::Identity>* needed) {
   std::set<sealed::Identity> named;
-  for (const std::span<const ListedFile> files : {catalog.listed(), catalog.retired()}) {
-    for (const ListedFile& file : files) named.insert(file.identity);
-  }
+  for (const ListedFile& file : catalog.listed()) named.insert(file.identity);
+  for (const ListedFile& file : catalog.retired()) named.insert(file.identity);
   const NameTest goes = [&](std::string_view name) {
     const std::optional<sealed::Identity> identity = sealed::IdentityOf(name);
     return identity && !(needed != nullptr ? *needed : named).contains(*identity) &&

@@ -94,7 +94,8 @@ Version FirstVersion(const Site& site, const ListedFile& oldest, std::span<const
 
 Version FirstOfPart(const Site& site, const sealed::Catalog& catalog, std::uint64_t id,
                     const Traces& traces) {
-  const std::span<const ListedFile> files = catalog.Part(id).files();
+  const sealed::FileList own_files = catalog.Part(id).files();
+  const std::vector<ListedFile> files(own_files.begin(), own_files.end());
   const std::span<const ListedFile> records = catalog.Part(id).Series(Kind::kRecords);
   // A range that leads up to this one has its first records, and can give it its start. That counts
   // for more than the bases, which may be those of an unfinished restore.
@@ -120,7 +121,6 @@ void AddRange(std::uint64_t id, Version first, const Description& newest, Overal
 
 void AddParts(const Site& site, const sealed::Catalog& catalog, const Traces& traces,
               OverallMarker& marker) {
-  marker.catalog = Sha256(catalog.Encode());
   marker.cold = catalog.cold();
   marker.former_live_range = UnusedRange(catalog, marker);
   std::set<std::uint64_t> ids;
@@ -202,13 +202,15 @@ Status AddColdFiles(const Site& site, std::vector<ListedFile>& files, OverallMar
 }  // namespace
 
 Status FindUnmarkedHistory(const Site& site, OverallMarker& empty) {
-  TF_ASSIGN(const sealed::Catalog catalog, ReadNewestCatalog(site.disk, site.options.directory));
+  TF_ASSIGN(const FoundCatalog found, ReadNewestCatalog(site.disk, site.options.directory));
+  const sealed::Catalog& catalog = found.catalog;
   TF_ASSIGN(const Traces traces, ReadTraces(site));
   if (catalog.listed().empty()) {
     TF_ASSIGN(std::vector<ListedFile> files, FindHotFiles(site, empty.identity.ledger));
     TF_TRY(AddColdFiles(site, files, empty));
     AddRuns(site, std::move(files), traces, empty);
   } else if (catalog.listed().front().description.ledger == empty.identity.ledger) {
+    empty.catalog = found.hash;
     AddParts(site, catalog, traces, empty);
   }
   return {};

@@ -42,9 +42,8 @@ Result<sealed::Catalog> Corrected(const sealed::Catalog& catalog, const OverallM
 
 std::uint64_t UnusedRange(const sealed::Catalog& catalog, const OverallMarker& marker) {
   std::uint64_t highest = marker.former_live_range;
-  for (const std::span<const ListedFile> files : {catalog.listed(), catalog.retired()}) {
-    for (const ListedFile& file : files) highest = std::max(highest, file.range);
-  }
+  for (const ListedFile& file : catalog.listed()) highest = std::max(highest, file.range);
+  for (const ListedFile& file : catalog.retired()) highest = std::max(highest, file.range);
   for (const std::vector<OlderRange>* ranges : {&marker.older, &marker.set_aside}) {
     for (const OlderRange& range : *ranges) highest = std::max(highest, range.id);
   }

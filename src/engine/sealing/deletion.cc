@@ -23,8 +23,7 @@ bool MayDelete(const OverallMarker* durable, const sealed::Catalog& catalog,
   const std::optional<sealed::Identity> identity =
       sealed::IdentityOf(path.substr(path.rfind('/') + 1));
   if (!identity) return false;
-  const auto listed = std::ranges::find(catalog.listed(), *identity, &ListedFile::identity);
-  if (listed != catalog.listed().end()) {
+  if (const ListedFile* const listed = catalog.FindListed({*identity})[*identity]) {
     return durable != nullptr && !listed->is_cold() && !MayNeed(*durable, catalog, *listed);
   }
   return WithoutDraftSuffix(path) != path ||

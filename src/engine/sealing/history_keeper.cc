@@ -21,6 +21,7 @@ constexpr Duration kTurnOfMending = std::chrono::seconds(10);
 constexpr unsigned kMostTurnsOfMending = 2;
 constexpr Duration kLongestMergeDelay = std::chrono::seconds(15);
 constexpr Duration kPauseBetweenScrubs = std::chrono::minutes(1);
+constexpr std::size_t kFilesPerScrubPause = 16 << 10;  // Both copies of their list take 6 MB.
 
 }  // namespace
 
@@ -350,7 +351,13 @@ Status HistoryKeeper::RunSparing(std::span<const ListedFile> files,
 }
 
 Status HistoryKeeper::RunBesideSealing(const std::function<Status()>& work) {
-  return RunSparing(Current().listed(), work);
+  const sealed::Catalog catalog = Current();
+  const std::size_t spared_before = spared_.size();
+  for (const sealed::FileList::Run& run : catalog.listed().runs())
+    spared_.push_back(run.series.files());
+  Status status = RunSparing({}, work);
+  spared_.resize(spared_before);
+  return status;
 }
 
 void HistoryKeeper::ChooseWorkers(std::size_t threads) {
@@ -402,7 +409,8 @@ Status HistoryKeeper::AddDigests() {
 
 Status HistoryKeeper::ScrubCatalog() {
   if (site_.options.scrub_bytes_per_second == 0 || site_.runtime.Now() < scrub_at_) return {};
-  scrub_at_ = site_.runtime.Now() + kPauseBetweenScrubs;
+  const std::size_t pauses = 1 + Current().listed().size() / kFilesPerScrubPause;
+  scrub_at_ = site_.runtime.Now() + static_cast<std::int64_t>(pauses) * kPauseBetweenScrubs;
   return publisher_.ScrubCatalog();
 }
 

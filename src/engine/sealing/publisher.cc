@@ -4,7 +4,6 @@
 
 #include "base/check.h"
 #include "disk/files.h"
-#include "engine/sealing/catalog_files.h"
 #include "engine/sealing/deletion.h"
 
 namespace tallyfold {
@@ -28,7 +27,7 @@ Publisher::Publisher(StoreSet& stores, Gate& gate, Committer& committer,
       gate_(gate),
       committer_(committer),
       workshop_(workshop),
-      published_(stores.opened_at().catalog) {}
+      stored_(site_.disk, site_.options.directory, stores.opened_at().catalog) {}
 
 Status Publisher::Settle() {
   // After a failed write of the marker, only a recovery knows which catalog counts.
@@ -134,18 +133,18 @@ Status Publisher::Publish(sealed::CatalogChange change,
   is_tidy_ = false;
   change.deleted.insert(change.deleted.end(), deleted_.begin(), deleted_.end());
   TF_ASSIGN(sealed::Catalog next, files_.catalog().Pin()->With(change));
-  TF_ASSIGN(const Hash hash, WriteCatalog(site_.disk, site_.options.directory, next));
+  TF_ASSIGN(CatalogStore::Stored stored, stored_.Write(next, change));
   bool is_wanted = true;
   TF_TRY(committer_.Amend([&](OverallMarker& marker) {
     is_wanted = !amend || amend(marker);
     if (!is_wanted) return;
     // A reader that sees the new marker must find its files.
     if (amend) files_.catalog().Publish(next);
-    marker.SetCatalog(hash);
+    marker.SetCatalog(stored.hash);
     marker.cold = next.cold();
   }));
   if (!is_wanted) return {};
-  published_ = hash;
+  stored_.OnPublished(std::move(stored));
   for (const sealed::Identity& identity : std::exchange(deleted_, {})) {
     read_back_.erase(identity);
     released_.erase(identity);
@@ -192,10 +191,9 @@ Status Publisher::ReadBack(const sealed::ListedFile& file) {
 Status Publisher::Tidy() {
   Disk& disk = site_.disk;
   const std::shared_ptr<const sealed::Catalog> catalog = files_.catalog().Pin();
-  const std::set<sealed::Identity> listed = IdentitiesOf(catalog->listed());
   const std::set<sealed::Identity> retired = IdentitiesOf(catalog->retired());
   TF_ASSIGN(const std::vector<Found> found, ListFolders());
-  Compare(*catalog, found);
+  const auto listed = catalog->FindListed(Compare(*catalog, found));
 
   std::set<std::string> changed;
   const auto sync_changed = [&]() -> Status {
@@ -252,15 +250,16 @@ Status Publisher::Tidy() {
                       fmt::format("{} sealed files are in no catalog and are not used, such as {}",
                                   strays.size(), strays.front()));
   }
-  TF_TRY(RemoveOtherCatalogs(disk, site_.options.directory, published_));
+  TF_TRY(stored_.RemoveOthers());
   is_tidy_ = deletable.size() + kept == retired.size();
   return {};
 }
 
 Status Publisher::ScrubCatalog() {
-  const std::shared_ptr<const sealed::Catalog> catalog = files_.catalog().Pin();
-  if (catalog->sequence() == 0) return {};
-  return MendCatalog(site_.disk, site_.options.directory, *catalog);
+  const sealed::Catalog catalog = *files_.catalog().Pin();
+  if (catalog.sequence() == 0) return {};
+  TF_ASSIGN(const bool is_whole, stored_.Mend(catalog));
+  return is_whole ? Status() : Publish({});
 }
 
 }  // namespace tallyfold

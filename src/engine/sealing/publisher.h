@@ -19,6 +19,7 @@
 #include <vector>
 
 #include "engine/commit.h"
+#include "engine/sealing/catalog_files.h"
 
 namespace tallyfold {
 
@@ -75,7 +76,7 @@ class Publisher {
   Gate& gate_;
   Committer& committer_;
   const sealed::Workshop& workshop_;
-  Hash published_;
+  CatalogStore stored_;
   bool has_resumed_ = false;
   bool is_tidy_ = false;
   Time compare_at_{};

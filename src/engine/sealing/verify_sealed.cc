@@ -35,15 +35,15 @@ class SealedVerifier {
       if (sealed::StackAt(*catalog_, shard, floor_).snapshot != nullptr) continue;
       return Error(Code::kCorrupt, "the sealed files lack the state of version {}", Number(floor_));
     }
-    const std::span<const ListedFile> all = catalog_->files();
+    const sealed::FileList all = catalog_->files();
     const std::span<const ListedFile> records = catalog_->Series(Kind::kRecords);
     WorkerPool& workers = stores_.ledger().workers();
     TF_TRY(workers.TryEach(
         records.size(), [&](std::size_t i) { return Check<sealed::Records>(records[i]); },
         Threads()));
     const auto check_table = [&](std::size_t i) {
-      const bool is_table = FormOf(all[i].description.kind) == Kind::kTable;
-      return is_table ? Check<sealed::Table>(all[i]) : Status();
+      const ListedFile& file = all[static_cast<std::ptrdiff_t>(i)];
+      return FormOf(file.description.kind) == Kind::kTable ? Check<sealed::Table>(file) : Status();
     };
     TF_TRY(workers.TryEach(all.size(), check_table, Threads()));
     TF_TRY(CheckMarks());
