@@ -147,6 +147,7 @@ int RunProgram(int argc, char** argv, const ProgramContext& context) {
     AddSetupCommands(program, context);
     AddCardCommands(program);
     AddMembersCommands(program);
+    AddUpgradeCommands(program);
     AddStatusCommand(program);
     AddAdminCommands(program);
     AddAdoptCommand(program);

@@ -26,6 +26,7 @@ void AddChaosCommands(Command program);
 void AddSetupCommands(Command program, const ProgramContext& context);
 void AddCardCommands(Command program);
 void AddMembersCommands(Command program);
+void AddUpgradeCommands(Command program);
 void AddAdminCommands(Command program);
 void AddAdoptCommand(Command program);
 void AddBackupCommands(Command program, const ProgramContext& context);

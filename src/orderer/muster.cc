@@ -40,13 +40,16 @@ void Muster::OnMustered(NodeId from, const wire::Mustered& answer) {
 }
 
 std::optional<Status> Muster::Drive(Time now) {
+  if (!context_.options.epochs.CanSpeak(next_.protocol)) {
+    return Error(Code::kInvalid, "the ordering stub has not staged protocol {}", next_.protocol);
+  }
   Status verdict = JudgeNewList();
   if (verdict.ok()) verdict = JudgeClosers();
   if (verdict.ok() || now >= refuse_at_) return verdict;
   if (now < ask_at_) return std::nullopt;
   ask_at_ = now + 2 * context_.timing.heartbeat;
   for (const auto& [member, answer] : answers_) {
-    context_.messenger.Send(member, wire::Muster{nonce_, context_.badge});
+    context_.messenger.Send(member, wire::Muster{nonce_, context_.badge, next_.protocol});
   }
   return std::nullopt;
 }
@@ -59,6 +62,7 @@ std::string Muster::Lack(const Listed& listed) const {
   if (!serves || Number(*serves) + kWindowVersions < Number(acknowledged_))
     return "has not caught up";
   if (answer->pin_failing) return "cannot write its pin";
+  if (answer->lacks_protocol) return fmt::format("has not staged protocol {}", next_.protocol);
   if (answer->rules >= next_.rules.number) return {};
   return fmt::format("runs a release that lacks rules {}", next_.rules.number);
 }
@@ -79,10 +83,13 @@ Status Muster::JudgeNewList() const {
     if (context_.genesis.IsValidator(*listed.member) && answers_.at(*listed.member)->can_vote)
       ++healed;
   }
-  if (ready < next_.quorum()) {
+  // The rest halt until their operators act, so an upgrade may use only half of what can be spared.
+  const bool upgrades = next_.protocol > context_.view->chain().newest().protocol;
+  const std::size_t enough = upgrades ? (listed_.size() + next_.quorum()) / 2 : next_.quorum();
+  if (ready < enough) {
     return Error(Code::kInvalid,
                  "{}: {} of its {} validators are ready, and it needs {}. For one, {} {}",
-                 kUnreadyForChange, ready, listed_.size(), next_.quorum(),
+                 kUnreadyForChange, ready, listed_.size(), enough,
                  ToHex(unready->key.view()), Lack(*unready));
   }
   const std::size_t needed = 2 * (listed_.size() - next_.quorum()) + 1;

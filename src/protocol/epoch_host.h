@@ -11,6 +11,7 @@
 
 #include "base/transport.h"
 #include "protocol/members.h"
+#include "protocol/own_protocol.h"
 
 namespace tallyfold {
 
@@ -22,6 +23,12 @@ struct EpochHost {
   // member's loop, so it must not wait. A sleeper skips epochs. Without it no epoch is entered.
   // It needs a genesis with a PeerList.
   std::function<std::vector<NodeId>(const MemberChain& chain)> link;
+  // Whether a program of that later protocol is ready to take over. It must not wait.
+  std::function<bool(std::uint64_t protocol)> has_staged;
+
+  bool CanSpeak(std::uint64_t protocol) const {
+    return protocol <= OwnProtocol() || (has_staged && has_staged(protocol));
+  }
 };
 
 }  // namespace tallyfold

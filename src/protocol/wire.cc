@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "protocol/own_protocol.h"
 #include "base/text.h"
 
 namespace tallyfold::wire {
@@ -50,8 +51,8 @@ void Fields(auto& f, Is<Pace> auto& m) { f(m.round_trip_ms, m.lateness_us); }
 void Fields(auto& f, Is<ShardLabel> auto& m) { f(m.term, m.serial, m.shards, m.bytes, m.root, m.stub, m.epoch); }
 void Fields(auto& f, Is<Shard> auto& m) { f(m.label, m.signature, m.index, m.proof, m.bytes); }
 void Fields(auto& /*f*/, Is<Knock> auto& /*m*/) {}
-void Fields(auto& f, Is<Muster> auto& m) { f(m.nonce, m.badge); }
-void Fields(auto& f, Is<Mustered> auto& m) { f(m.nonce, m.serves, m.can_vote, m.rules, m.seat, m.pin_failing); }
+void Fields(auto& f, Is<Muster> auto& m) { f(m.nonce, m.badge, m.protocol); }
+void Fields(auto& f, Is<Mustered> auto& m) { f(m.nonce, m.serves, m.can_vote, m.rules, m.seat, m.pin_failing, m.lacks_protocol); }
 void Fields(auto& f, Is<Closing> auto& m) { f(m.closing); }
 void Fields(auto& f, Is<Handovers> auto& m) { f(m.handovers); }
 void Fields(auto& f, Is<WantTick> auto& m) { f(m.after_ms); }
@@ -187,17 +188,17 @@ Message EmptyMessage(std::uint8_t kind) {
 
 std::string Opening(std::size_t kind) {
   std::string out;
-  PutByte(out, kProtocolMark + kProtocol);
+  PutByte(out, kProtocolMark + OwnProtocol());
   PutByte(out, static_cast<std::uint8_t>(kind));
   return out;
 }
 
 Result<std::uint8_t> ReadKind(Reader& reader) {
   const std::uint8_t first = reader.ReadByte();
-  if (reader.ok() && first != kProtocolMark + kProtocol) {
+  if (reader.ok() && first != kProtocolMark + OwnProtocol()) {
     return Error(Code::kMismatch,
                  "it runs {} release, which speaks another protocol: upgrade every member",
-                 first < kProtocolMark + kProtocol ? "an earlier" : "a later");
+                 first < kProtocolMark + OwnProtocol() ? "an earlier" : "a later");
   }
   const std::uint8_t kind = reader.ReadByte();
   if (kind >= std::variant_size_v<Message>) reader.Fail();

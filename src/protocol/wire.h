@@ -51,9 +51,6 @@
 
 namespace tallyfold::wire {
 
-// It rises with any release that changes a message's fields or meaning.
-inline constexpr std::uint8_t kProtocol = 8;
-
 // A transport must carry messages of this size, which the largest legal block stays under.
 inline constexpr std::size_t kMaxMessageBytes = std::size_t{256} << 20;
 
@@ -384,6 +381,7 @@ struct Knock {};
 struct Muster {
   std::uint64_t nonce = 0;
   Badge badge;
+  std::uint64_t protocol = 0;  // That of the change.
 };
 
 struct Mustered {
@@ -393,6 +391,7 @@ struct Mustered {
   std::uint64_t rules = 0;  // The newest that its release has.
   std::optional<Seat> seat;
   bool pin_failing = false;  // It could neither close nor enter.
+  bool lacks_protocol = false;
 };
 
 struct Closing {

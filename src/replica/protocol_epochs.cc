@@ -51,7 +51,8 @@ void Protocol::OnMuster(NodeId from, const wire::Muster& muster) {
                         .can_vote = voter_.CanVote(),
                         .rules = kNewestRules,
                         .seat = voter_.seat(),
-                        .pin_failing = !voter_.CanWritePin()};
+                        .pin_failing = !voter_.CanWritePin(),
+ .lacks_protocol = !context_.options.epochs.CanSpeak(muster.protocol)};
   if (standing_.state == ReplicaState::kServing) answer.serves = committer_.chain().base().version;
   context_.messenger.Send(from, answer);
 }

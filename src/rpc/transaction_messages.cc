@@ -259,7 +259,7 @@ void ToMessage(const SignedChange& change, v1::Change& out) {
   const MemberRecord& record = change.record;
   out.set_epoch(Number(record.epoch));
   for (const PublicKey& key : record.validators) out.add_validators()->assign(key.view());
-  out.set_rules(record.rules.number);
+  out.set_rules(record.packed_numbers());
   if (const auto& registrar = record.rules.registrar) {
     out.set_registrar_threshold(registrar->threshold);
     SetRawList(registrar->keys, *out.mutable_registrar_keys());

@@ -97,6 +97,7 @@ Status ParseOperation(Element element, Values& /*values*/, ChangeMembers& member
   change.record.epoch = Epoch{epoch};
   TF_TRY(ParseKeys(fields[1], "validators", change.record.validators));
   TF_ASSIGN(change.record.rules, AsRules(fields[2], fields[3]));
+  change.record.SetPackedNumbers(change.record.rules.number);
   TF_TRY(ParseKeys(fields[4], "previous", change.previous));
   TF_ASSIGN(const auto signatures, AsList(fields[5], "signatures"));
   for (const Element item : signatures) {

@@ -87,12 +87,12 @@ std::optional<std::size_t> MemberRecord::PlaceOf(const PublicKey& key) const {
 void PutMemberRecord(std::string& out, const MemberRecord& record) {
   PutVarint(out, Number(record.epoch));
   PutKeys(out, record.validators);
-  out += EncodeRules(record.rules);
+  out += EncodeRules({record.packed_numbers(), record.rules.registrar});
 }
 
 MemberRecord ReadMemberRecord(Reader& reader) {
   MemberRecord record{Epoch{reader.ReadVarint()}, ReadKeys(reader)};
-  record.rules.number = reader.ReadVarint();
+  record.SetPackedNumbers(reader.ReadVarint());
   PrefixOwner registrar{.threshold = reader.ReadVarint()};
   ReadRawList(reader, registrar.keys);
   if (registrar.keys.size() > kMaxOwnerKeys) reader.Fail();
@@ -195,6 +195,10 @@ Status CheckProposal(const ValidatorSet& present, const MemberRecord& next) {
                  Number(next.epoch), Number(Next(present.epoch)));
   }
   TF_TRY(CheckValidators(next.validators));
+  if (next.protocol < present.protocol) {
+    return Error(Code::kInvalid, "the change lowers the protocol from {} to {}", present.protocol,
+                 next.protocol);
+  }
   return CheckNextRules(present.rules, next.rules);
 }
 

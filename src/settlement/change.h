@@ -19,6 +19,7 @@ namespace tallyfold {
 
 inline constexpr std::size_t kMaxValidators = 1024;
 inline constexpr std::size_t kMaxChangeSignatures = 2 * kMaxValidators;
+inline constexpr std::uint64_t kRulesNumbers = 1 << 16;
 
 // Counts changes. The genesis begins epoch 0.
 enum class Epoch : std::uint64_t {};
@@ -33,7 +34,16 @@ struct MemberRecord {
   Epoch epoch{};
   std::vector<PublicKey> validators;  // Votes and closings name them by their places here.
   Rules rules;                        // They may be later ones than this release has.
+  // What the members speak to each other. It is 0 until a change names one.
+  std::uint64_t protocol = 0;
 
+  // The rules' number and the protocol as one number, which is how a record holds them. So clients
+  // that know of no protocol still follow every handover.
+  std::uint64_t packed_numbers() const { return rules.number + protocol * kRulesNumbers; }
+  void SetPackedNumbers(std::uint64_t packed) {
+    rules.number = packed % kRulesNumbers;
+    protocol = packed / kRulesNumbers;
+  }
   std::size_t quorum() const { return QuorumOf(validators.size()); }
   std::optional<std::size_t> PlaceOf(const PublicKey& key) const;
 

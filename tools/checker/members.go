@@ -43,12 +43,15 @@ func (m *model) epochAt(version uint64) *epoch {
 
 func quorumOf(validators int) int { return validators*2/3 + 1 }
 
+// The rest of a change's number is the members' protocol.
+const rulesNumbers = 1 << 16
+
 func rulesValue(change *api.Change) []byte {
-	return append(appendNumbers(nil, change.Rules), ownerValue(change.RegistrarThreshold, change.RegistrarKeys)...)
+	return append(appendNumbers(nil, change.Rules%rulesNumbers), ownerValue(change.RegistrarThreshold, change.RegistrarKeys)...)
 }
 
 func memberRecord(change *api.Change) []byte {
-	return append(appendList(appendNumbers(nil, change.Epoch), change.Validators), rulesValue(change)...)
+	return append(appendList(appendNumbers(nil, change.Epoch), change.Validators), append(appendNumbers(nil, change.Rules), ownerValue(change.RegistrarThreshold, change.RegistrarKeys)...)...)
 }
 
 func changeMessage(ledger []byte, present *epoch, change *api.Change) []byte {

@@ -39,7 +39,7 @@ Json OperationJson(const ChangeMembers& members) {
   const auto& [record, previous, signatures] = *members.change;
   Json json = {{"epoch", Number(record.epoch)},
                {"validators", KeysJson(record.validators)},
-               {"rules", record.rules.number}};
+               {"rules", record.packed_numbers()}};
   if (const auto& registrar = record.rules.registrar) {
     json["registrar"] = {{"threshold", registrar->threshold}, {"keys", HexList(registrar->keys)}};
   }

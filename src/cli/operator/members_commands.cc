@@ -12,6 +12,7 @@
 #include "cli/operator/member_change.h"
 #include "cli/program.h"
 #include "node/host/console.h"
+#include "node/host/programs.h"
 
 namespace tallyfold {
 namespace {
@@ -23,6 +24,7 @@ struct MembersArguments {
   std::vector<std::string> added;
   std::vector<std::string> removed;
   RulesArguments rules;
+  std::optional<std::uint64_t> protocol;
   std::string keys;
   bool json = false;
   bool yes = false;
@@ -44,6 +46,7 @@ void PrintMembers(const Network& network, bool json) {
     return PrintJson({{"epoch", Number(set.epoch)},
                       {"version", Number(chain.floor())},
                       {"rules", set.rules.number},
+                      {"protocol", ProtocolOf(chain)},
                       {"quorum", set.quorum()},
                       {"validators", list}});
   }
@@ -87,9 +90,10 @@ Status Propose(const MembersArguments& arguments) {
   if (wanted.number == 0) wanted.number = network.cards->chain().newest().rules.number;
   TF_ASSIGN(const Rules rules, wanted.Parse());
   proposal.registrar = rules.registrar;
+  proposal.protocol = arguments.protocol;
   if (proposal.added.empty() && proposal.removed.empty() && !proposal.rules &&
-      !proposal.registrar) {
-    return Error(Code::kInvalid, "give --add, --remove, --rules or --registrar");
+      !proposal.registrar && !proposal.protocol) {
+    return Error(Code::kInvalid, "give --add, --remove, --rules, --registrar or --protocol");
   }
   TF_TRY(proposal.ToNextChange(network).status());
   // A proposal may be written out of the network's reach, since submitting it checks again.
@@ -162,6 +166,7 @@ void AddMembersCommands(Command program) {
   propose.Add("--add", arguments->added, "A new validator's member.toml").Named("FILE").OneEach();
   propose.Add("--remove", arguments->removed, "A validator that leaves").Named("NAME").OneEach();
   AddRulesOptions(propose, arguments->rules);
+  propose.Add("--protocol", arguments->protocol, "That of the release which members have staged").Named("N");
 
   Command sign = declare("sign", "Add this member's signature to a proposal", Sign);
   sign.Add("proposal", arguments->file, "Your copy").Named("FILE").Required();

@@ -9,6 +9,7 @@
 #include "base/text.h"
 #include "merkle/sha256.h"
 #include "node/config/toml_file.h"
+#include "protocol/own_protocol.h"
 
 namespace tallyfold {
 namespace {
@@ -47,6 +48,7 @@ Result<Proposal> LoadOne(const Path& path) {
   file.Require("epoch", epoch);
   proposal.epoch = Epoch{epoch};
   file.Read("rules", proposal.rules);
+  file.Read("protocol", proposal.protocol);
   if (file.Has("registrar")) proposal.registrar = ReadRules(file, kNewestRules).registrar;
   proposal.added = ReadParties(file, "add");
   proposal.removed = ReadParties(file, "remove");
@@ -62,7 +64,7 @@ bool IsSameChange(const Proposal& one, const Proposal& other) {
   const auto same_keys = [](const std::vector<Party>& left, const std::vector<Party>& right) {
     return std::ranges::equal(left, right, {}, &Party::key, &Party::key);
   };
-  return one.ledger_id == other.ledger_id && one.epoch == other.epoch && one.rules == other.rules &&
+  return one.ledger_id == other.ledger_id && one.epoch == other.epoch && one.rules == other.rules && one.protocol == other.protocol &&
          one.registrar == other.registrar && same_keys(one.added, other.added) &&
          same_keys(one.removed, other.removed);
 }
@@ -131,6 +133,7 @@ std::string Proposal::Format() const {
       "ledger = {}\nepoch = {}\n",
       TomlString(ledger_id), Number(epoch));
   if (rules) text += fmt::format("rules = {}\n", *rules);
+  if (protocol) text += fmt::format("protocol = {}\n", *protocol);
   if (registrar) text += FormatRegistrar(*registrar);
   const auto list = [&text](std::string_view table, const std::vector<Party>& parties) {
     for (const auto& [name, key] : parties) {
@@ -153,7 +156,7 @@ Result<SignedChange> Proposal::ToChange(const MemberChain& chain) const {
   }
   const bool follows_known = epoch > Epoch{0} && epoch <= chain.epoch();
   const ValidatorSet& present = follows_known ? chain.Of(Epoch{Number(epoch) - 1}) : chain.newest();
-  MemberRecord next{epoch, present.validators, present.rules};
+  MemberRecord next{epoch, present.validators, present.rules, present.protocol};
   TF_TRY(CheckProposal(present, next));
   for (const Party& party : removed) {
     if (std::erase(next.validators, party.key) > 0) continue;
@@ -168,6 +171,13 @@ Result<SignedChange> Proposal::ToChange(const MemberChain& chain) const {
     next.validators.push_back(party.key);
   }
   if (rules) next.rules.number = *rules;
+  if (protocol) {
+    const std::uint64_t least = std::max(present.protocol, kFirstStagedProtocol) + 1;
+    if (*protocol < least || *protocol > kLastProtocol) {
+      return Error(Code::kInvalid, "a new protocol is from {} to {}, not {}", least, kLastProtocol, *protocol);
+    }
+    next.protocol = *protocol;
+  }
   if (registrar) next.rules.registrar = registrar;
   TF_TRY(CheckProposal(present, next));
   TF_TRY(CheckRules(next.rules));
@@ -208,6 +218,9 @@ std::string Proposal::Describe(const Network& network) const {
     text += fmt::format("  adds {} ({})\n", name, ToHex(key.view()));
   if (next.rules.number != present.rules.number) {
     text += fmt::format("  switches on settlement rules {}, for good\n", next.rules.number);
+  }
+  if (protocol) {
+    text += fmt::format("  hands every member over to its staged release of protocol {}, for good\n", *protocol);
   }
   if (next.rules.number >= 2 && next.rules.registrar &&
       (present.rules.number < 2 || !present.rules.registrar)) {

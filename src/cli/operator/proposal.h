@@ -37,6 +37,7 @@ struct Proposal {
   std::vector<Party> added;  // They go at the end of the list.
   std::vector<Party> removed;
   std::optional<std::uint64_t> rules;
+  std::optional<std::uint64_t> protocol;
   std::optional<PrefixOwner> registrar;
   std::vector<SignedChange::Consent> signatures;
 };

@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "base/text.h"
+#include "cli/operator/config_check.h"
 #include "cli/operator/permits.h"
 #include "cli/program.h"
 #include "lab/thin/thin_disk.h"
@@ -115,34 +116,8 @@ Status Init(const MemberArguments& arguments) {
   return {};
 }
 
-Status CheckConfig(const Path& path) {
-  TF_ASSIGN(const MemberSetup setup, LoadMemberSetup(path));
-  TF_TRY(BlockLimitOf(setup).status());
-  TF_TRY(CheckNewLedgerIsNamed(setup));
-  TF_TRY(setup.network.CheckOpeningState());
-  if (setup.member().role != Role::kStub) TF_TRY(CheckStorageIsWritable(setup.config));
-  if (setup.member().role == Role::kValidator) TF_TRY(CheckPin(setup.config, setup.network));
-  if (setup.member().role != Role::kStub) {
-    const Status second = CheckSecondHaltDirectory(setup.config);
-    if (!second.ok()) PrintNote(second.message());
-  }
-  for (const Member& member : setup.network.members) {
-    TF_TRY(CheckMemberCertificate(member.endpoint.certificate).During(member.endpoint.name));
-  }
-  // A node starts despite these, since one client's lapse must not stop it.
-  const NodeConfig& config = setup.config;
-  std::vector<Path> scoped;
-  scoped.reserve(config.scoped_readers.size());
-  for (const auto& reader : config.scoped_readers) scoped.push_back(reader.certificate);
-  for (const auto* list : {&config.read_certificates, &config.submit_certificates,
-                           &config.admin_certificates, &std::as_const(scoped)}) {
-    for (const Path& client : *list) {
-      TF_ASSIGN(const std::vector<std::string> certificates, LoadCertificates(client));
-      for (const std::string& certificate : certificates) {
-        TF_TRY(CheckClientCertificate(certificate).During(client.string()));
-      }
-    }
-  }
+Status ShowConfigIsGood(const Path& path) {
+  TF_ASSIGN(const MemberSetup setup, CheckConfig(path));
   PrintLine(fmt::format("{} is good: {} {}, among {} validators and {} followers", path.string(),
                         RoleName(setup.member().role), setup.config.name,
                         setup.network.Count(Role::kValidator),
@@ -187,7 +162,7 @@ void AddSetupCommands(Command program, const ProgramContext& context) {
   Command check = program.Group("config", "Work with a configuration")
                       .Subcommand("check", "Test a configuration and every file that it names");
   check.Add("file,--config", *path, "The member's node.toml").Named("FILE").Required();
-  check.Run([path] { return CheckConfig(*path); });
+  check.Run([path] { return ShowConfigIsGood(*path); });
 
   Command permit = program.Subcommand("permit", "Let a validator whose disk is blank go on");
   const auto version = std::make_shared<std::uint64_t>();

@@ -133,6 +133,12 @@ void AddLinks(const v1::NodeStatus& status, Lines& lines) {
   lines.push_back(fmt::format("and {} more, which --json lists", peers.size() - kMostShown));
 }
 
+std::string StagedText(const v1::NodeStatus& status) {
+  const auto staged = status.gauges().find("staged_protocol");
+  if (staged == status.gauges().end() || staged->second == 0) return {};
+  return fmt::format("ready for protocol {}", staged->second);
+}
+
 Lines Detail(const v1::NodeStatus& status, const Activity& activity) {
   Lines lines;
   const auto add = [&](std::string_view label, const std::string& text) {
@@ -145,6 +151,7 @@ Lines Detail(const v1::NodeStatus& status, const Activity& activity) {
   for (const v1::Volume& volume : status.volumes()) {
     if (!volume.trouble().empty()) add("slow disk", volume.trouble());
   }
+  if (const std::string staged = StagedText(status); !staged.empty()) add("upgrade", staged);
   if (status.gauges().contains("spare_validators")) {
     add("validators",
         fmt::format("{} heard, and {} more may fail", status.gauges().at("validators_heard"),
@@ -226,7 +233,7 @@ std::string Remark(const v1::NodeStatus& status) {
   for (const v1::Volume& volume : status.volumes()) {
     if (!volume.trouble().empty()) return remark + (remark.empty() ? "" : "; ") + volume.trouble();
   }
-  return remark;
+  return remark.empty() ? StagedText(status) : remark;
 }
 
 // Keeps each member's last status, to show rates.

@@ -5,7 +5,9 @@
 #include <csignal>
 #include <cstdlib>
 #include <functional>
+#include <map>
 #include <memory>
+#include <mutex>
 #include <optional>
 
 #include "base/buffer_pool.h"
@@ -27,6 +29,7 @@
 #include "node/host/fault_seams.h"
 #include "node/host/log_writer.h"
 #include "node/host/process.h"
+#include "node/host/programs.h"
 #include "node/host/scratch_file.h"
 #include "node/monitor/timeline.h"
 #include "replica/voting/pin.h"
@@ -95,9 +98,10 @@ class MemberProcess {
  public:
   // `stand_in` may be null, and otherwise must outlive it.
   MemberProcess(MemberSetup setup, const MemberProcessOptions& options, Disk* stand_in,
-                Runtime& runtime)
+                const Succession& succession, Runtime& runtime)
       : setup_(std::move(setup)),
         options_(options),
+        has_listened_(succession.has_listened),
         runtime_(runtime),
         started_(runtime.Now()),
         real_disk_(NewRealDisk(std::bind_front(&Runtime::Log, &runtime))),
@@ -117,6 +121,7 @@ class MemberProcess {
   ~MemberProcess() { Stop(); }
 
   Status Start() {
+    FindStagedPrograms();
     // It starts all the same, since the clock may be what is wrong.
     if (const Status dates = ValidityOf(setup_.member().endpoint.certificate)->Check();
         !dates.ok()) {
@@ -183,9 +188,20 @@ class MemberProcess {
 
   Result<std::uint64_t> Reload() {
     TF_TRY(members_.Reload());
+    FindStagedPrograms();
     gossip_.Wake();
     return setup_.network.cards->Find(setup_.member().key.value_or(PublicKey())).serial;
   }
+
+  // The staged program that a change has named, once the member's files say so too. Otherwise that
+  // program would hand back.
+  std::optional<Path> Successor() {
+    if (!HasStaged(ProtocolOf(setup_.network.cards->chain()))) return std::nullopt;
+    const Result<std::optional<Path>> program = ProgramInPlaceOfThis(options_.config);
+    return program.ok() ? *program : std::nullopt;
+  }
+
+  bool HasListened() const { return has_listened_ || runtime_.Now() >= started_ + kCallingTime; }
 
   Status WaitUntilOpen() { return replica_ ? replica_->WaitUntilOpen() : Status(); }
 
@@ -260,7 +276,7 @@ class MemberProcess {
     options.key = setup_.signing_key;
     options.epochs = Epochs();
     options.on_stage = StageTimer();
-    options.calling_time = kCallingTime;
+    options.calling_time = has_listened_ ? Duration::zero() : kCallingTime;
     options.pin = config.pin;
     options.pin_writer = pin_writer_ = std::make_shared<replica::PinWriter>(disk(), runtime_);
     TF_ASSIGN(options.engine, EngineOptionsOf(config, stand_in_));
@@ -327,12 +343,24 @@ class MemberProcess {
     };
   }
 
+  void FindStagedPrograms() {
+    std::map<std::uint64_t, Path> found = StagedPrograms(setup_.config);
+    const std::lock_guard lock(staged_mutex_);
+    staged_ = std::move(found);
+  }
+
+  bool HasStaged(std::uint64_t protocol) {
+    const std::lock_guard lock(staged_mutex_);
+    return staged_.contains(protocol);
+  }
+
   EpochHost Epochs() {
     return {.known = setup_.network.cards->chain(), .link = [this](const MemberChain& chain) {
               std::vector<NodeId> numbers = members_.Enter(chain);
               gossip_.Wake();
               return numbers;
-            }};
+            },
+            .has_staged = std::bind_front(&MemberProcess::HasStaged, this)};
   }
 
   // A stub that stands by is doing its job.
@@ -363,6 +391,11 @@ class MemberProcess {
       DescribeOrderer(*orderer_, validators, status);
     }
     members_.Describe(status);
+    {
+      const std::lock_guard lock(staged_mutex_);
+      (*status.mutable_gauges())["protocol"] = OwnProtocol();
+      (*status.mutable_gauges())["staged_protocol"] = staged_.empty() ? 0 : staged_.rbegin()->first;
+    }
     v1::Process& process = *status.mutable_process();
     DescribeProcess(process);
     process.set_release(TALLYFOLD_VERSION);
@@ -374,8 +407,11 @@ class MemberProcess {
 
   const MemberSetup setup_;
   const MemberProcessOptions& options_;
+  const bool has_listened_;
   Runtime& runtime_;
   const Time started_;
+  std::mutex staged_mutex_;
+  std::map<std::uint64_t, Path> staged_;  // Guarded by that.
   const std::unique_ptr<Disk> real_disk_;
   Disk* const stand_in_;
   const BackupWatch backups_{setup_.config};
@@ -394,26 +430,41 @@ class MemberProcess {
   std::unique_ptr<Monitor> monitor_;
 };
 
-Status RunUntilSignalled(MemberProcess& process, const sigset_t& signals, Runtime& runtime) {
+// Gives the program that takes over, if that is why it stopped.
+Result<std::optional<Path>> RunUntilSignalled(MemberProcess& process, const sigset_t& signals, Runtime& runtime) {
+  // It also gives the member's closing and the handover a moment to leave.
+  constexpr timespec kStep{.tv_nsec = 100'000'000};
   TF_TRY(process.Start());
   Status opened;
   std::unique_ptr<Thread> opener = runtime.Spawn("opener", [&] {
     opened = process.WaitUntilOpen();
     if (!opened.ok()) kill(getpid(), SIGTERM);
   });
-  for (int signal = 0; sigwait(&signals, &signal) == 0 && signal == SIGHUP;) {
+  std::optional<Path> successor;
+  for (bool is_due = false; !is_due;) {
+    const int signal = sigtimedwait(&signals, nullptr, &kStep);
     // A refusal is in the log and the status.
-    static_cast<void>(process.Reload());
+    if (signal == SIGHUP) static_cast<void>(process.Reload());
+    if (signal == SIGTERM || signal == SIGINT) {
+      successor.reset();
+      break;
+    }
+    is_due = successor.has_value();
+    if (!is_due) successor = process.Successor();
   }
   process.Stop();
   opener.reset();
-  return opened.code() == Code::kCancelled ? Status() : opened;
+  if (opened.code() != Code::kCancelled) TF_TRY(opened);
+  return successor;
 }
 
 }  // namespace
 
 Status RunMemberProcess(const MemberProcessOptions& options) {
   const sigset_t signals = BlockSignals();
+  const Succession succession = Succession::Take();
+  TF_ASSIGN(const std::optional<Path> other, ProgramInPlaceOfThis(options.config));
+  if (other) return HandOverTo(*other, {succession.starts + 1, succession.has_listened});
   std::unique_ptr<Disk> stand_in;
   if (options.open_disk) {
     TF_ASSIGN(stand_in, options.open_disk());
@@ -429,9 +480,14 @@ Status RunMemberProcess(const MemberProcessOptions& options) {
   ConfigureGrpc();
   const std::unique_ptr<Runtime> runtime = NewRealRuntime(log);
 
-  MemberProcess process(std::move(setup), options, stand_in.get(), *runtime);
-  Status ended = RunUntilSignalled(process, signals, *runtime);
+  MemberProcess process(std::move(setup), options, stand_in.get(), succession, *runtime);
+  const Result<std::optional<Path>> successor = RunUntilSignalled(process, signals, *runtime);
+  Status ended = successor.status();
+  const bool hands_over = successor.ok() && successor->has_value();
+  const bool has_listened = process.HasListened();
+  if (hands_over) runtime->Log(Severity::kInfo, "handing over to " + (*successor)->string());
   const bool has_closed = process.Close();
+  if (hands_over) ended = HandOverTo(**successor, {.has_listened = has_listened});
   if (ended.ok()) process.LogStop();
   if (has_closed) return ended;
   // Only the end of the process ends such a call.

@@ -85,8 +85,10 @@ std::string HelpForGauge(const std::string& name) {
       {"noted_version", "The newest that it held before a snapshot, or that its backups had."},
       {"pin_failing", "1 while the validator cannot write its pin."},
       {"pin_version", "The version that the validator's pin names."},
+      {"protocol", "The protocol that its release speaks."},
       {"silent_validators", "Validators that the ordering stub has not heard lately."},
       {"spare_validators", "How many more validators may fail before commits stop."},
+      {"staged_protocol", "The newest later protocol that it has a program for, or 0."},
       {"validates", "1 if the node is a validator of the present epoch."}};
   const auto known = kHelp.find(name);
   return known != kHelp.end() ? known->second : InWords(name) + ".";

@@ -80,6 +80,14 @@ void Lifecycle::Drive(Time now) {
                       Number(context_.epoch()), rules, kNewestRules)},
          HaltKeeper::Record::kNeedless);
   }
+  // No epoch has two protocols, so this program does nothing in it.
+  if (const std::uint64_t protocol = context_.view->chain().newest().protocol;
+      protocol > OwnProtocol() && IsOpen(state_) && !halt()) {
+    Halt({HaltReason::kNeedsUpgrade,
+          fmt::format("epoch {} has protocol {}, and this release speaks {}: it waits for a staged one",
+                      Number(context_.epoch()), protocol, OwnProtocol())},
+         HaltKeeper::Record::kNeedless);
+  }
   if (startup_ && !halt()) {
     genesis_check_.Drive(now, opening_root());
     if (genesis_check_.same_ledger() && voter_.takes_part()) startup_->Drive(now);

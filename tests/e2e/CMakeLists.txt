@@ -1,0 +1,5 @@
+if(TALLYFOLD_NODE)
+  add_executable(tallyfold-next EXCLUDE_FROM_ALL next_protocol.cc)
+  target_link_libraries(tallyfold-next PRIVATE tallyfold_cli)
+  set_target_properties(tallyfold-next PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+endif()
