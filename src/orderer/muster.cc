@@ -89,8 +89,8 @@ Status Muster::JudgeNewList() const {
   if (ready < enough) {
     return Error(Code::kInvalid,
                  "{}: {} of its {} validators are ready, and it needs {}. For one, {} {}",
-                 kUnreadyForChange, ready, listed_.size(), enough,
-                 ToHex(unready->key.view()), Lack(*unready));
+                 kUnreadyForChange, ready, listed_.size(), enough, ToHex(unready->key.view()),
+                 Lack(*unready));
   }
   const std::size_t needed = 2 * (listed_.size() - next_.quorum()) + 1;
   if (healed >= needed) return {};

@@ -6,8 +6,8 @@
 #include <utility>
 
 #include "base/check.h"
-#include "protocol/own_protocol.h"
 #include "base/text.h"
+#include "protocol/own_protocol.h"
 
 namespace tallyfold::wire {
 namespace {

@@ -52,7 +52,7 @@ void Protocol::OnMuster(NodeId from, const wire::Muster& muster) {
                         .rules = kNewestRules,
                         .seat = voter_.seat(),
                         .pin_failing = !voter_.CanWritePin(),
- .lacks_protocol = !context_.options.epochs.CanSpeak(muster.protocol)};
+                        .lacks_protocol = !context_.options.epochs.CanSpeak(muster.protocol)};
   if (standing_.state == ReplicaState::kServing) answer.serves = committer_.chain().base().version;
   context_.messenger.Send(from, answer);
 }

@@ -58,8 +58,8 @@ def test_a_loaded_network_hands_over_and_the_late_follow(make_cluster, tmp_path)
 
     version = json.loads(submit(cluster, "v0", proposal))["version"]
     wait_for_next(cluster, *ready, *STUBS, "f0")
-    assert cluster.pid("v0") == pid
-    wait_for(lambda: status(cluster, "v6")["halt"]["reason"] == "needs_upgrade", "v6 to halt")
+    assert cluster.pid("v0") == pid and "halted" not in cluster.log("v0")
+    wait_for(lambda: status(cluster, "v6").get("halt", {}).get("reason") == "needs_upgrade", "v6 to halt")
     wait_for(lambda: cluster.nodes()["v0"]["version"] > version + 3, "commits of the next release")
 
     cluster.kill("v1")
@@ -88,7 +88,9 @@ def test_the_stub_refuses_until_enough_have_staged(make_cluster, tmp_path):
     assert json.loads(cluster.run("members", "show", "--json").stdout)["protocol"] == 8
 
 
-def test_a_new_program_does_not_touch_a_ledger_that_has_not_changed(make_cluster, tmp_path, cleanup):
+def test_a_new_program_does_not_touch_a_ledger_that_has_not_changed(
+    make_cluster, tmp_path, cleanup
+):
     cluster = make_cluster(validators=1)
     cluster.stop("v0")
     config, installed = cluster.directory / "v0/node.toml", tmp_path / "usr/bin/tallyfold"
@@ -121,7 +123,9 @@ def test_a_staged_path_that_holds_the_old_program_again_is_refused(make_cluster,
     cluster.stop("v0")
     program.unlink()
     program.symlink_to(harness.BINARY)
-    refused = tallyfold("node", "--config", cluster.directory / "v0/node.toml", code=harness.INVALID)
+    refused = tallyfold(
+        "node", "--config", cluster.directory / "v0/node.toml", code=harness.INVALID
+    )
     assert "not the release that was staged" in refused.stderr
 
 

@@ -166,7 +166,8 @@ void AddMembersCommands(Command program) {
   propose.Add("--add", arguments->added, "A new validator's member.toml").Named("FILE").OneEach();
   propose.Add("--remove", arguments->removed, "A validator that leaves").Named("NAME").OneEach();
   AddRulesOptions(propose, arguments->rules);
-  propose.Add("--protocol", arguments->protocol, "That of the release which members have staged").Named("N");
+  propose.Add("--protocol", arguments->protocol, "That of the release which members have staged")
+      .Named("N");
 
   Command sign = declare("sign", "Add this member's signature to a proposal", Sign);
   sign.Add("proposal", arguments->file, "Your copy").Named("FILE").Required();

@@ -64,9 +64,9 @@ bool IsSameChange(const Proposal& one, const Proposal& other) {
   const auto same_keys = [](const std::vector<Party>& left, const std::vector<Party>& right) {
     return std::ranges::equal(left, right, {}, &Party::key, &Party::key);
   };
-  return one.ledger_id == other.ledger_id && one.epoch == other.epoch && one.rules == other.rules && one.protocol == other.protocol &&
-         one.registrar == other.registrar && same_keys(one.added, other.added) &&
-         same_keys(one.removed, other.removed);
+  return one.ledger_id == other.ledger_id && one.epoch == other.epoch && one.rules == other.rules &&
+         one.protocol == other.protocol && one.registrar == other.registrar &&
+         same_keys(one.added, other.added) && same_keys(one.removed, other.removed);
 }
 
 bool HasSigned(const Proposal& proposal, const PublicKey& key) {
@@ -174,7 +174,8 @@ Result<SignedChange> Proposal::ToChange(const MemberChain& chain) const {
   if (protocol) {
     const std::uint64_t least = std::max(present.protocol, kFirstStagedProtocol) + 1;
     if (*protocol < least || *protocol > kLastProtocol) {
-      return Error(Code::kInvalid, "a new protocol is from {} to {}, not {}", least, kLastProtocol, *protocol);
+      return Error(Code::kInvalid, "a new protocol is from {} to {}, not {}", least, kLastProtocol,
+                   *protocol);
     }
     next.protocol = *protocol;
   }
@@ -220,7 +221,8 @@ std::string Proposal::Describe(const Network& network) const {
     text += fmt::format("  switches on settlement rules {}, for good\n", next.rules.number);
   }
   if (protocol) {
-    text += fmt::format("  hands every member over to its staged release of protocol {}, for good\n", *protocol);
+    text += fmt::format(
+        "  hands every member over to its staged release of protocol {}, for good\n", *protocol);
   }
   if (next.rules.number >= 2 && next.rules.registrar &&
       (present.rules.number < 2 || !present.rules.registrar)) {

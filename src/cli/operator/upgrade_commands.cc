@@ -47,7 +47,8 @@ Status Stage(const TargetArguments& member) {
 void AddUpgradeCommands(Command program) {
   Command group = program.Group("upgrade", "Ready a member for this release");
   const auto member = std::make_shared<TargetArguments>();
-  Command stage = group.Subcommand("stage", "Check a member's files, and let it hand over to this program");
+  Command stage =
+      group.Subcommand("stage", "Check a member's files, and let it hand over to this program");
   AddTargetOptions(stage, *member);
   stage.Run([member] { return Stage(*member); });
   group.Subcommand("protocol", "Print the number of this release's protocol").Run([] {

@@ -198,7 +198,9 @@ class MemberProcess {
   std::optional<Path> Successor() {
     if (!HasStaged(ProtocolOf(setup_.network.cards->chain()))) return std::nullopt;
     const Result<std::optional<Path>> program = ProgramInPlaceOfThis(options_.config);
-    return program.ok() ? *program : std::nullopt;
+    if (program.ok() && *program) return *program;
+    FindStagedPrograms();  // It may have gone.
+    return std::nullopt;
   }
 
   bool HasListened() const { return has_listened_ || runtime_.Now() >= started_ + kCallingTime; }
@@ -355,11 +357,13 @@ class MemberProcess {
   }
 
   EpochHost Epochs() {
-    return {.known = setup_.network.cards->chain(), .link = [this](const MemberChain& chain) {
-              std::vector<NodeId> numbers = members_.Enter(chain);
-              gossip_.Wake();
-              return numbers;
-            },
+    return {.known = setup_.network.cards->chain(),
+            .link =
+                [this](const MemberChain& chain) {
+                  std::vector<NodeId> numbers = members_.Enter(chain);
+                  gossip_.Wake();
+                  return numbers;
+                },
             .has_staged = std::bind_front(&MemberProcess::HasStaged, this)};
   }
 
@@ -431,7 +435,8 @@ class MemberProcess {
 };
 
 // Gives the program that takes over, if that is why it stopped.
-Result<std::optional<Path>> RunUntilSignalled(MemberProcess& process, const sigset_t& signals, Runtime& runtime) {
+Result<std::optional<Path>> RunUntilSignalled(MemberProcess& process, const sigset_t& signals,
+                                              Runtime& runtime) {
   // It also gives the member's closing and the handover a moment to leave.
   constexpr timespec kStep{.tv_nsec = 100'000'000};
   TF_TRY(process.Start());

@@ -80,15 +80,15 @@ void Lifecycle::Drive(Time now) {
                       Number(context_.epoch()), rules, kNewestRules)},
          HaltKeeper::Record::kNeedless);
   }
-  // No epoch has two protocols, so this program does nothing in it.
-  if (const std::uint64_t protocol = context_.view->chain().newest().protocol;
-      protocol > OwnProtocol() && IsOpen(state_) && !halt()) {
+  // No epoch has two protocols, so this program never heals in it.
+  const std::uint64_t protocol = context_.view->chain().newest().protocol;
+  if (!context_.options.epochs.CanSpeak(protocol) && IsOpen(state_) && !halt()) {
     Halt({HaltReason::kNeedsUpgrade,
-          fmt::format("epoch {} has protocol {}, and this release speaks {}: it waits for a staged one",
+          fmt::format("epoch {} has protocol {}, and this release speaks {}: stage a later one",
                       Number(context_.epoch()), protocol, OwnProtocol())},
          HaltKeeper::Record::kNeedless);
   }
-  if (startup_ && !halt()) {
+  if (startup_ && !halt() && protocol <= OwnProtocol()) {
     genesis_check_.Drive(now, opening_root());
     if (genesis_check_.same_ledger() && voter_.takes_part()) startup_->Drive(now);
   }
