@@ -39,6 +39,7 @@ each design decision, with the options that lost and their figures. Both record 
 - [Settlement rules: groups, assets, time, holds and owners](decisions/settlement-rules.md)
 - [Rules 2: payment ids, credit, closing and supply](decisions/payment-ids.md)
 - [Scoped readers](decisions/scoped-readers.md)
+- [Staged upgrades](decisions/staged-upgrades.md)
 - [The banks' gateway](decisions/gateway.md)
 - [The fixed cost of a small commit](decisions/small-commits.md)
 - [Reads without io_uring](decisions/reads-without-io-uring.md)
