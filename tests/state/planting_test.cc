@@ -101,6 +101,17 @@ TEST(Planting, SmallChunksAndThoseOfAnEarlierTryFillTheGaps) {
   }
 }
 
+TEST(Planting, AChunkOfManyLotsGivesTheRoot) {
+  PagedRig::Run(1, [](PagedRig& rig) {
+    KeyValues genesis;
+    for (const std::string& key : CrowdedKeys(9000, kShardBits)) genesis[key] = "v";
+    const Result<Hash> root = rig.driver.Load(genesis);
+    ASSERT_OK(root);
+    EXPECT_EQ(*root, Model(genesis).header(Version{0}).state_root);
+    EXPECT_OK(rig.driver.state().Verify(Version{0}));
+  });
+}
+
 TEST(Planting, AWriteToTheBaseThatGoesSilentlyWrongIsFound) {
   for (const Kind kind : {Kind::kLoseWrite, Kind::kMisdirectWrite, Kind::kFlipBit}) {
     std::size_t caught = 0;

@@ -80,10 +80,11 @@ BucketCutter::BucketCutter(const Place& whole, std::vector<Place> places, std::s
       shape_(std::move(shape)),
       widest_(whole) {}
 
-void BucketCutter::Add(const EntryList& entries, std::span<const std::uint64_t> positions) {
+void BucketCutter::AddPart(const EntryList& entries, std::span<const std::uint64_t> positions,
+                           std::size_t begin, std::size_t end) {
   Compact();
   std::vector<std::string_view> outside;
-  for (std::size_t i = 0; i < entries.size(); ++i) {
+  for (std::size_t i = begin; i < end; ++i) {
     if (!HoldsValue(entries.keys[i], entries.values[i])) outside.push_back(entries.values[i]);
   }
   // One more, so that there is a hash to pass for the inline entries after the last of them.
@@ -91,7 +92,7 @@ void BucketCutter::Add(const EntryList& entries, std::span<const std::uint64_t> 
   Sha256Many(outside, std::span(value_hashes).first(outside.size()));
   auto value_hash = value_hashes.begin();
   std::string chain;
-  for (std::size_t i = 0; i < entries.size(); ++i) {
+  for (std::size_t i = begin; i < end; ++i) {
     const Hash& key_hash = entries.key_hashes[i];
     KeepRoomBefore(key_hash.top());
     pending_.push_back({key_hash.top(), bytes_.size()});

@@ -54,7 +54,11 @@ class BucketCutter {
                LoggedShape shape = {});
 
   // If there are `positions`, each that is not zero starts its entry's chain.
-  void Add(const EntryList& entries, std::span<const std::uint64_t> positions);
+  void Add(const EntryList& entries, std::span<const std::uint64_t> positions) {
+    AddPart(entries, positions, 0, entries.size());
+  }
+  void AddPart(const EntryList& entries, std::span<const std::uint64_t> positions,
+               std::size_t begin, std::size_t end);
   // The buckets that are complete. Their bytes last until the next Add.
   std::vector<BucketBody> Cut(bool no_more_entries);
 

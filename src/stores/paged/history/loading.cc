@@ -19,8 +19,8 @@
 namespace tallyfold::paged {
 namespace {
 
-// They are hashed in memory together, and their pages make about one write.
-constexpr std::size_t kBucketsPerLot = 256;
+// They are hashed in memory together, and their pages make one write of about 200 KB.
+constexpr std::size_t kEntriesPerLot = 4096;
 constexpr std::size_t kCheckedBytes = 256 << 10;
 
 // Appends the widest places under `place` that no planted chunk touches.
@@ -31,6 +31,20 @@ void FindUnplanted(const std::map<std::uint64_t, std::uint64_t>& planted, const 
   if (first->first == place.bits && first->second == place.last()) return;
   FindUnplanted(planted, place.Child(false), unplanted);
   FindUnplanted(planted, place.Child(true), unplanted);
+}
+
+bool HasItsKeysHashes(const EntryList& entries) {
+  std::vector<std::string_view> keys;
+  std::vector<Hash> hashes;
+  for (std::size_t begin = 0; begin < entries.size(); begin += keys.size()) {
+    keys.resize(std::min(kEntriesPerLot, entries.size() - begin));
+    for (std::size_t i = 0; i < keys.size(); ++i) keys[i] = entries.keys[begin + i];
+    hashes.resize(keys.size());
+    Sha256Many(keys, hashes);
+    if (!std::ranges::equal(hashes, std::span(entries.key_hashes).subspan(begin, keys.size())))
+      return false;
+  }
+  return true;
 }
 
 Status ReadAll(const std::shared_ptr<const Base>& base,
@@ -100,19 +114,16 @@ bool Shard::CanPlant(const Prefix& prefix, const EntryList& entries) const {
   const auto within = load_->planted.lower_bound(place.bits);
   if (within != load_->planted.end() && within->first <= place.last()) return false;
   // The base has only the keys, so the tree must not rest on other hashes than theirs.
-  std::vector<Hash> key_hashes(entries.size());
-  Sha256Many(entries.keys, key_hashes);
-  return key_hashes == entries.key_hashes;
+  return HasItsKeysHashes(entries);
 }
 
 Status Shard::PlantChunk(const Place& place, const EntryList& entries) {
   BucketCutter cutter(place, {}, options_.tuning.bucket_keys);
-  cutter.Add(entries, {});
-  const std::vector<BucketBody> bodies = cutter.Cut(/*no_more_entries=*/true);
-  for (std::span rest(bodies); !rest.empty();) {
-    const std::span lot = rest.first(std::min(rest.size(), kBucketsPerLot));
-    TF_TRY(memory_->Plant(lot, /*write_pages=*/true));
-    rest = rest.subspan(lot.size());
+  for (std::size_t begin = 0, end = 0; begin < entries.size(); begin = end) {
+    end = std::min(begin + kEntriesPerLot, entries.size());
+    cutter.AddPart(entries, {}, begin, end);
+    TF_TRY(memory_->Plant(cutter.Cut(/*no_more_entries=*/end == entries.size()),
+                          /*write_pages=*/true));
   }
   return {};
 }
