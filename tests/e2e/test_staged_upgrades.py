@@ -59,7 +59,9 @@ def test_a_loaded_network_hands_over_and_the_late_follow(make_cluster, tmp_path)
     version = json.loads(submit(cluster, "v0", proposal))["version"]
     wait_for_next(cluster, *ready, *STUBS, "f0")
     assert cluster.pid("v0") == pid and "halted" not in cluster.log("v0")
-    wait_for(lambda: status(cluster, "v6").get("halt", {}).get("reason") == "needs_upgrade", "v6 to halt")
+    wait_for(
+        lambda: status(cluster, "v6").get("halt", {}).get("reason") == "needs_upgrade", "v6 to halt"
+    )
     wait_for(lambda: cluster.nodes()["v0"]["version"] > version + 3, "commits of the next release")
 
     cluster.kill("v1")
