@@ -17,6 +17,7 @@ from harness import (
     reserved_ports,
     tallyfold,
 )
+from known_issues import known_issue, promised
 from test_members import members, shown, submit
 from test_operator import edit
 from test_settlement import RULES, keys, numbered, outcomes, replay  # noqa: F401
@@ -62,6 +63,16 @@ def test_so_has_each_local_cluster_with_rules(make_cluster, keys):
     own.down()
     own.manage("up", *RULES)
     assert (id_of(own), own.balance("a", "--prove")) == (drawn, 100)
+
+
+@known_issue("Two ledgers that are given one id accept each other's signatures")
+def test_ledgers_with_one_id_and_other_validators_are_still_apart(make_cluster, keys):
+    own, other = (make_cluster(*RULES, "--ledger", "same", validators=1) for _ in range(2))
+    mint = block_lines([numbered("/setup", 1, open_account("a", 100))])
+    signing = ("--genesis", own.directory / "genesis.toml", "--key", keys["R"])
+    other.run("submit", "-", input=tallyfold("sign", *signing, "-", input=mint).stdout, code=None)
+    with promised():
+        assert other.balance("a") is None
 
 
 def test_an_id_that_is_given_is_kept(make_cluster):

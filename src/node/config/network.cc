@@ -263,6 +263,7 @@ std::string FormatGenesis(const Network& network) {
   return fmt::format(
       R"(# What every member and client of this ledger trusts. The ledger id, the opening state, and the
 # first validators' keys and their order are never edited. `tallyfold members` changes validators.
+# Signatures name only the id, so give any new ledger that you make from this file another.
 ledger = {}
 # No member starts with less memory, and no block is ordered that needs more. It may change.
 least_memory = {}
