@@ -1,11 +1,14 @@
 #!/usr/bin/env python3
-"""Founds a large node on the thin disk, loads it, syncs a follower from it, and strikes it.
+"""Founds a large node on the thin disk, gives it a follower, and strikes it under load.
 
 It prints one line of JSON for each step, and fails unless the two nodes end at one root.
 """
 
 import argparse
+import bisect
 import contextlib
+import csv
+import itertools
 import json
 import os
 import shutil
@@ -26,6 +29,11 @@ LOAD_FIGURES = ("txns_per_second", "p50_ms", "p99_ms", "longest_pause_ms")
 ALL_VERSIONS = 10**12
 # Past the header of the base's first chunk, among the first values that an export reads.
 BAD_BYTE = 8192
+STORES = (
+    *("events", "state_05", "merkle", "transactions", "write_sets", "accumulator", "metadata"),
+    *(f"state_{shard:02}" for shard in range(16) if shard != 5),
+)
+MICROSECONDS = 10**6
 
 
 class Cluster:
@@ -34,6 +42,7 @@ class Cluster:
     def __init__(self, options: argparse.Namespace) -> None:
         self.options = options
         self.directory: Path = options.dir
+        self.stores_to_fail = itertools.cycle(STORES)
 
     def words(self, *words: object) -> list[str]:
         return [str(word) for word in (self.options.program, *words)]
@@ -92,14 +101,16 @@ class Cluster:
         self.serving(
             past=("transactions_committed", count(self.serving(), "transactions_committed"))
         )
-        time.sleep(min(2, self.options.seconds))
+        time.sleep(min(5, self.options.seconds))
 
     @contextlib.contextmanager
     def load(self) -> Iterator[Figures]:
         """Runs the load, and fills in its figures at the end."""
         figures: Figures = {}
         settings = ("--rate", self.options.rate, "--seconds", 10**6, "--json", "--quiet")
-        request = self.request("load", *settings, "--timeout", f"{self.options.patience}s")
+        trace = self.directory / "trace.csv"
+        limits = ("--timeout", f"{self.options.patience}s", "--trace", trace)
+        request = self.request("load", *settings, *limits)
         with subprocess.Popen(request, stdout=subprocess.PIPE, text=True) as process:
             try:
                 self.commits()
@@ -111,6 +122,26 @@ class Cluster:
             process.send_signal(signal.SIGINT)
             summary = json.loads(process.communicate()[0])
         figures.update({name: summary[name] for name in LOAD_FIGURES})
+        figures["seconds_to_90_percent"] = seconds_to_rate(trace, 0.9 * self.options.rate)
+
+    def mentions(self, text: str) -> int:
+        return (self.directory / "v0/node.log").read_text().count(text)
+
+
+def seconds_to_rate(trace: Path, rate: float) -> float | None:
+    """From the start of the longest pause to the end of the first second that has this rate."""
+    with trace.open() as rows:
+        answers = sorted(
+            (int(row["answered"]), int(row["transfers"])) for row in csv.DictReader(rows)
+        )
+    times = [answered for answered, _ in answers]
+    totals = [0, *itertools.accumulate(transfers for _, transfers in answers)]
+    resumed = max(range(1, len(times)), key=lambda i: times[i] - times[i - 1], default=len(times))
+    for end in range(resumed, len(times)):
+        begin = max(resumed, bisect.bisect_left(times, times[end] - MICROSECONDS))
+        if totals[end + 1] - totals[begin] >= rate:
+            return round((times[end] - times[resumed - 1]) / MICROSECONDS, 1)
+    return None
 
 
 def count(status: Figures, counter: str) -> int:
@@ -165,6 +196,18 @@ def sync(cluster: Cluster) -> Figures:
     return figures | sizes(cluster, "f0", status)
 
 
+def copy(cluster: Cluster) -> Figures:
+    """Gives the follower the validator's files, which takes a small part of a sync's time."""
+    cluster.manage("add", "--role", "follower")
+    for node in ("f0", "v0"):
+        cluster.manage("stop", node)
+    data = cluster.directory / "f0/data"
+    shutil.rmtree(data)
+    subprocess.run(["cp", "-a", cluster.directory / "v0/data", data], check=True)
+    cluster.manage("up", "--no-wait")
+    return sizes(cluster, "f0", cluster.serving("f0"))
+
+
 def kill(cluster: Cluster) -> Figures:
     with cluster.load() as figures:
         os.kill(cluster.members()["v0"]["pid"], signal.SIGKILL)
@@ -186,25 +229,47 @@ def allow_faults(cluster: Cluster) -> Figures:
 def failed_write(cluster: Cluster) -> Figures:
     before = count(cluster.serving(), "recoveries")
     with cluster.load() as figures:
-        cluster.fault("fail", "op=write", "store=events")
+        store = next(cluster.stores_to_fail)
+        cluster.fault("fail", "op=write", f"store={store}")
         status = cluster.serving(past=("recoveries", before))
+    return figures | {"store": store, "recovery_ms": int(status["storage"]["recovery_ms"])}
+
+
+def full_disk(cluster: Cluster) -> Figures:
+    with cluster.load() as figures:
+        cluster.fault("quota", "bytes=0")
+        cluster.wait("the disk to fill", lambda: cluster.status().get("state") != "serving")
+        began = time.monotonic()
+        time.sleep(min(5, cluster.options.seconds))
+        cluster.fault("quota")
+        figures["full_seconds"] = round(time.monotonic() - began, 1)
+        status = cluster.serving()
     return figures | {"recovery_ms": int(status["storage"]["recovery_ms"])}
 
 
-def bad_sector(cluster: Cluster) -> Figures:
+def bad_sector(cluster: Cluster, path: str, mended: str) -> Figures:
     before = cluster.serving()
+    mentions = cluster.mentions(mended)
     with cluster.load() as figures:
-        cluster.fault("bad-sector", "path=state_00/base_0", f"offset={BAD_BYTE}")
+        cluster.fault("bad-sector", f"path={path}", f"offset={BAD_BYTE}")
         quiet = subprocess.DEVNULL
         with subprocess.Popen(cluster.request("export"), stdout=quiet, stderr=quiet) as export:
             try:
-                log = cluster.directory / "v0/node.log"
-                cluster.wait("parity to mend it", lambda: "was mended" in log.read_text())
+                cluster.wait(f"{path} to be mended", lambda: cluster.mentions(mended) > mentions)
                 status = cluster.serving()
             finally:
                 export.kill()
+                cluster.fault("clear")
     read_bytes = count(status, "disk_read_bytes") - count(before, "disk_read_bytes")
     return figures | {"read_bytes": read_bytes}
+
+
+def bad_base(cluster: Cluster) -> Figures:
+    return bad_sector(cluster, "state_00/base_0", "was mended")
+
+
+def bad_pages(cluster: Cluster) -> Figures:
+    return bad_sector(cluster, "state_00/pages_", "bad pages of")
 
 
 def compare_roots(cluster: Cluster) -> Figures:
@@ -220,7 +285,15 @@ def compare_roots(cluster: Cluster) -> Figures:
     return {"version": int(headers[0]["version"]), "state_root": headers[0]["state_root"]}
 
 
-STEPS = (found, steady_load, sync, kill, allow_faults, failed_write, bad_sector, compare_roots)
+STRIKES = (kill, failed_write, full_disk, failed_write, bad_base)
+STEPS = (found, steady_load, sync, copy, allow_faults, *STRIKES, bad_pages, compare_roots)
+
+
+def steps_of(options: argparse.Namespace) -> Iterator[Callable[[Cluster], Figures]]:
+    yield from (found, steady_load, copy if options.copy else sync, allow_faults, *STRIKES)
+    end = time.monotonic() + options.strike_seconds
+    yield from itertools.takewhile(lambda _: time.monotonic() < end, itertools.cycle(STRIKES))
+    yield from (bad_pages, compare_roots)
 
 
 def main() -> None:
@@ -234,17 +307,30 @@ def main() -> None:
     parser.add_argument("--memory", default="16GiB", help="for each node")
     parser.add_argument("--rate", type=int, default=15_000, help="transfers a second")
     parser.add_argument("--seconds", type=float, default=60, help="of undisturbed load")
+    parser.add_argument("--strike-seconds", type=float, default=0, help="to repeat the strikes for")
+    parser.add_argument("--copy", action="store_true", help="the follower's data, with no sync")
+    parser.add_argument(
+        "--skip",
+        nargs="+",
+        default=[],
+        choices=sorted({step.__name__ for step in STEPS}),
+        help="without found, it goes on with a directory that was kept",
+    )
     parser.add_argument("--patience", type=int, default=6 * 3600, help="seconds for any one wait")
     parser.add_argument("--base-port", type=int, help="as for `cluster up`")
     parser.add_argument("--keep", action="store_true", help="the directory, as after a failure")
     options = parser.parse_args()
-    if options.dir.exists():
+    if options.dir.exists() and "found" not in options.skip:
         parser.error(f"{options.dir} exists")
 
     cluster = Cluster(options)
     print(json.dumps({"caveat": CAVEAT}), flush=True)
     try:
-        for step in STEPS:
+        if "found" in options.skip:
+            cluster.manage("up", "--no-wait")
+        for step in steps_of(options):
+            if step.__name__ in options.skip:
+                continue
             began = time.monotonic()
             figures = step(cluster)
             seconds = round(time.monotonic() - began, 1)

@@ -19,6 +19,8 @@ def test_a_thin_node_is_loaded_synced_from_and_struck(tmp_path, base_port, adopt
     options = ["--program", BINARY, "--dir", directory, "--base-port", base_port, "--keep"]
     options += ["--records", 100_000, "--accounts", 1000, "--memory", "512MiB"]
     options += ["--rate", 500, "--seconds", 0.2, "--patience", PATIENCE_SECONDS]
+    # So small a state is all in memory, and only the scrub would meet a bad page.
+    options += ["--skip", "bad_pages"]
     done = subprocess.run(
         [sys.executable, FULL_SIZE, *map(str, options)], capture_output=True, text=True
     )
