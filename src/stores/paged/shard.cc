@@ -116,7 +116,9 @@ Shard::Pressure Shard::pressure() const {
   const Tree::Summary tree = memory_->tree.summary();
   const Tuning& tuning = options_.tuning;
   // However many buckets have changed, recovery need not do worse than read through all the files.
-  const double reads = std::min(tree.changed_buckets, page_files().total_bytes() / kScanGapBytes);
+  // With regions it reads each one's image too.
+  const double reads = std::min(tree.changed_buckets, page_files().total_bytes() / kScanGapBytes) *
+                       (tree.region_depth == 0 ? 1 : 2);
   const double log_bytes = tree.tip.log_position - replay_from;
   const double backlog = std::max(
       {reads * kShardCount / tuning.replay_reads, log_bytes * kShardCount / tuning.replay_bytes,

@@ -1,9 +1,10 @@
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
 #include <cstdint>
 #include <map>
-#include <new>
+#include <memory>
 #include <span>
 #include <type_traits>
 #include <utility>
@@ -80,11 +81,13 @@ class ChunkedArray {
   }
 
   void GrowTo(std::size_t size) {
-    for (; size_ < size; ++size_) {
+    while (size_ < size) {
       if (size_ / kPerChunk == chunks_.size()) {
         chunks_.push_back(reinterpret_cast<Item*>(pool_.Allocate(ChunkPool::kChunkBytes)));
       }
-      new (&(*this)[size_]) Item();
+      const std::size_t count = std::min(size - size_, kPerChunk - size_ % kPerChunk);
+      std::uninitialized_value_construct_n(&(*this)[size_], count);
+      size_ += count;
     }
   }
   // It keeps its chunks.

@@ -73,16 +73,16 @@ HashPlan::Future Nodes::PlanSubtree(const Node& node, HashPlan& plan) const {
   return plan.Join(left, PlanSubtree(nodes_[node.child(true)], plan));
 }
 
-Nodes::Detail& Nodes::DetailOf(Node& node) {
-  if (node.hashed()) return details_[node.detail];
+std::uint32_t Nodes::NewDetail() {
   if (free_details_.empty()) {
     TF_CHECK(details_.size() >> Node::kDetailBits == 0);
-    free_details_.push_back(details_.size());
     details_.GrowTo(details_.size() + 1);
+    return details_.size() - 1;
   }
-  node.detail = free_details_.back();
+  const std::uint32_t index = free_details_.back();
   free_details_.pop_back();
-  return details_[node.detail] = {};
+  details_[index] = {};
+  return index;
 }
 
 void Nodes::SetSubtree(Node& node, const Subtree& subtree) {
@@ -216,6 +216,14 @@ void Nodes::Encode(NodeId id, std::string_view delta, std::string& out) const {
                       .root = IsRegion(id) ? std::optional(SubtreeOf(node)) : std::nullopt,
                       .split_position = SplitPosition(node),
                       .chain = ChainOf(node)});
+}
+
+// One write of the node: reading bits that were just written apart would stall.
+void Nodes::RestoreBucket(Node& node, const NodeRecord& record) {
+  const std::uint32_t detail = NewDetail();
+  details_[detail] = {record.root->hash, record.page.word};
+  node = {
+      .link = node.link, .detail = detail, .shape = static_cast<std::uint32_t>(record.root->shape)};
 }
 
 void Nodes::RestoreInner(Node& node, const NodeRecord& record) {

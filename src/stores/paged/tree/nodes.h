@@ -121,7 +121,8 @@ class Nodes {
 
   // A checkpoint's record of one node.
   void Encode(NodeId id, std::string_view delta, std::string& out) const;
-  // The node is blank.
+  // The node has no hash yet.
+  void RestoreBucket(Node& node, const NodeRecord& record);
   void RestoreInner(Node& node, const NodeRecord& record);
 
   // Regions, as in checkpoint/region_files.h.
@@ -162,7 +163,11 @@ class Nodes {
     return static_cast<Subtree::Shape>(node.shape);
   }
   // Gives the node one if it has none.
-  Detail& DetailOf(Node& node);
+  Detail& DetailOf(Node& node) {
+    if (!node.hashed()) node.detail = NewDetail();
+    return details_[node.detail];
+  }
+  std::uint32_t NewDetail();
   void SetSplitPosition(const Node& inner, std::uint64_t position);
   bool KeepsHash(const Node& inner, std::size_t depth) const;
   void SetChildrenUpper(const Node& inner, bool upper);

@@ -380,8 +380,11 @@ class Tree {
   void Save(NodeId id, std::string& out);
 
   // These need both.
-  // The first two return false if what they are given does not fit what the node has.
+  // These four return false if what they are given does not fit what the nodes have.
+  template <auto kRead, auto kRestore>
+  bool RestoreEach(std::string_view bytes);
   bool RestoreNode(const NodeRecord& record);
+  bool RestoreAmendment(const Amendment& amendment);
   bool RestoreDelta(NodeId id, std::string_view older);
   // Frees what only restoring needs, unless a region is still absent.
   void ForgetRestoring();

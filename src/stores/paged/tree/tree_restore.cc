@@ -53,10 +53,43 @@ bool Tree::RestoreNode(const NodeRecord& record) {
     nodes_.RestoreInner(node, record);
   } else {
     if (!RestoreDelta(record.id, record.delta)) return false;
-    if (!node.hashed()) nodes_.SetSubtree(node, *record.root);
-    nodes_.SetPage(node, record.page);
+    node.hashed() ? nodes_.SetPage(node, record.page) : nodes_.RestoreBucket(node, record);
   }
   restored_[record.id] = true;
+  return true;
+}
+
+bool Tree::RestoreAmendment(const Amendment& amendment) {
+  if (restored_[amendment.id]) return true;
+  Node& node = nodes_[amendment.id];
+  if (!node.hashed()) nodes_.SetSubtree(node, amendment.root);
+  return RestoreDelta(amendment.id, amendment.records);
+}
+
+// It goes backwards, since a node that changed while its slice was taken has a second record. Each
+// step is a loop of its own, so that its cache misses overlap.
+template <auto kRead, auto kRestore>
+bool Tree::RestoreEach(std::string_view bytes) {
+  std::vector<std::pair<NodeId, const char*>> listed;
+  Reader reader(bytes);
+  while (!reader.done()) {
+    const char* const start = reader.rest().data();
+    listed.emplace_back(kRead(reader, nodes_.size()).id, start);
+  }
+  if (!reader.ok()) return false;
+  std::size_t left = 0;
+  for (const auto& one : listed) {
+    listed[left] = one;
+    left += restored_[one.first] ? 0 : 1;
+  }
+  while (left-- > 0) {
+    PrefetchLine(&nodes_[listed[left - std::min(left, kRecordsPerFetch)].first]);
+    const Node& soon = nodes_[listed[left - std::min(left, kRecordsPerFetch / 2)].first];
+    if (soon.hashed()) nodes_.PrefetchDetail(soon);
+    if (!soon.inner) cache_.Prefetch(soon);
+    Reader one(bytes.substr(listed[left].second - bytes.data()));
+    if (!(this->*kRestore)(kRead(one, nodes_.size()))) return false;
+  }
   return true;
 }
 
@@ -65,42 +98,9 @@ Status Tree::RestoreNodes(std::size_t node_count, std::string_view amendments,
   const BothLocks locks(*this);
   nodes_.Grow(node_count);
   restored_.resize(nodes_.size());
-  // A node that changed while its slice was taken has a second record, further on.
-  std::vector<std::pair<NodeId, const char*>> wanted;
-  Reader reader(records);
-  while (!reader.done()) {
-    const char* const start = reader.rest().data();
-    const std::uint64_t id = ReadNodeRecord(reader, node_count).id;
-    if (reader.ok() && !restored_[id]) wanted.emplace_back(id, start);
-  }
-  TF_TRY(reader.Finish("a checkpoint's nodes"));
-  for (std::size_t left = wanted.size(); left-- > 0;) {
-    PrefetchLine(&nodes_[wanted[left - std::min(left, kRecordsPerFetch)].first]);
-    const Node& soon = nodes_[wanted[left - std::min(left, kRecordsPerFetch / 2)].first];
-    if (soon.hashed()) nodes_.PrefetchDetail(soon);
-    if (!soon.inner) cache_.Prefetch(soon);
-    Reader one(records.substr(wanted[left].second - records.data()));
-    if (!RestoreNode(ReadNodeRecord(one, node_count))) {
-      return Error(Code::kCorrupt, "a checkpoint's record does not fit the later ones");
-    }
-  }
-
-  Reader amending(amendments);
-  for (std::vector<Amendment> group; !amending.done(); group.clear()) {
-    while (!amending.done() && group.size() < kRecordsPerFetch) {
-      const Amendment amendment = ReadAmendment(amending, node_count);
-      if (!amending.ok() || restored_[amendment.id]) continue;
-      PrefetchLine(&nodes_[amendment.id]);
-      group.push_back(amendment);
-    }
-    for (const Amendment& amendment : group) cache_.Prefetch(nodes_[amendment.id]);
-    for (const Amendment& amendment : group) {
-      Node& node = nodes_[amendment.id];
-      if (!node.hashed()) nodes_.SetSubtree(node, amendment.root);
-      if (!RestoreDelta(amendment.id, amendment.records)) amending.Fail();
-    }
-  }
-  return amending.Finish("a checkpoint's amendments");
+  const bool fits = RestoreEach<ReadNodeRecord, &Tree::RestoreNode>(records) &&
+                    RestoreEach<ReadAmendment, &Tree::RestoreAmendment>(amendments);
+  return fits ? Status() : Error(Code::kCorrupt, "a checkpoint's nodes are malformed");
 }
 
 void Tree::StartRegions(std::size_t depth) {
