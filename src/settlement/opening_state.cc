@@ -165,12 +165,13 @@ std::uint64_t OpeningState::GeneratedBalance(std::uint64_t index) const {
 std::string GeneratedValue(std::uint64_t seed, std::size_t size_bytes) {
   // SplitMix64, in little-endian words. A genesis root depends on these exact bytes.
   static_assert(std::endian::native == std::endian::little);
-  std::string value(size_bytes, '\0');
+  std::string value(size_bytes + sizeof(seed), '\0');
   std::uint64_t state = seed * 0xd1342543de82ef95;
   for (std::size_t at = 0; at < size_bytes; at += sizeof(state)) {
     const std::uint64_t word = Mix(state += kGoldenGamma);
-    std::memcpy(&value[at], &word, std::min(sizeof(word), size_bytes - at));
+    std::memcpy(&value[at], &word, sizeof(word));
   }
+  value.resize(size_bytes);
   return value;
 }
 

@@ -4,22 +4,27 @@
 #include <atomic>
 #include <map>
 #include <mutex>
+#include <optional>
 #include <tuple>
 #include <utility>
 #include <vector>
 
 #include "base/check.h"
+#include "base/worker_pool.h"
 #include "disk/files.h"
 #include "disk/forwarding_disk.h"
 #include "disk/forwarding_file.h"
 #include "lab/thin/coded_file.h"
 #include "lab/thin/marker_file.h"
 #include "tallyfold/directory.h"
+#include "tallyfold/runtime.h"
 
 namespace tallyfold::thin {
 namespace {
 
 constexpr std::uint64_t kBytesPerStoredByte = 200;
+// Each read waits for the disk below twice, and then makes its bytes.
+constexpr std::size_t kReaders = 12;
 
 // How a file is stored, which follows from its name.
 struct Form {
@@ -98,23 +103,30 @@ class ThinDisk final : public ForwardingDisk {
     return std::min(bytes, UINT64_MAX / kBytesPerStoredByte) * kBytesPerStoredByte;
   }
 
-  // The reads of plain files go down together, and the caller's thread does the others.
+  // The reads of plain files go down together, and the others go side by side on threads.
   Status ReadMany(std::span<ReadRequest> requests) override {
     std::vector<ReadRequest> plain;
-    for (const ReadRequest& request : requests) {
+    std::vector<ReadRequest*> coded;
+    for (ReadRequest& request : requests) {
       const auto& file = static_cast<const CountedFile&>(*request.file);
-      if (!file.is_plain()) continue;
+      if (!file.is_plain()) {
+        coded.push_back(&request);
+        continue;
+      }
       plain.push_back({&file.below(), request.offset, request.buffer});
       reads_.Count(request.buffer.size());
     }
     // Each request carries its own outcome.
     if (!plain.empty()) static_cast<void>(below().ReadMany(plain));
+    std::call_once(readers_started_, [this] { readers_.emplace(*runtime_, "thin", kReaders); });
+    readers_->ForEach(coded.size(), [&](std::size_t index) {
+      ReadRequest& request = *coded[index];
+      request.status = ReadExactly(*request.file, request.offset, request.buffer);
+    });
     Status first;
     auto next = plain.begin();
     for (ReadRequest& request : requests) {
-      auto& file = static_cast<CountedFile&>(*request.file);
-      request.status =
-          file.is_plain() ? (next++)->status : ReadExactly(file, request.offset, request.buffer);
+      if (static_cast<CountedFile&>(*request.file).is_plain()) request.status = (next++)->status;
       if (first.ok()) first = request.status;
     }
     return first;
@@ -140,6 +152,10 @@ class ThinDisk final : public ForwardingDisk {
 
   const std::unique_ptr<Disk> owned_;
   const std::unique_ptr<KeyIndex> index_;
+  const std::unique_ptr<Runtime> runtime_ = NewRealRuntime();
+  // Not at once, since a node blocks its signals only after it has opened its disk.
+  std::once_flag readers_started_;
+  std::optional<WorkerPool> readers_;
   Traffic reads_;
   Traffic writes_;
   std::mutex mutex_;  // Guards open_.
