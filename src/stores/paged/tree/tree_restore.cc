@@ -83,7 +83,9 @@ bool Tree::RestoreEach(std::string_view bytes) {
     left += restored_[one.first] ? 0 : 1;
   }
   while (left-- > 0) {
-    PrefetchLine(&nodes_[listed[left - std::min(left, kRecordsPerFetch)].first]);
+    const auto& [later, its_bytes] = listed[left - std::min(left, kRecordsPerFetch)];
+    PrefetchLine(&nodes_[later]);
+    PrefetchLine(its_bytes);
     const Node& soon = nodes_[listed[left - std::min(left, kRecordsPerFetch / 2)].first];
     if (soon.hashed()) nodes_.PrefetchDetail(soon);
     if (!soon.inner) cache_.Prefetch(soon);
