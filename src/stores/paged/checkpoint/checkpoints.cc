@@ -271,7 +271,10 @@ Result<Checkpoints::Draft> Checkpoints::Write(const std::atomic<bool>& stopping)
   // The first checkpoint has no earlier files to lean on.
   if (files_.empty()) return WriteSlice(node_count, stopping);
   const std::size_t hasty_nodes = std::max(kWholeSliceNodes, node_count / kSlicesPerHastyLap);
-  return WriteSlice(needs_distrusted_files() ? hasty_nodes : least_slice_nodes_, stopping);
+  // Until the first lap with regions is whole, a start reads the one before it too.
+  const bool is_turning = files_.front().has_regions != files_.back().has_regions;
+  return WriteSlice(is_turning || needs_distrusted_files() ? hasty_nodes : least_slice_nodes_,
+                    stopping);
 }
 
 Result<Checkpoints::Draft> Checkpoints::WriteSlice(std::size_t least_nodes,

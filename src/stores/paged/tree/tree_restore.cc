@@ -23,9 +23,8 @@ namespace {
 
 // So many have their cache misses side by side.
 constexpr std::size_t kRecordsPerFetch = 32;
-// Others get the locks after this many.
+// Others get the locks after this many. A mutex is not fair, so a sweep also reads no more at once.
 constexpr std::size_t kRegionsPerLock = 32;
-constexpr std::size_t kRegionsPerStep = 512;
 constexpr std::size_t kNodesPerScan = 65536;
 
 }  // namespace
@@ -157,7 +156,7 @@ Status Tree::LoadRegionsAmong(NodeId begin, NodeId end, const std::atomic<bool>&
     std::unique_lock lock(mutex_);
     end = std::min<std::size_t>(end, restored_.size());
     const std::size_t stop = std::min<std::size_t>(end, begin + kNodesPerScan);
-    for (; begin < stop && roots.size() < kRegionsPerStep; ++begin) {
+    for (; begin < stop && roots.size() < kRegionsPerLock; ++begin) {
       if (nodes_.IsAbsent(begin)) roots.push_back(begin);
     }
     lock.unlock();
