@@ -198,7 +198,8 @@ def sync(cluster: Cluster) -> Figures:
 
 def copy(cluster: Cluster) -> Figures:
     """Gives the follower the validator's files, which takes a small part of a sync's time."""
-    cluster.manage("add", "--role", "follower")
+    with contextlib.suppress(SystemExit):  # It starts the follower, and gives up on its sync.
+        cluster.manage("add", "--role", "follower", "--timeout", "1s")
     for node in ("f0", "v0"):
         cluster.manage("stop", node)
     data = cluster.directory / "f0/data"
@@ -285,15 +286,20 @@ def compare_roots(cluster: Cluster) -> Figures:
     return {"version": int(headers[0]["version"]), "state_root": headers[0]["state_root"]}
 
 
+Step = Callable[[Cluster], Figures]
 STRIKES = (kill, failed_write, full_disk, failed_write, bad_base)
 STEPS = (found, steady_load, sync, copy, allow_faults, *STRIKES, bad_pages, compare_roots)
 
 
-def steps_of(options: argparse.Namespace) -> Iterator[Callable[[Cluster], Figures]]:
-    yield from (found, steady_load, copy if options.copy else sync, allow_faults, *STRIKES)
+def steps_of(options: argparse.Namespace) -> Iterator[Step]:
+    def wanted(*steps: Step) -> list[Step]:
+        return [step for step in steps if step.__name__ not in options.skip]
+
+    yield from wanted(found, steady_load, copy if options.copy else sync, allow_faults, *STRIKES)
     end = time.monotonic() + options.strike_seconds
-    yield from itertools.takewhile(lambda _: time.monotonic() < end, itertools.cycle(STRIKES))
-    yield from (bad_pages, compare_roots)
+    strikes = itertools.cycle(wanted(*STRIKES))
+    yield from itertools.takewhile(lambda _: time.monotonic() < end, strikes)
+    yield from wanted(bad_pages, compare_roots)
 
 
 def main() -> None:
@@ -329,8 +335,6 @@ def main() -> None:
         if "found" in options.skip:
             cluster.manage("up", "--no-wait")
         for step in steps_of(options):
-            if step.__name__ in options.skip:
-                continue
             began = time.monotonic()
             figures = step(cluster)
             seconds = round(time.monotonic() - began, 1)
