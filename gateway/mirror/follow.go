@@ -2,6 +2,7 @@ package mirror
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -38,7 +39,9 @@ func New(ctx context.Context, client *tallyfold.Client, database Database, bank 
 		return nil, err
 	}
 	return m, database.read(ctx, func(t *transaction) (err error) {
-		m.at, err = t.position()
+		if m.at, err = t.position(); m.at.hasBegun && m.at.header.Ledger != sha256.Sum256([]byte(network.Ledger)) {
+			return fmt.Errorf("it mirrors another ledger than %s: use another database", network.Ledger)
+		}
 		return err
 	})
 }
@@ -126,7 +129,8 @@ func (m *Mirror) await(ctx context.Context, isEnough func(Position) bool) error 
 		m.mutex.Lock()
 		at, trouble, changed := m.at, m.trouble, m.changed
 		m.mutex.Unlock()
-		if at.hasBegun && isEnough(at) {
+		isGivenUp := errors.Is(trouble, tallyfold.ErrDiverged) || errors.Is(trouble, tallyfold.ErrNotYetCommitted)
+		if at.hasBegun && !isGivenUp && isEnough(at) {
 			return nil
 		}
 		if trouble != nil {

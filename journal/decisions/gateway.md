@@ -21,10 +21,31 @@ returned expired holds, and statements came at under 100 lines a second. Each ba
 ## Figures
 
 `clients/go/internal/paybench` has 1,000 callers, each of which waits for one signed payment at a time, and has its own connection to the gateway.
-The callers, the gateway with its mirror in SQLite, four validators and two stubs all shared four cores of a machine with a load average of 85, and a memory disk.
+The callers, the gateway, four validators and two stubs all shared four cores and a memory disk, on a machine with a load average of 70 to 100. Runs took five seconds, and those of the first three rows alternated.
 
-| Through | Payments a second | Microseconds of processor in the client or gateway |
-|---|---|---|
-| `Pay` (goal 15,000) | 18,900 | 45 |
-| One gateway (goal 10,000) | 10,100 | 171 |
-| The same, collecting garbage less often | 12,200 | 148 |
+| Through | Payments a second | p99, ms | Microseconds of processor for each, in the client or gateway | In the six members |
+|---|---|---|---|---|
+| `Pay` (goal 15,000) | 23,600, 19,500, 20,400 | 67 to 83 | 41, 46, 45 | 108 to 118 |
+| One gateway, with Go's usual collector | 11,200, 10,600, 10,300 | 142 to 146 | 162, 171, 173 | 138 to 156 |
+| **One gateway** (goal 10,000) | 12,300, 11,600, 11,400 | 126 to 147 | 147, 151, 150 | 133 to 140 |
+| The same for 30 s | 11,500 | 141 | 151 | 154 |
+| With PostgreSQL on those cores too | 12,100 | 131 | 130 | 138 |
+| With a scoped certificate, paying another bank | **7,000** | 306 | 176 | 231 |
+
+Each collection walks a thousand stacks, and shrinks those that the next payment grows again. So the gateway lets its heap grow fourfold, which gains 10% and takes it from 110 to 170 MB.
+The rest is flat: a fifth each for HTTP and SQLite, and about a tenth each for checking the stream, reading JSON and `Pay`. A mirror in SQLite was under 0.2 s behind when the load ended, and took 330 bytes a payment. PostgreSQL's was 1 s behind.
+A scoped receipt for a payment to another bank needs a state proof of its own, and making those is most of that row's loss. One proof for a whole batch would be the next step.
+
+Four gateways, two of them on one PostgreSQL, were each given the same 100,000 payments, through 45 kills of gateways, validators, the stub and the database. All four gave the same receipts, which matched a serial model, and each mirror equalled the export.
+`GATEWAY_PAYMENTS=100000` has the test do that again.
+
+## What it cannot do
+
+- With a scope, a false node can hide a whole transaction. That shows at the account's next entry or in a trial balance, and the mirror must then be built again. It shows in neither if the transaction opened the account, and nothing has touched that since.
+- Its keys sign every payment alone, so a swap that needs two banks' signatures goes through `tallyfold sign` or a client.
+- It forgets no payment's id, so ids stay in the state until someone does.
+
+## Wrong guesses
+
+- The stream was taken to fail over as calls do, but [an idle one stayed with a paused node](../bugs/an-idle-stream-stayed-with-a-paused-node.md).
+- `min_version` first answered from any mirror, even one of another ledger or of a history that was given up.

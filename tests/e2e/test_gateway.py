@@ -23,7 +23,7 @@ from pathlib import Path
 import pytest
 import tallyfold as tf
 from gateways import GATEWAY, Gateway
-from harness import BINARY, INVALID, PATIENCE_SECONDS, ROOT, json_lines, transfer, wait_for
+from harness import BINARY, DENIED, INVALID, PATIENCE_SECONDS, ROOT, json_lines, transfer, wait_for
 from relay import Relay, honest
 from test_opening_file import Ledger
 from test_payment_ids import RULES_2, connect, in_an_hour
@@ -349,6 +349,8 @@ def test_it_voids_only_its_own_expired_holds_on_an_idle_ledger(ledger, start, tm
     wait_for(lambda: len(bank.items("holds")) == 2, "the voids")
     assert [each["id"] for each in bank.items("holds")] == ["theirs", "later"]
     assert ledger.balance("A/eur") == 96
+    if scope:
+        seen.submit([[{"void": {"id": "theirs", "from": "B/eur", "to": "A/eur"}}]], code=DENIED)
     bank.assert_mirrors(ledger, "A")
 
 
@@ -451,11 +453,16 @@ def test_it_serves_tls_and_refuses_unsafe_options(ledger, start, tmp_path):
     )
     with opener.open(f"https://127.0.0.1:{bank.port}/openapi.json") as response:
         assert "/v1/payments" in json.load(response)["paths"]
+    wait_for(lambda: b"A/eur" in (bank.directory / "mirror.db-wal").read_bytes(), "the mirror")
     bank.kill()
+    genesis = (ledger.directory / "genesis.toml").read_text()
+    (tmp_path / "other").mkdir()
+    (tmp_path / "other/genesis.toml").write_text(genesis.replace('ledger = "', 'ledger = "other'))
     usual = [GATEWAY, "--cluster", ledger.directory, "--dir", bank.directory, "--prefix", "A"]
     for options, cause in [
         (["--listen", ":0"], "needs --tls-cert"),
         (["--listen", "127.0.0.1:0", "--prefix", "B"], 'it mirrors the prefixes ["A"]'),
+        (["--listen", "127.0.0.1:0", "--cluster", tmp_path / "other"], "mirrors another ledger"),
         (["--prefix", "A/"], "before a name's first slash"),
         (["--sign", identity[1]], "64 hex digits"),
         (["--cluster", tmp_path], "genesis.toml"),
@@ -520,6 +527,7 @@ def test_a_mirror_gives_no_answer_from_a_history_that_was_given_up(ledger, start
         assert bank.call("accounts")[0] == bank.call("trial-balance")[0] == 503
         ledger.submit([[]] * 30, "--as-blocks")
     wait_for(lambda: "empty one" in bank.call("accounts")[1]["message"], "it to stop")
+    assert bank.call("accounts", min_version=0)[0] == 503
 
 
 def test_an_edited_mirror_fails_its_trial_balance_and_stops(ledger, start):

@@ -63,6 +63,7 @@ func main() {
 	prefix := flag.String("bank", fmt.Sprintf("bank%x", rand.Uint32()), "a prefix that is not in use")
 	gateway := flag.String("gateway", "", "pay through the gateway at this address, with a connection for each caller")
 	token := flag.String("token", "", "the gateway's")
+	isAcross := flag.Bool("across", false, "pay another bank's accounts, which costs a scoped gateway a proof for each receipt")
 	profile := flag.String("profile", "", "write a profile of processor time to this file")
 	flag.Parse()
 	client := must(tallyfold.NewClient(must(tallyfold.LoadNetwork(*directory))))
@@ -82,6 +83,15 @@ func main() {
 		setUp = append(setUp, tallyfold.OpenAsset(account(number), bank+"/EUR", 1e12))
 	}
 	pay(client.NewPayer("/setup", key), "/"+bank, setUp...)
+	payee := account
+	if *isAcross {
+		payee = func(number int) string { return "other-" + account(number) }
+		setUp = []tallyfold.Operation{tallyfold.SetOwner("other-"+bank, 1, key.Public().(ed25519.PublicKey))}
+		for number := 0; number < accounts; number++ {
+			setUp = append(setUp, tallyfold.OpenAsset(payee(number), bank+"/EUR", 0))
+		}
+		pay(client.NewPayer("/setup", key), "/other-"+bank, setUp...)
+	}
 
 	payer, waits := client.NewPayer(bank+"/pay", key), make([][]time.Duration, *callers)
 	var group sync.WaitGroup
@@ -100,7 +110,7 @@ func main() {
 			}
 			for began := time.Now(); began.Sub(start) < *duration; began = time.Now() {
 				from := rand.Intn(accounts)
-				send(fmt.Sprintf("%s/%016x", bank, rand.Uint64()), account(from), account(from+1+rand.Intn(accounts-1)))
+				send(fmt.Sprintf("%s/%016x", bank, rand.Uint64()), account(from), payee(from+1+rand.Intn(accounts-1)))
 				waits[caller] = append(waits[caller], time.Since(began))
 			}
 		}(caller)
