@@ -65,6 +65,7 @@ each design decision, with the options that lost and their figures. Both record 
 - [Agreement: terms, the vote log and retries](decisions/agreement.md)
 - [Fences](decisions/fences.md)
 - [Checking a block before it is logged](decisions/checking-blocks.md)
+- [Validators check a new term](decisions/warrants.md)
 - [Old copies of validators](decisions/old-copies-of-validators.md)
 - [Reads and acknowledgements while pins fail](decisions/reads-and-failing-pins.md)
 - [Losses that no rule prevents](decisions/losses-that-no-rule-prevents.md)

@@ -4,6 +4,8 @@
 #include <chrono>
 #include <utility>
 
+#include "protocol/era.h"
+
 namespace tallyfold::orderer {
 namespace {
 
@@ -20,10 +22,7 @@ constexpr int kClaimLife = 3;
 constexpr int kFirstWaitForSyncs = 12;
 constexpr int kMostDoublingsOfThat = 6;
 
-wire::BlockId BaseOf(const wire::Grant& grant) {
-  if (grant.certificate) return wire::IdOf(grant.certificate->header);
-  return grant.confirmed ? wire::IdOf(grant.confirmed->header) : wire::BlockId{};
-}
+wire::BlockId BaseOf(const wire::Grant& grant) { return PledgeOf({}, grant).base; }
 
 Status CheckBase(const EpochView& view, const wire::Grant& grant, WorkerPool& workers) {
   if (view.epoch() > Epoch{0} && BaseOf(grant).version <= view.floor()) return {};
@@ -47,27 +46,6 @@ std::vector<NodeId> Nearest(std::vector<NodeId> holders, const std::map<NodeId, 
 }
 
 }  // namespace
-
-Inheritance Inherit(Term term, const std::map<NodeId, wire::Grant>& grants,
-                    const Certificate* floor) {
-  const wire::Grant& highest = HighestOf(grants)->second;
-  Inheritance inheritance{term, BaseOf(highest), highest.certificate};
-  if (floor != nullptr && inheritance.base.version <= floor->header.version) {
-    inheritance = {term, wire::IdOf(floor->header), *floor};
-  }
-  for (const auto& [validator, grant] : grants) {
-    inheritance.granters.try_emplace(validator);
-    inheritance.fence = std::max(inheritance.fence, grant.fence);
-  }
-  const std::map<Version, LatestVote> latest = LatestVotes(grants, inheritance.fence);
-  for (wire::BlockId parent = inheritance.base;;) {
-    const auto next = latest.find(Next(parent.version));
-    if (next == latest.end() || next->second.vote.parent != parent.hash) return inheritance;
-    const auto& [vote, holders] = next->second;
-    inheritance.blocks.push_back({vote.block, holders, vote.term});
-    parent = vote.block;
-  }
-}
 
 void Campaign::StandBy(Time now) {
   claiming_.reset();
@@ -130,6 +108,7 @@ void Campaign::OnAnswer(NodeId from, const wire::Answer& answer) {
   if (hearing_ && !answer.can_vote) hearing_->canvass.Reject(from);
   if (!asking_ || !asking_->Add(from, answer)) return;
   was_answered_ = true;
+  told_ = std::max(told_, answer.term);
   highest_ = std::max(highest_, answer.term);
   if (HearsAnother(answer)) asking_->Reject(from);
 }
@@ -143,6 +122,8 @@ void Campaign::OnGrant(NodeId from, const wire::Grant& grant) {
   if (seats.Refuse(from, grant.seat, context_.messenger)) return;
   if (!claiming_ || !claiming_->Add(from, grant)) return;
   if (claiming_->second() != nullptr && claiming_->second()->contains(from)) {
+    if (grant.granted && !IsSigned(from, claiming_->second()->at(from)))
+      return claiming_->RejectSecond(from);
     round_trips_.try_emplace(from, context_.runtime.Now() - claimed_at_);
   }
   fence_ = std::max(fence_, grant.fence);
@@ -155,8 +136,18 @@ void Campaign::OnGrant(NodeId from, const wire::Grant& grant) {
   if (grant.term <= claimed_ && Headcount(context_.genesis, claiming_->first()).suffices()) {
     return claiming_->RenewSoon();
   }
+  told_ = std::max(told_, grant.term);
   highest_ = std::max(highest_, grant.term);
   BackOff(context_.runtime.Now());
+}
+
+// One bad signature would spoil the whole warrant.
+bool Campaign::IsSigned(NodeId from, const wire::Grant& grant) const {
+  const wire::SecondRound round{context_.badge, context_.view->epoch(), claimed_,
+                                wire::HashOf(roll_)};
+  return grant.signature && grant.ticket == roll_[Number(from)] &&
+         IsSignedBy(context_.genesis.KeyOf(from), wire::PledgeMessage(round, PledgeOf(from, grant)),
+                    *grant.signature);
 }
 
 std::optional<Inheritance> Campaign::Drive(Time now) {
@@ -198,6 +189,8 @@ void Campaign::DriveAsking(Time now) {
       context_.Log(Severity::kInfo, "takes over from a stub that nobody has heard for {} ms",
                    suspect_->least_silence / milliseconds(1));
     }
+    // Validators would not grant what only another stub, or this one's memory, speaks for.
+    if (highest_ > MiddleOfEra(told_)) highest_ = told_;
     return Claim(now);
   }
   if (count.too_blank()) NoteObstacle(count.Describe());
@@ -228,19 +221,58 @@ void Campaign::Claim(Time now) {
   asking_.reset();
   hearing_.reset();
   claiming_.emplace(
-      context_.genesis, timing, NewClaim(/*again=*/false),
-      [this](const auto& /*first*/) { return NewClaim(/*again=*/true); }, timing.retry, now);
+      context_.genesis, timing, NewClaim(nullptr),
+      [this](const Grants& first) { return NewClaim(&first); }, timing.retry, now);
   syncing_.clear();
   give_up_at_ = now + kClaimLife * timing.takeover + 2 * (ask_for_ - timing.takeover);
 }
 
-Canvass<wire::Grant> Campaign::NewClaim(bool again) {
+Canvass<wire::Grant> Campaign::NewClaim(const Grants* first) {
   claimed_at_ = context_.runtime.Now();
   round_trips_.clear();
-  const std::uint64_t nonce = context_.runtime.Random();
-  if (!again) claim_nonce_ = nonce;
-  return {context_.genesis, context_.self(), wire::Claim{claimed_, nonce, again, context_.badge},
-          context_.timing.retry, context_.timing.heartbeat};
+  wire::Claim claim{claimed_, context_.runtime.Random(), first != nullptr, context_.badge};
+  if (first != nullptr) {
+    roll_.assign(context_.genesis.validators.size(), {});
+    for (const auto& [validator, grant] : *first) roll_[Number(validator)] = grant.ticket;
+    claim.roll = wire::HashOf(roll_);
+  } else {
+    claim_nonce_ = claim.nonce;
+  }
+  return {context_.genesis, context_.self(), claim, context_.timing.retry,
+          context_.timing.heartbeat};
+}
+
+std::optional<Inheritance> Campaign::InheritFrom(const Grants& grants) {
+  Pledges pledges;
+  wire::Warrant warrant{roll_};
+  for (const auto& [validator, grant] : grants) {
+    warrant.pledges.push_back(pledges[validator] = PledgeOf(validator, grant));
+  }
+  const EpochView& view = *context_.view;
+  std::optional<Heritage> heritage = Inherit(context_.genesis, claimed_, pledges, FloorOf(view));
+  if (!heritage) return std::nullopt;
+
+  std::optional<Certificate> certificate = HighestOf(grants)->second.certificate;
+  if (view.floor_certificate() != nullptr && heritage->base.version == view.floor())
+    certificate = *view.floor_certificate();
+  if (const std::optional<Certificate> returned = std::exchange(context_.returned, std::nullopt);
+      returned && heritage->IsPassedBy(*returned)) {
+    heritage->GoOnFrom(*returned);
+    certificate = warrant.returned = returned;
+  }
+  Inheritance inheritance{.term = claimed_,
+                          .base = heritage->base,
+                          .certificate = std::move(certificate),
+                          .fence = heritage->fence,
+                          .drops_change = heritage->drops_change,
+                          .warrant = std::move(warrant)};
+  for (const auto& [granter, grant] : grants) inheritance.granters[granter] = round_trips_[granter];
+  for (const LatestVote& latest : heritage->blocks) {
+    inheritance.blocks.push_back(
+        {latest.vote.block, latest.holders, latest.vote.term,
+         Nearest(latest.holders, inheritance.granters, context_.timing.retry / 2)});
+  }
+  return inheritance;
 }
 
 std::optional<Inheritance> Campaign::DriveClaiming(Time now) {
@@ -250,20 +282,15 @@ std::optional<Inheritance> Campaign::DriveClaiming(Time now) {
     if (!chosen) break;
     const auto& [validator, grant] = *HighestOf(*chosen);
     if (CheckBase(*context_.view, grant, context_.workers).ok()) {
-      Inheritance inheritance = Inherit(claimed_, *chosen, context_.view->floor_certificate());
-      for (auto& [granter, round_trip] : inheritance.granters) round_trip = round_trips_[granter];
-      for (Inheritance::Voted& voted : inheritance.blocks) {
-        voted.near_holders =
-            Nearest(voted.holders, inheritance.granters, context_.timing.retry / 2);
+      std::optional<Inheritance> inheritance = InheritFrom(*chosen);
+      if (!inheritance) {
+        avoided_.reset();
+        NoteObstacle(
+            "an earlier stub ordered two blocks for one version, and it takes more "
+            "validators to tell which may have been certified");
+        break;
       }
       NoteObstacle({});
-      const std::optional<Certificate> returned = std::exchange(context_.returned, std::nullopt);
-      if (returned && returned->header.version > inheritance.head() &&
-          !inheritance.fence.Voids(*returned)) {
-        inheritance.base = wire::IdOf(returned->header);
-        inheritance.certificate = returned;
-        inheritance.blocks.clear();
-      }
       return inheritance;
     }
     claiming_->RejectSecond(validator);

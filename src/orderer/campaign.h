@@ -8,8 +8,9 @@
 // needed for safety, which rests on the grants alone.
 //
 // Once a quorum has granted, it asks them again, and inherits from those second grants. See
-// two_rounds.h for why. Any quorum of them will do. So if the last term ended because a block was
-// slow to come or was refused, it waits a moment for a quorum that does not hold that block.
+// two_rounds.h for why, and warrant.h for how replicas check it. Any quorum of them will do. So if
+// the last term ended because a block was slow to come or was refused, it waits a moment for a
+// quorum that does not hold that block.
 //
 // A stub that validators hear may itself hear no quorum. It then appeals at each heartbeat, and a
 // standby claims if it hears one promptly while the appeals go on. On a network that is merely
@@ -30,7 +31,7 @@
 
 #include "orderer/stub_context.h"
 #include "orderer/vigil.h"
-#include "protocol/two_rounds.h"
+#include "protocol/warrant.h"
 
 namespace tallyfold::orderer {
 
@@ -49,16 +50,12 @@ struct Inheritance {
   std::vector<Voted> blocks;               // Above it, in order. Any of them may be certified.
   std::map<NodeId, Duration> granters;     // With how long each took to answer.
   Fence fence;                             // The newest that they know of.
+  bool drops_change = false;               // As in a heritage.
+  wire::Warrant warrant;
 
   // No earlier term can have certified anything above this.
   Version head() const { return blocks.empty() ? base.version : blocks.back().block.version; }
 };
-
-// Above the highest commit point, takes at each version the block that was voted in the highest
-// term, as far as those chain. The grants are a quorum's. No commit point is below the epoch's
-// `floor`.
-Inheritance Inherit(Term term, const std::map<NodeId, wire::Grant>& grants,
-                    const Certificate* floor = nullptr);
 
 // Runs on the stub's loop.
 class Campaign {
@@ -108,7 +105,11 @@ class Campaign {
   void DriveAsking(Time now);
   void NoteObstacle(std::string obstacle);
   void Claim(Time now);
-  Canvass<wire::Grant> NewClaim(bool again);
+  // It asks again if it is given the first grants.
+  Canvass<wire::Grant> NewClaim(const Grants* first);
+  bool IsSigned(NodeId from, const wire::Grant& grant) const;
+  // Empty if it takes more grants to tell what the term inherits.
+  std::optional<Inheritance> InheritFrom(const Grants& grants);
   std::optional<Inheritance> DriveClaiming(Time now);
   // The quorum of second grants to inherit from. Empty while a better one may still come.
   std::optional<Grants> ChooseQuorum(const Grants& all, Time now);
@@ -120,6 +121,7 @@ class Campaign {
   Time give_up_at_;
   std::size_t failures_ = 0;
   Term highest_;
+  Term told_{};  // The highest that a validator has said it is at.
   Term claimed_{};
   Fence fence_;
   std::optional<wire::BlockId> avoided_;
@@ -132,6 +134,7 @@ class Campaign {
   std::optional<TwoRounds<wire::Grant>> claiming_;
   Time claimed_at_;                // With the newest question.
   std::uint64_t claim_nonce_ = 0;  // Of the first.
+  wire::Roll roll_;                // Of the second.
   std::set<NodeId> syncing_;
   int claims_outlasted_ = 0;  // By syncs.
   // To the second, which waits for no disk.

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "orderer/campaign.h"
+#include "orderer/complaints.h"
 #include "orderer/objections.h"
 #include "orderer/retriever.h"
 #include "orderer/sequencer.h"
@@ -172,6 +173,7 @@ class ThreadedOrderer final : public Orderer {
     if (campaign_ && campaign_->Overrides(bulletin.term)) return;
     heard_ = id;
     watched_ = bulletin.stub;
+    complaints_.NoteTerm(bulletin.term, context_.runtime.Now());
     if (bulletin.ready) ready_at_ = context_.runtime.Now();
     if (sequencer_) EndTerm(fmt::format("another stub has term {}", Number(bulletin.term)));
     campaign_->StandBy(context_.runtime.Now());
@@ -228,6 +230,8 @@ class ThreadedOrderer final : public Orderer {
       sequencer_->OnMustered(from, *mustered);
     } else if (const auto* tick = std::get_if<wire::WantTick>(&message)) {
       sequencer_->OnWantTick(*tick);
+    } else if (std::holds_alternative<wire::WantWarrant>(message)) {
+      sequencer_->OnWantWarrant(from);
     }
   }
 
@@ -240,6 +244,13 @@ class ThreadedOrderer final : public Orderer {
       }
       campaign_->OnAnswer(from, *answer);
       yielder_->OnAnswer(from, *answer);
+      if (const auto idle = complaints_.OnAnswer(from, *answer, context_.runtime.Now())) {
+        context_.Log(Severity::kWarning, "takes over from a stub that orders nothing");
+        heard_ = {*idle, UINT64_MAX};
+        campaign_->ClaimAbove(*idle, context_.runtime.Now());
+      }
+    } else if (const auto* complaint = std::get_if<wire::Complaint>(&message)) {
+      if (!resignation_) complaints_.OnComplaint(from, *complaint, context_.runtime.Now());
     } else if (const auto* grant = std::get_if<wire::Grant>(&message)) {
       campaign_->OnGrant(from, *grant);
     } else if (const auto* appeal = std::get_if<wire::Appeal>(&message);
@@ -401,6 +412,7 @@ class ThreadedOrderer final : public Orderer {
   std::optional<orderer::Vigil> vigil_{std::in_place, context_.timing};
   std::optional<orderer::Retriever> retriever_{std::in_place, context_};
   orderer::Objections objections_{context_};
+  orderer::Complaints complaints_{context_};
   std::optional<orderer::Campaign> campaign_;
   std::optional<orderer::Sequencer> sequencer_;
   orderer::Unfinished unfinished_;  // Of its last term, unless another stub has had one since.

@@ -69,11 +69,14 @@ Sequencer::Sequencer(StubContext& context, Yielder& yielder, Retriever& retrieve
   Resume(unfinished);
   Broadcast({.certificate = certificate_,
              .origins = OrderWithoutSending(unfinished),
-             .seatings = context.seats.List()},
+             .seatings = context.seats.List(),
+             .warrant = std::move(inheritance.warrant)},
             began_);
   // Nodes serve only a version with a certificate of its own, so no client could bring the next.
-  if (!certificate_ && inherited_head_ == inherited_version_ && head_.version > Version{0})
-    OrderEmptyBlock(began_);
+  // And only a certificate draws the fence that voids a change which it has dropped.
+  const bool needs_block =
+      inheritance.drops_change || (!certificate_ && head_.version > Version{0});
+  if (needs_block && inherited_head_ == inherited_version_) OrderEmptyBlock(began_);
 }
 
 // Validators outside the quorum may have executed blocks that it had not logged, and would have to
@@ -335,24 +338,10 @@ BlockPointer Sequencer::TakeForSupply(const wire::BlockId& id, NodeId asker, Tim
   return slot->block;
 }
 
-// Up to release 0.4.1 validators logged such a block. A later release's rules may decode more.
-bool Sequencer::CanNeverRun(const Block& block) const {
-  return context_.genesis.rules.number <= kNewestRules &&
-         !ExamineBlock(block.transactions, context_.genesis.block_limit).decodes;
-}
-
 void Sequencer::OrderInherited(Time now) {
-  const bool knows_head = DropChangeOfEarlierEra(now);
-  for (; knows_head && !inherited_.empty(); inherited_.pop_front()) {
+  for (; !inherited_.empty(); inherited_.pop_front()) {
     const BlockPointer block = retriever_.Find(inherited_.front().block.version);
     if (block == nullptr || block->parent != head_.hash) break;
-    if (CanNeverRun(*block)) {
-      context_.Log(Severity::kWarning, "dropped version {}, which does not decode",
-                   Number(block->version));
-      inherited_.clear();
-      inherited_head_ = head_.version;
-      return OrderEmptyBlock(now);
-    }
     Order(AsInherited(block), now);
     if (EndsEpoch(*block)) {
       intake_.EndEpoch();
@@ -639,9 +628,11 @@ void Sequencer::Broadcast(wire::Bulletin bulletin, Time now) {
   bulletin.route = roster_.route();
   bulletin.fan_out = static_cast<std::uint32_t>(Fed().size());
   const bool has_block = bulletin.block != nullptr;
+  const bool is_first = bulletin.warrant.has_value();
   bulletin.prompt = head_is_coded_;
   wire::Bytes bytes = Sign(std::move(bulletin));
-  if (has_block) bytes = wire::Pack(std::move(bytes));
+  if (has_block || is_first) bytes = wire::Pack(std::move(bytes));
+  if (is_first) first_bulletin_ = bytes;
   for (const NodeId validator : Fed()) context_.messenger.Send(validator, bytes);
   heartbeat_at_ = now + context_.timing.heartbeat;
 }

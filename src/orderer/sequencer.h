@@ -56,6 +56,7 @@ class Sequencer {
   void OnMustered(NodeId from, const wire::Mustered& answer);
   void OnObjection(NodeId from, const wire::Objection& objection);
   void OnWantTick(const wire::WantTick& want);
+  void OnWantWarrant(NodeId from) { context_.messenger.Send(from, first_bulletin_); }
 
   // Returns when it next needs to run.
   Time Drive(Time now);
@@ -107,12 +108,9 @@ class Sequencer {
   // Returns the origins of the blocks that it has ordered, for the next bulletin.
   OriginFacts OrderWithoutSending(const Unfinished& unfinished);
   Intake::NewBlock AsInherited(BlockPointer block) const;
-  bool CanNeverRun(const Block& block) const;
   void OrderInherited(Time now);
   void CutBlocks(Time now);
   void OrderEmptyBlock(Time now);
-  // Returns false while it cannot tell yet whether there is one.
-  bool DropChangeOfEarlierEra(Time now);
   bool EndsEpoch(const Block& block) const;
   void DriveChange(Time now);
   bool AnswerRepeatedBlock();
@@ -179,6 +177,7 @@ class Sequencer {
   Duration time_to_acknowledge_{};
   Duration wait_for_stragglers_{};  // From the usual share of the votes until a quorum's.
 
+  wire::Bytes first_bulletin_;
   std::uint64_t serial_ = 0;
   Time cut_at_ = Time::min();
   Time heartbeat_at_ = Time::min();

@@ -14,20 +14,6 @@ bool Sequencer::EndsEpoch(const Block& block) const {
   return ValidChangeIn(context_.view->chain().newest(), block.transactions).has_value();
 }
 
-// Nothing is logged above a change, so only the last block can be one. The fence depends on it, so
-// no other is ordered first.
-bool Sequencer::DropChangeOfEarlierEra(Time now) {
-  const Inheritance::Voted& last = inherited_.back();
-  if (EraOf(last.term) == EraOf(term_)) return true;
-  const BlockPointer block = retriever_.Find(last.block.version);
-  if (block == nullptr) return false;
-  if (!EndsEpoch(*block)) return true;
-  inherited_.pop_back();
-  inherited_head_ = Previous(block->version);
-  if (inherited_.empty()) OrderEmptyBlock(now);
-  return true;
-}
-
 void Sequencer::DriveChange(Time now) {
   const auto refuse = [this](const Status& why) {
     context_.Log(Severity::kWarning, "refused a change: {}", why.message());

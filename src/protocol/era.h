@@ -16,6 +16,8 @@ inline constexpr int kEraShift = 24;
 constexpr std::uint64_t EraOf(Term term) { return Number(term) >> kEraShift; }
 // The first term of the era after this term's.
 constexpr Term NextEra(Term term) { return Term{(EraOf(term) + 1) << kEraShift}; }
+// Terms that rise one by one never get this far, so a claim beyond it is granted only slowly (A15).
+constexpr Term MiddleOfEra(Term term) { return Term{(2 * EraOf(term) + 1) << (kEraShift - 1)}; }
 
 // Eras count seconds from 2026, which keeps terms exact in a double until 2043.
 inline constexpr std::chrono::sys_seconds kEraZero =

@@ -26,6 +26,7 @@ namespace tallyfold {
 
 inline bool HasCommitted(const wire::Answer& answer) { return answer.committed > Version{0}; }
 inline bool HasCommitted(const wire::Grant& grant) { return grant.certificate || grant.confirmed; }
+inline bool HasCommitted(const wire::Pledge& pledge) { return pledge.base.version > Version{0}; }
 
 // Where one round's answers stand.
 class Headcount {
@@ -166,22 +167,58 @@ class TwoRounds {
 struct LatestVote {
   wire::Voted vote;
   std::vector<NodeId> holders;  // Of that block, in any term.
+  // That term's stub ordered another block too, and either may have been certified. It takes more
+  // replies to tell, and those of a quorum that can vote, or of everyone, always do.
+  bool is_open = false;
 };
 
+// Whether a quorum may have voted for that block in that term: its holders, those who are unheard,
+// and as many of those who have not healed as may be lost. Nobody votes for two in one term.
 template <typename Reply>
-std::map<Version, LatestVote> LatestVotes(const std::map<NodeId, Reply>& replies,
+bool MayBeCertified(const Genesis& genesis, const std::map<NodeId, Reply>& replies,
+                    const wire::Voted& vote) {
+  const std::size_t validators = genesis.validators.size();
+  std::size_t voters = validators - replies.size();
+  std::size_t forgetful = 0;
+  for (const auto& [validator, reply] : replies) {
+    const auto own = std::ranges::find_if(reply.voted, [&](const wire::Voted& one) {
+      return one.term == vote.term && one.block.version == vote.block.version;
+    });
+    if (own == reply.voted.end()) {
+      forgetful += reply.can_vote ? 0 : 1;
+    } else if (own->block == vote.block) {
+      ++voters;
+    }
+  }
+  return voters + std::min(forgetful, validators - genesis.quorum()) >= genesis.quorum();
+}
+
+template <typename Reply>
+std::map<Version, LatestVote> LatestVotes(const Genesis& genesis,
+                                          const std::map<NodeId, Reply>& replies,
                                           const Fence& fence) {
-  std::map<Version, LatestVote> latest;
+  std::map<Version, std::map<Hash, wire::Voted>> rivals;  // Of the highest term.
   std::map<wire::BlockId, std::vector<NodeId>> holders;
   for (const auto& [validator, reply] : replies) {
     for (const wire::Voted& vote : reply.voted) {
       if (fence.Voids(vote.block.version, vote.term)) continue;
-      wire::Voted& known = latest.try_emplace(vote.block.version, vote).first->second.vote;
-      if (vote.term > known.term) known = vote;
       holders[vote.block].push_back(validator);
+      std::map<Hash, wire::Voted>& known = rivals[vote.block.version];
+      const Term highest = known.empty() ? vote.term : known.begin()->second.term;
+      if (vote.term > highest) known.clear();
+      if (vote.term >= highest) known.emplace(vote.block.hash, vote);
     }
   }
-  for (auto& [version, known] : latest) known.holders = std::move(holders[known.vote.block]);
+  std::map<Version, LatestVote> latest;
+  for (auto& [version, votes] : rivals) {
+    const wire::Voted any = votes.begin()->second;
+    if (votes.size() > 1) {
+      std::erase_if(votes,
+                    [&](auto& one) { return !MayBeCertified(genesis, replies, one.second); });
+    }
+    const wire::Voted& vote = votes.empty() ? any : votes.begin()->second;
+    latest[version] = {vote, std::move(holders[vote.block]), votes.size() > 1};
+  }
   return latest;
 }
 

@@ -7,6 +7,7 @@
 
 #include "base/check.h"
 #include "base/text.h"
+#include "merkle/sha256.h"
 #include "protocol/own_protocol.h"
 
 namespace tallyfold::wire {
@@ -28,9 +29,15 @@ void Fields(auto& f, Is<Seated> auto& m) { f(m.seating); }
 void Fields(auto& f, Is<Committed> auto& m) { f(m.header, m.certificate); }
 void Fields(auto& f, Is<Ballot::Signed> auto& m) { f(m.header, m.signature, m.held_us); }
 void Fields(auto& f, Is<Ballot> auto& m) { f(m.term, m.committed, m.votes, m.certificate, m.seat, m.can_vote, m.clock_ms, m.followed, m.closed_for_healer); }
-void Fields(auto& f, Is<Voted> auto& m) { f(m.term, m.block, m.parent); }
+void Fields(auto& f, Is<Voted> auto& m) { f(m.term, m.block, m.parent, m.ends_epoch); }
+void Fields(auto& f, Is<SecondRound> auto& m) { f(m.stub, m.epoch, m.term, m.roll); }
+void SignedFields(auto& f, Is<Pledge> auto& m) { f(m.validator, m.ticket, m.base, m.certified_in, m.voted, m.fence, m.blank, m.founding, m.can_vote); }
+void Fields(auto& f, Is<Pledge> auto& m) { SignedFields(f, m); f(m.signature); }
+void Fields(auto& f, Is<Warrant> auto& m) { f(m.roll, m.pledges, m.returned); }
+void Fields(auto& /*f*/, Is<WantWarrant> auto& /*m*/) {}
+void Fields(auto& f, Is<Complaint> auto& m) { f(m.term, m.committed); }
 void Fields(auto& f, Is<Ask> auto& m) { f(m.nonce, m.wants_evidence, m.own, m.of_unhealed_too, m.raise_to, m.seating, m.badge, m.seats_mark); }
-void Fields(auto& f, Is<Claim> auto& m) { f(m.term, m.nonce, m.again, m.badge); }
+void Fields(auto& f, Is<Claim> auto& m) { f(m.term, m.nonce, m.again, m.badge, m.roll); }
 void Fields(auto& f, Is<Want> auto& m) { f(m.block, m.above, m.certificate_above); }
 void Fields(auto& f, Is<Supply> auto& m) { f(m.blocks, m.certificate); }
 void Fields(auto& /*f*/, Is<Subscribe> auto& /*m*/) {}
@@ -66,7 +73,7 @@ void Fields(auto& f, Is<Answer> auto& m) {
 }
 void Fields(auto& f, Is<Grant> auto& m) {
   f(m.nonce, m.granted, m.term, m.certificate, m.voted, m.boot, m.blank, m.founding, m.fence,
-    m.seat, m.seatings, m.confirmed, m.clock_ms, m.is_syncing);
+    m.seat, m.seatings, m.confirmed, m.clock_ms, m.is_syncing, m.ticket, m.can_vote, m.signature);
 }
 void Fields(auto& f, Is<Inventory> auto& m) {
   f(m.is_answer, m.nonce, m.identity, m.opening, m.holding, m.rumours);
@@ -79,7 +86,7 @@ void Fields(auto& f, Is<Placements> auto& m) {
 void Fields(auto& f, Is<Bulletin> auto& m) {
   f(m.prompt, m.term, m.serial, m.head, m.certified, m.acknowledged, m.fan_out, m.route,
     m.certificate, m.dissent, m.origins, m.fence, m.seatings, m.ready, m.holders, m.links_are_full,
-    m.quorum_is_bare);
+    m.quorum_is_bare, m.warrant);
 }
 
 template <typename T>
@@ -266,6 +273,21 @@ std::string LabelMessage(const ShardLabel& label) {
   std::string out = "tallyfold-shards-1";
   Writer write(out);
   write(label);
+  return out;
+}
+
+Hash HashOf(const Roll& roll) {
+  std::string out;
+  Writer write(out);
+  write(roll);
+  return Sha256(out);
+}
+
+std::string PledgeMessage(const SecondRound& round, const Pledge& pledge) {
+  std::string out = "tallyfold-pledge-1";
+  Writer write(out);
+  write(round);
+  SignedFields(write, pledge);
   return out;
 }
 

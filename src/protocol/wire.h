@@ -10,6 +10,8 @@
 //   anyone -> validator      Ask         answered by Answer: its term and commit point (A5, A7, A8)
 //   validator -> stub        Ask         the same: its term, once it knows a healer's seat (A16)
 //   stub -> validator        Claim       answered by Grant: a new term (A3)
+//   replica -> anyone        WantWarrant answered by the first bulletin of a term (A15)
+//   replica -> every stub    Complaint   the stub that it hears orders nothing
 //   anyone -> anyone         Want        answered by Supply: recent blocks that went astray
 //   follower -> replica      Subscribe   for the bulletins that the replica gets
 //   replica -> stub          Offer       answered by Placements: transactions to order
@@ -96,6 +98,49 @@ inline Badge BadgeOf(const Genesis& genesis, NodeId stub) {
   return {genesis.KeyOf(stub), genesis.Identity()};
 }
 
+// A block in a validator's vote log.
+struct Voted {
+  Term term{};
+  BlockId block;
+  Hash parent;
+  bool ends_epoch = false;  // It is a valid change.
+};
+
+// Nobody can tell a validator's ticket for a term until that has durably granted it.
+enum class Ticket : std::uint64_t {};
+// Those of a stub's first round, by validator.
+using Roll = std::vector<Ticket>;
+Hash HashOf(const Roll& roll);
+
+// What a validator signs of its second grant. The fields are as in that.
+struct Pledge {
+  NodeId validator{};
+  Ticket ticket{};
+  BlockId base;  // What its certificate confirms.
+  Term certified_in{};
+  std::vector<Voted> voted;
+  Fence fence;
+  bool blank = false;
+  bool founding = false;
+  bool can_vote = false;
+  Signature signature;
+};
+// What a pledge is for.
+struct SecondRound {
+  Badge stub;
+  Epoch epoch{};
+  Term term{};
+  Hash roll;
+};
+std::string PledgeMessage(const SecondRound& round, const Pledge& pledge);
+
+// Shows that a stub has won a term, and what that inherits (warrant.h).
+struct Warrant {
+  Roll roll;
+  std::vector<Pledge> pledges;
+  std::optional<Certificate> returned;  // One beyond the pledges, which the term begins from (A11).
+};
+
 // Signed by the stub, so anyone can pass it on.
 struct Bulletin {
   NodeId stub{};  // It travels as the signer's key, which each receiver finds in its own list.
@@ -127,6 +172,7 @@ struct Bulletin {
   bool quorum_is_bare = false;
   // It takes the votes' lane, so as not to wait behind the shards that a relay has yet to send.
   bool prompt = false;
+  std::optional<Warrant> warrant;  // Only in a term's first.
 
   bool is_coded() const { return fan_out == 0; }
   bool is_reminder() const { return route.empty() && !is_coded(); }
@@ -152,13 +198,6 @@ struct Ballot {
   std::uint64_t clock_ms = 0;  // Since 1970, for the stub's ticks.
   Version followed{};  // It has this term's blocks up to here, though it may not have voted yet.
   bool closed_for_healer = false;  // It is at `term` for a healer's sake, and not a stub's (A8).
-};
-
-// A block in a validator's vote log.
-struct Voted {
-  Term term{};
-  BlockId block;
-  Hash parent;
 };
 
 struct Ask {
@@ -208,6 +247,7 @@ struct Claim {
   std::uint64_t nonce = 0;
   bool again = false;  // It asks whether the term that was granted is still the validator's.
   Badge badge;
+  Hash roll;  // Of the first grants, when it asks again.
 };
 
 struct Grant {
@@ -227,6 +267,9 @@ struct Grant {
   std::optional<Committed> confirmed;
   std::uint64_t clock_ms = 0;  // As in a ballot, if it is granted.
   bool is_syncing = false;     // It is neither granted nor refused yet, since the disk is slow.
+  Ticket ticket{};
+  bool can_vote = false;               // As in a ballot.
+  std::optional<Signature> signature;  // Of a second grant's pledge.
 };
 
 // Whether its sender holds a version that was given up, so that it counts in no quorum (A11). The
@@ -417,10 +460,18 @@ struct Backing {
   Certificate votes;
 };
 
-using Message = std::variant<Bulletin, Ballot, Ask, Answer, Claim, Grant, Want, Supply, Subscribe,
-                             Offer, Recall, Placements, Appeal, Inventory, Trace, Traced, Probe,
-                             Echo, Pace, Seated, Unlisted, Shard, Knock, Muster, Mustered, Closing,
-                             Handovers, WantTick, Objection, Backing, Pulse>;
+struct WantWarrant {};
+
+struct Complaint {
+  Term term{};
+  Version committed{};
+};
+
+using Message =
+    std::variant<Bulletin, Ballot, Ask, Answer, Claim, Grant, Want, Supply, Subscribe, Offer,
+                 Recall, Placements, Appeal, Inventory, Trace, Traced, Probe, Echo, Pace, Seated,
+                 Unlisted, Shard, Knock, Muster, Mustered, Closing, Handovers, WantTick, Objection,
+                 Backing, Pulse, WantWarrant, Complaint>;
 using Bytes = std::shared_ptr<const std::string>;
 
 // For every message but a bulletin.

@@ -74,6 +74,8 @@ TEST_F(Wire, EveryMessageDecodesToItselfAndNoPartOfOneDoes) {
       WantTick{9},
       Objection{Term{2}, IdOf(*block), Version{5}},
       Backing{certificate_},
+      WantWarrant{},
+      Complaint{Term{2}, Version{3}},
       Muster{5, badge},
       Mustered{5, Version{3}, true, 1, Seat{4, BootId{7}}},
       Closing{{{Epoch{1}, genesis_.validators}, certificate_, certificate_.votes}},

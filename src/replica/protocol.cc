@@ -57,7 +57,12 @@ void Protocol::OnMessage(NodeId from, const wire::Message& message, const wire::
     return context_.handovers.Keep(context_.view->LinkOf(from), bytes);
   }
   if (const auto* bulletin = std::get_if<wire::Bulletin>(&message)) {
-    OnBulletin(from, *bulletin, bytes);
+    WarrantKeeper& warrants = committer_.warrants();
+    if (warrants.Admit(from, *bulletin, bytes, voter_.term())) OnBulletin(from, *bulletin, bytes);
+    for (const auto& held : warrants.TakeReleased())
+      OnBulletin(held.from, held.bulletin, held.bytes);
+  } else if (std::holds_alternative<wire::WantWarrant>(message)) {
+    committer_.warrants().OnWant(from);
   } else if (const auto* ask = std::get_if<wire::Ask>(&message)) {
     OnAsk(from, *ask);
   } else if (const auto* answer = std::get_if<wire::Answer>(&message)) {
@@ -110,6 +115,7 @@ Time Protocol::Drive() {
     Enter(now);
   voter_.DriveEntering(now);
   relay_.Drive(now);
+  committer_.warrants().Drive(now);
   voter_.LearnFenceOfPermit();
   committer_.Drive(voter_.term());
   briskness_.NoteCommitted(committer_.chain().base().version, now);
@@ -144,7 +150,7 @@ Time Protocol::Drive() {
                  standing.reason);
   }
   standing_ = std::move(standing);
-  stall_watch_.Drive(now, standing_.state == ReplicaState::kServing, submitter_.awaits_placement());
+  stall_watch_.Drive(now, standing_.state == ReplicaState::kServing, submitter_.unplaced_bytes());
 
   const Time clients_at = DriveClients(now);
   if (committer_.attached() && !was_attached) return now;
@@ -209,12 +215,12 @@ HistoryStatus Protocol::DescribeHistory() const {
 }
 
 void Protocol::OnBulletin(NodeId from, const wire::Bulletin& bulletin, const wire::Bytes& bytes) {
-  fences_.Learn(bulletin.fence);
+  fences_.Learn(committer_.warrants().FenceIn(bulletin));
   voter_.LearnSeats(bulletin.seatings);
   if (bulletin.term < fences_.fence().term) return;
   if (!relay_.OnBulletin(from, bulletin, bytes) || lifecycle_.halt()) return;
   if (bulletin.block != nullptr) repairs_.Earn(*bulletin.block);
-  // A stub signs only once a quorum has granted its term.
+  // Its warrant has shown that a quorum granted the term.
   voter_.RaiseTerm(bulletin.term);
   committer_.OnBulletin(bulletin, voter_.term());
   // A stub repeats split votes for as long as its term lasts. Healing ends that term or passes
@@ -281,6 +287,7 @@ void Protocol::OnAnswer(NodeId from, const wire::Answer& answer) {
   const bool is_validator = context_.genesis.IsValidator(from);
   if (is_validator) {
     fences_.Learn(answer.fence);
+    voter_.NoteTermOfPeer(answer.term);
     voter_.LearnSeats(answer.seatings);
     if (voter_.seats().Refuse(from, answer.seat, context_.messenger)) return;
     if (wire::IsGivenUp(answer, fences_.fence())) fences_.NoteDissent(from);

@@ -2,7 +2,6 @@
 // plays the first stub, and the standby is a real one.
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "protocol/block_check.h"
 #include "replica/voting/vote_log.h"
@@ -272,22 +271,6 @@ TEST(WrongClocks, ARestartEndsTheStallOverABlockThatNoQuorumIsWithout) {
     s.Start(kA);
     s.AwaitServing({kA, kB, kC, kFollower}, Version{1});
     EXPECT_EQ(s.Pay(kB), Version{2});
-  });
-}
-
-// Known issue: A stub's key can fork the ledger
-TEST(LyingStub, CannotHaveTwoBlocksCertifiedForOneVersion) {
-  Scenario::Run([](Scenario& s) {
-    const BlockPointer first = s.BlockAfter(nullptr, "first");
-    const BlockPointer second = s.BlockAfter(nullptr, "second");
-    BeginLying(s, first);
-    ASSERT_OK(CheckCertificate(s.genesis(), s.VotesFor(first, kLiarsTerm)));
-    const Term next = Next(kLiarsTerm);
-    s.Claim(kStub, next, kValidators);
-    s.Order(next, second, kValidators);
-    s.Sleep(1s);
-    const bool forks = CheckCertificate(s.genesis(), s.VotesFor(second, next)).ok();
-    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(forks), "forks");
   });
 }
 

@@ -70,6 +70,11 @@ void Oracle::NoteStart(NodeId validator) {
                 [&](const auto& round) { return round.second.healer == validator; });
 }
 
+void Oracle::NoteLiar(NodeId stub) {
+  const std::lock_guard lock(mutex_);
+  liar_ = stub;
+}
+
 void Oracle::NoteHealed(NodeId validator) {
   const std::lock_guard lock(mutex_);
   validators_.at(Number(validator)).lost = false;
@@ -328,7 +333,8 @@ void Oracle::ObserveBulletin(const wire::Bulletin& bulletin) {
   if (bulletin.block != nullptr) blocks_.emplace(bulletin.head.hash, bulletin.block);
   const auto order = orders_.emplace(std::pair{Turn{epoch_, bulletin.term}, bulletin.head.version},
                                      bulletin.head.hash);
-  if (order.first->second != bulletin.head.hash) {
+  const bool lies = liar_ == bulletin.stub;
+  if (order.first->second != bulletin.head.hash && !lies) {
     Violate(fmt::format("A3: term {} ordered two blocks for version {}", Number(bulletin.term),
                         Number(bulletin.head.version)));
   }
@@ -340,7 +346,7 @@ void Oracle::ObserveBulletin(const wire::Bulletin& bulletin) {
       Violate("M2: a stub ordered a block above a change");
     if (bulletin.acknowledged >= change) Violate("M6: an epoch acknowledged its own change");
   }
-  if (bulletin.fence == Fence{}) return;
+  if (bulletin.fence == Fence{} || lies) return;
   for (const auto& [term, version] : certified_by_term_) {
     if (!bulletin.fence.Voids(version, term)) continue;
     Violate(fmt::format("A11: a fence voids version {} of term {}", Number(version), Number(term)));
@@ -413,7 +419,7 @@ void Oracle::ObserveGrant(NodeId from, const wire::Grant& grant) {
   Validator& known = validators_.at(Number(from));
   if (grant.granted) ObserveSeats(from, grant.seatings);
   if (!grant.granted || grant.nonce == known.granted_nonce) return;
-  const auto [term, nonce, again, badge] = claims_.at(grant.nonce);
+  const auto [term, nonce, again, badge, roll] = claims_.at(grant.nonce);
   if (again) {
     if (grant.term == term) return;
     return Violate(fmt::format("A3: {} granted term {} again while at term {}",

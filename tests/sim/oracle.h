@@ -52,6 +52,8 @@ class Oracle {
   // It has lost its vote log, and so the seats. Its other promises still bind it.
   void NoteLostSeats(NodeId validator);
   // It has been seen serving, so any loss is over.
+  // It may order what it likes. The certificates that it shows must still be of one history.
+  void NoteLiar(NodeId stub);
   void NoteHealed(NodeId validator);
   // A second process with its key reported holding this version, which counts for A6 alone.
   void NoteReportOfTwin(NodeId validator, Version version);
@@ -165,6 +167,7 @@ class Oracle {
   std::set<std::uint64_t> asked_of_the_healed_;
   std::map<std::string, std::size_t, std::less<>> times_ordered_;
   std::vector<Validator> validators_;  // With room for every other member.
+  std::optional<NodeId> liar_;
   std::set<NodeId> unwatched_;
   std::map<Term, Version> certified_by_term_;  // The highest.
   Seats taken_;

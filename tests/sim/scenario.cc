@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/warrant.h"
 #include "support/sim_runtime.h"
 
 namespace tallyfold::sim {
@@ -119,9 +120,15 @@ BlockPointer Scenario::BlockAfter(const BlockPointer& parent, std::string_view r
   return MakeBlock(Next(id.version), id.hash, std::move(transactions));
 }
 
+wire::Warrant Scenario::BlankWarrant(Term term) const {
+  return MakeWarrant(genesis(), stubs().front(), term, EmptyPledges(genesis()),
+                     [](NodeId signer, std::string_view text) { return KeyOf(signer).Sign(text); });
+}
+
 void Scenario::Announce(wire::Bulletin bulletin, const std::vector<NodeId>& members) {
   bulletin.stub = stubs().front();
   bulletin.serial = (std::uint64_t{1} << 32) + ++serial_;
+  if (!bulletin.warrant) bulletin.warrant = BlankWarrant(bulletin.term);
   oracle().Observe(bulletin.stub, bulletin);
   for (const NodeId member : members) {
     bulletin.route = {member};

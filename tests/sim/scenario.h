@@ -71,7 +71,10 @@ class Scenario : public Cluster {
 
   void Claim(NodeId stub, Term term, const std::vector<NodeId>& validators);
   BlockPointer BlockAfter(const BlockPointer& parent, std::string_view record_key);
-  // Sends the bulletin to each member, to pass on to no other validator.
+  // The test has the validators' keys, and this is their word that they have logged nothing.
+  wire::Warrant BlankWarrant(Term term) const;
+  // Sends the bulletin to each member, to pass on to no other validator. Unless it has a warrant,
+  // it gets a blank one.
   void Announce(wire::Bulletin bulletin, const std::vector<NodeId>& members);
   void Order(Term term, const BlockPointer& block, const std::vector<NodeId>& members);
   // The votes that have been sent for a block in a term.

@@ -13,7 +13,7 @@ Twin::Twin(Cluster& cluster, NodeId validator, Options options)
   if (options.copies_data) TF_CHECK(CopyAll(cluster.files(self_), data, *disk_, data).ok());
   TF_CHECK(CreateDirectories(*disk_, ParentOf(kPinPath)).ok());
   replica_ = *Replica::Start(cluster.OptionsOf(self_), *disk_, cluster.runtime(), *this);
-  cluster.SetTap(self_, [this](NodeId from, const wire::Message& message, Epoch epoch) {
+  cluster.SetTap(self_, [this](NodeId from, wire::Message message, Epoch epoch) {
     if (!Admits(from, message)) return;
     const auto* const bulletin = std::get_if<wire::Bulletin>(&message);
     replica_->OnMessage(from,
@@ -56,13 +56,15 @@ Result<std::string> Twin::Call(NodeId /*to*/, std::string_view /*request*/, Dura
   return Status(Code::kUnavailable, "the twin makes no calls");
 }
 
-bool Twin::Admits(NodeId from, const wire::Message& message) const {
+bool Twin::Admits(NodeId from, wire::Message& message) const {
   const auto names_a_seat = []<typename Kind>(const Kind& one) {
     if constexpr (requires { one.seatings; }) return !one.seatings.empty();
     return std::is_same_v<Kind, wire::Seated>;
   };
   const std::lock_guard lock(mutex_);
   if (!company_) return !cluster_.genesis().IsFollower(from);
+  // It needs the warrant that comes with them.
+  if (auto* const bulletin = std::get_if<wire::Bulletin>(&message)) bulletin->seatings.clear();
   return company_->contains(from) && !std::visit(names_a_seat, message);
 }
 

@@ -34,7 +34,8 @@ class Twin final : public Transport {
  private:
   void Send(NodeId to, wire::Bytes bytes) override;
   Result<std::string> Call(NodeId to, std::string_view request, Duration timeout) override;
-  bool Admits(NodeId from, const wire::Message& message) const;
+  // It may take something out of the message.
+  bool Admits(NodeId from, wire::Message& message) const;
 
   Cluster& cluster_;
   const NodeId self_;

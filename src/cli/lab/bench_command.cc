@@ -192,8 +192,9 @@ class Benchmark {
     member.on_stage = [this](BlockStage stage, Version version) {
       clock_.EndStage(stage, version, runtime_->Now());
     };
+    std::string ledger_id = member.genesis.ledger_id;
     TF_ASSIGN(replica_, Replica::Start(std::move(member), *disk_, *runtime_, network_));
-    network_.Connect(*replica_);
+    network_.Connect(*replica_, std::move(ledger_id));
     TF_TRY(replica_->WaitUntilOpen().During("opening the benchmark's ledger, which has one size"));
     for (;; runtime_->Sleep(std::chrono::milliseconds(2))) {
       const ReplicaStatus status = replica_->status();

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "protocol/warrant.h"
 
 namespace tallyfold::bench {
 namespace {
@@ -28,7 +29,8 @@ ReplicaOptions Network::MemberOptions() const {
   return {.genesis = genesis_, .self = kSelf, .key = SigningKey::Insecure(LabelOf(Number(kSelf)))};
 }
 
-void Network::Connect(Replica& replica) {
+void Network::Connect(Replica& replica, std::string ledger_id) {
+  genesis_.ledger_id = std::move(ledger_id);
   replica_ = &replica;
   const std::lock_guard lock(mutex_);
   connected_ = true;
@@ -52,6 +54,12 @@ void Network::StartOrdering(const ReplicaStatus& status) {
                .certified = status.committed->version,
                .route = {kSelf},
                .ready = true};
+  wire::Bulletin first = *bulletin_;
+  first.warrant = MakeWarrant(genesis_, first.stub, first.term, EmptyPledges(genesis_),
+                              [this](NodeId validator, std::string_view message) {
+                                return validators_[Number(validator)].Sign(message);
+                              });
+  replica_->OnMessage(first.stub, wire::SignBulletin(first, stub_key_));
 }
 
 Network::Prepared Network::Prepare(const BlockPointer& block) {

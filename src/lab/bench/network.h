@@ -24,7 +24,7 @@ class Network final : public Transport {
   ReplicaOptions MemberOptions() const;
 
   // Starts answering the replica, which must outlive the call of Disconnect.
-  void Connect(Replica& replica);
+  void Connect(Replica& replica, std::string ledger_id);
   void Disconnect();
 
   // Takes the term after the replica's. Called once the replica serves.

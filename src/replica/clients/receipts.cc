@@ -36,14 +36,26 @@ Result<Acknowledgement> ReceiptsOf(Version version, const ByteList& outcomes,
   return acknowledgement;
 }
 
+Status CheckPlace(const ByteList& block, std::size_t first_index, const ByteList& transactions) {
+  bool holds = first_index + transactions.size() <= block.size();
+  for (std::size_t i = 0; holds && i < transactions.size(); ++i) {
+    holds = block[first_index + i] == transactions[i];
+  }
+  if (holds) return {};
+  return Error(Code::kUnavailable, "the ordering stub named a place that holds other transactions");
+}
+
 Result<std::optional<Acknowledgement>> ReadReceipts(const Engine& engine,
                                                     const wire::BlockId& block,
-                                                    std::size_t first_index, std::size_t count) {
+                                                    std::size_t first_index,
+                                                    const ByteList& transactions) {
   TF_ASSIGN(const std::shared_ptr<const Snapshot> snapshot, engine.ReadAt(block.version));
   if (snapshot->header().block != block.hash) return std::nullopt;
   TF_ASSIGN(const std::unique_ptr<Pin> loan, BorrowToRead(engine, *snapshot));
   TF_ASSIGN(const BlockRecords records, snapshot->Records());
-  TF_ASSIGN(Acknowledgement found, ReceiptsOf(block.version, records.outcomes, first_index, count));
+  TF_TRY(CheckPlace(records.transactions, first_index, transactions));
+  TF_ASSIGN(Acknowledgement found,
+            ReceiptsOf(block.version, records.outcomes, first_index, transactions.size()));
   return found;
 }
 

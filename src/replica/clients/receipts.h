@@ -21,10 +21,14 @@ namespace tallyfold::replica {
 Result<Acknowledgement> ReceiptsOf(Version version, const ByteList& outcomes,
                                    std::size_t first_index, std::size_t count);
 
-// The same from the stores. Nothing if that version committed another block.
+// kUnavailable unless the block holds these transactions from `first_index`, as a stub has said.
+Status CheckPlace(const ByteList& block, std::size_t first_index, const ByteList& transactions);
+
+// Both of those from the stores. Nothing if that version committed another block.
 Result<std::optional<Acknowledgement>> ReadReceipts(const Engine& engine,
                                                     const wire::BlockId& block,
-                                                    std::size_t first_index, std::size_t count);
+                                                    std::size_t first_index,
+                                                    const ByteList& transactions);
 
 bool HasOutcome(const Acknowledgement& acknowledgement, Outcome outcome);
 

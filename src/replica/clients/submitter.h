@@ -71,7 +71,10 @@ class Submitter {
 
   Version acknowledged() const { return acknowledged_; }
   std::size_t pending() const { return live_.size(); }
-  bool awaits_placement() const { return !offered_.empty(); }
+  // Of the oldest offer that the stub has yet to place.
+  std::optional<std::size_t> unplaced_bytes() const {
+    return offered_.empty() ? std::nullopt : std::optional(offered_.front().entry->bytes);
+  }
 
  private:
   struct Entry {

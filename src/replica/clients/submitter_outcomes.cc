@@ -18,8 +18,8 @@ constexpr std::size_t kMostVersionsTraced = 4096;
 // block may have taken the version.
 Result<std::optional<Acknowledgement>> ReadPlace(const Engine& engine,
                                                  const wire::Placements::Placement& placement,
-                                                 std::size_t count) {
-  auto stored = ReadReceipts(engine, placement.block, placement.first_index, count);
+                                                 const ByteList& transactions) {
+  auto stored = ReadReceipts(engine, placement.block, placement.first_index, transactions);
   if (stored.status().code() != Code::kPruned) return stored;
   return Error(Code::kUnavailable,
                "this node no longer holds version {}, so it cannot tell whether the transactions "
@@ -103,6 +103,9 @@ void Submitter::Resolve(const Placed& placed, const Engine& engine) {
   if (const Chain::Link* link = committer_.chain().At(placement.block.version);
       link != nullptr && link->header) {
     if (link->block->hash != placement.block.hash) return displaced(std::nullopt);
+    const Status is_there =
+        CheckPlace(link->block->transactions, placement.first_index, entry->transactions());
+    if (!is_there.ok()) return Finish(entry, is_there);
     Result<Acknowledgement> receipts =
         ReceiptsOf(placement.block.version, link->outcomes, placement.first_index, count);
     if (!receipts.ok()) return Finish(entry, receipts.status());
@@ -113,12 +116,13 @@ void Submitter::Resolve(const Placed& placed, const Engine& engine) {
   }
   const auto originals = std::make_shared<std::optional<OriginalsSearch>>();
   AskClerk(std::move(candidate),
-           [this, &engine, placed, count, as_written, originals,
+           [this, &engine, placed, as_written, originals,
             known = std::move(known)]() mutable -> std::optional<Found> {
              std::optional<OriginalsSearch>& search = *originals;
              if (!search) {
-               Found found = known ? Found(std::exchange(known, {}))
-                                   : ReadPlace(engine, placed.placement, count);
+               Found found =
+                   known ? Found(std::exchange(known, {}))
+                         : ReadPlace(engine, placed.placement, placed.entry->transactions());
                if (!found.ok() || !*found || as_written) return found;
                search.emplace(engine, placed.entry->transactions(), found_originals_,
                               **std::move(found));

@@ -80,9 +80,24 @@ void Committer::Enter() {
   proofs_.clear();
   newest_.reset();
   ForgetDoubt();
-  order_ = {};
+  ForgetOrder();
   reports_.clear();
   MoveTo(committed_);
+}
+
+void Committer::ForgetOrder() {
+  order_ = {};
+  warrants_.Forget();
+}
+
+// What is committed is certified, and so keeps all that was certified before it.
+bool Committer::KeepsHeritage(Version version) const {
+  const Heritage* const heritage = warrants_.HeritageOf(order_.term);
+  if (heritage == nullptr) return false;
+  const BlockId required = heritage->RequiredFor(version);
+  if (required.version <= chain_.base().version) return true;
+  const Chain::Link* const link = chain_.At(required.version);
+  return link != nullptr && link->block->hash == required.hash;
 }
 
 bool Committer::IsVoid(const Proof& proof) const {
@@ -145,7 +160,10 @@ std::shared_ptr<Pipeline> Committer::Detach() {
 
 void Committer::OnBulletin(const wire::Bulletin& bulletin, Term lowest_term) {
   if (bulletin.block != nullptr) AddBlock(bulletin.block);
-  if (bulletin.certificate) {
+  // A validator takes its newest certificate's term, which no warrant bears out if it is later.
+  if (bulletin.certificate && bulletin.certificate->term > bulletin.term) {
+    AddCertificate(*bulletin.certificate);
+  } else if (bulletin.certificate) {
     AddProof({bulletin.certificate->header, std::make_shared<Certificate>(*bulletin.certificate)});
   }
 

@@ -23,6 +23,7 @@
 #include "replica/commit/chain.h"
 #include "replica/commit/fence_keeper.h"
 #include "replica/commit/pipeline.h"
+#include "replica/commit/warrant_keeper.h"
 #include "replica/context.h"
 #include "sync/source.h"
 
@@ -84,6 +85,10 @@ class Committer {
   const Chain& chain() const { return chain_; }
   BlockGate& gate() { return gate_; }
   const BlockGate& gate() const { return gate_; }
+  WarrantKeeper& warrants() { return warrants_; }
+  // Whether the chain keeps what the term that it follows inherited, as far as a vote for this
+  // version depends on that (A15).
+  bool KeepsHeritage(Version version) const;
   const std::optional<Committed>& committed() const { return committed_; }
   // How often Adopt has moved the commit point. Each time, it may have moved to another history.
   std::uint64_t jumps() const { return jumps_; }
@@ -105,7 +110,7 @@ class Committer {
     Version certified{};
   };
   const Order& order() const { return order_; }
-  void ForgetOrder() { order_ = {}; }
+  void ForgetOrder();
   // The block that must arrive before the chain can grow.
   const std::optional<BlockId>& missing() const { return missing_; }
   // Whether a certificate covers one of the chain's blocks. Until one does, nothing can commit, so
@@ -170,6 +175,7 @@ class Committer {
   Context& context_;
   FenceKeeper& fences_;
   KeyTables key_tables_;
+  WarrantKeeper warrants_{context_, key_tables_};
   Fence applied_;
   Chain chain_;
   BlockGate gate_{context_};

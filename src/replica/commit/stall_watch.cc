@@ -10,6 +10,11 @@ namespace {
 // commits within the second.
 constexpr int kSilence = 3;
 constexpr int kStandstill = 10;
+// A stub that works asks for a standby itself, in half this time, if its block gets no certificate.
+constexpr int kLongestUncertified = 120;
+constexpr int kMostDoublings = 8;
+// An offer may be crossing a link of 10 KB/s.
+constexpr Duration kTimePerOfferedByte = std::chrono::microseconds(100);
 
 }  // namespace
 
@@ -22,10 +27,19 @@ StallWatch::StallWatch(Context& context, Census& census, const Committer& commit
       voter_(voter),
       moved_at_(context.runtime.Now()) {}
 
-void StallWatch::Drive(Time now, bool serving, bool awaits_placement) {
+void StallWatch::Drive(Time now, bool serving, std::optional<std::size_t> unplaced_bytes) {
+  const bool awaits_placement = unplaced_bytes.has_value();
   const Duration takeover = context_.timing.takeover;
   const Version committed = committer_.chain().base().version;
-  if (std::exchange(committed_, committed) != committed || !serving) moved_at_ = now;
+  if (std::exchange(committed_, committed) != committed || !serving) {
+    moved_at_ = now;
+    complained_of_ = {};
+    terms_in_vain_ = 0;
+  }
+  if (const Term term = committer_.order().term; std::exchange(term_, term) != term) {
+    term_began_at_ = now;
+    if (std::exchange(complained_of_, {}) != Term{0}) ++terms_in_vain_;
+  }
   if (committer_.order().head.version <= committed && !awaits_placement) {
     moved_at_ = std::max(moved_at_, relay_.ready_at());
   }
@@ -49,6 +63,27 @@ void StallWatch::Drive(Time now, bool serving, bool awaits_placement) {
       context_.Log(Severity::kWarning, "stalled: {}", stall.message);
     }
     stall_ = std::move(stall);
+    if (stall_->cause == Stall::Cause::kNoCommits) Complain(now, unplaced_bytes);
+  }
+}
+
+void StallWatch::Complain(Time now, std::optional<std::size_t> unplaced_bytes) {
+  const Duration takeover = context_.timing.takeover;
+  const Version next = Next(committed_);
+  const bool is_named = committer_.order().head.version >= next;
+  if (now < complain_at_ || (is_named ? !context_.is_validator() : !unplaced_bytes)) return;
+  Duration patience = kStandstill * takeover;
+  if (!is_named) {
+    patience += kTimePerOfferedByte * *unplaced_bytes;
+  } else if (committer_.order().followed < next || committer_.KeepsHeritage(next)) {
+    patience = kLongestUncertified * takeover;
+  }
+  patience *= 1 << std::min(terms_in_vain_, kMostDoublings);
+  if (now < std::max(moved_at_, term_began_at_) + patience) return;
+  complain_at_ = now + takeover;
+  complained_of_ = term_;
+  for (const NodeId stub : context_.genesis.ListedStubs()) {
+    context_.messenger.Send(stub, wire::Complaint{term_, committed_});
   }
 }
 

@@ -32,7 +32,7 @@ void Adoption::Drive(Time now) {
   }
   if (wanted_.empty() || now < want_at_) return;
 
-  const auto& [vote, holders] = wanted_.rbegin()->second;
+  const auto& [vote, holders, is_open] = wanted_.rbegin()->second;
   const NodeId holder = holders[context_.runtime.Random() % holders.size()];
   context_.messenger.Send(holder, wire::Want{vote.block, Previous(wanted_.begin()->first)});
   want_at_ = now + context_.timing.Backoff(++attempts_);

@@ -66,7 +66,7 @@ void Healer::Drive(Time now) {
   if (step_ == Step::kRounds) DriveRounds(now);
   if (step_ == Step::kCatchingUp && target_.reached()) {
     adoption_.emplace(context_, committer_, voter_,
-                      LatestVotes(*rounds_->second(), committer_.fence()));
+                      LatestVotes(context_.genesis, *rounds_->second(), committer_.fence()));
     step_ = Step::kAdopting;
   }
   if (step_ == Step::kAdopting) DriveAdoption(now);
@@ -192,12 +192,12 @@ void Healer::DriveRounds(Time now) {
   WatchLedger(now);
   if (SeeksPermittedVersion()) return rounds_->Poll(context_.messenger, now);
   if (DriveRejoin(now)) return Finish({});
-  if (!rounds_->done() || begin_again_at_)
+  if (!HasHeardEnough() || begin_again_at_)
     rounds_->Drive(context_.messenger, now, WhomToSpare(now));
   AnswerItself();
   rounds_->RejectIf(is_void);
   UsePermit();
-  if (!rounds_->done()) return;
+  if (!HasHeardEnough()) return;
   // A stub that has not heard of the seat would go on counting an earlier process.
   if (Highest(*rounds_->second(), &wire::Answer::seat_came_late)) return Begin();
   if (!IsClosedAtOnce(now)) return;
@@ -221,6 +221,15 @@ void Healer::DriveRounds(Time now) {
   voter_.RaiseTerm(Highest(second, &wire::Answer::term));
   voter_.fences().Confirm();
   step_ = Step::kCatchingUp;
+}
+
+bool Healer::HasHeardEnough() const {
+  if (!rounds_->done()) return false;
+  const Answers& second = *rounds_->second();
+  const CommitPoint committed = Highest(second, &wire::Answer::committed);
+  return std::ranges::none_of(
+      LatestVotes(context_.genesis, second, committer_.fence()),
+      [&](const auto& latest) { return latest.second.is_open && latest.first > committed; });
 }
 
 void Healer::WatchLedger(Time now) {
@@ -437,7 +446,8 @@ bool Healer::FallsShortOfPin() const {
   const CommitPoint committed =
       std::max(target_.version(), Highest(second, &wire::Answer::committed));
   Version known = std::max({voter_.held(), committed.value_or(Version{0}), context_.view->floor()});
-  const std::map<Version, LatestVote> votes = LatestVotes(second, committer_.fence());
+  const std::map<Version, LatestVote> votes =
+      LatestVotes(context_.genesis, second, committer_.fence());
   const auto latest = votes.find(pin.version);
   if (latest != votes.end() && latest->second.vote.block.hash == pin.block) known = pin.version;
   return pin.IsAheadOf(std::max(voter_.term(), Highest(second, &wire::Answer::term)), known);

@@ -58,6 +58,8 @@ class Healer {
   Canvass<wire::Answer> AskAgain(const std::map<NodeId, wire::Answer>& first);
   void Announce(const wire::Seating& seating);
   void DriveRounds(Time now);
+  // Whether the second round shows every block that may have been certified, and no rival to one.
+  bool HasHeardEnough() const;
   void WatchLedger(Time now);
   bool IsBehind() const;
   bool WaitsToRejoin(Time now);

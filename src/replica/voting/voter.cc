@@ -56,6 +56,7 @@ void Voter::Open(VoteRecord recovered) {
   context_.origins.Learn(std::exchange(recovered.origins, {}));
   seats_.Learn(std::exchange(recovered.seats, {}).List());
   record_ = std::move(recovered);
+  FindBlocksThatCannotRun();
   permit_.Open();
   pin_.Open();
   handovers_.Open();
@@ -171,6 +172,11 @@ void Voter::TrackCommitPoint() {
   });
 }
 
+bool Voter::HasLogged(const BlockId& id) const {
+  return Find(id) != nullptr && record_.voted.at(id.version).term == voting_term_;
+}
+
+// A stub that lies can make the chain change within a term.
 void Voter::QueueBlocks() {
   if (voting_term_ != record_.term) {
     voting_term_ = record_.term;
@@ -185,6 +191,8 @@ void Voter::QueueBlocks() {
     if (queued_ > chain.base().version && context_.ChangeIn(*chain.At(queued_)->block)) return;
     if (!chain.At(Next(queued_))->is_admitted) return;
     const BlockPointer& block = chain.At(Next(queued_))->block;
+    if (queued_ > chain.base().version && !HasLogged(wire::ParentOf(*block))) return;
+    if (!committer_.KeepsHeritage(block->version)) return;
     VoteRecord::Voted& vote = record_.voted[block->version];
     if (vote.term == voting_term_ && vote.block->hash != block->hash) return;
     unwritten_.voted[block->version] = vote = {voting_term_, block};
@@ -243,7 +251,7 @@ void Voter::StartWrite() {
     context_.EndStage(BlockStage::kLogged, logged_);
     if (promise_ && !promise_->durable && promise_->write <= write) {
       promise_->durable = true;
-      SendGrant(promise_->claim.nonce);
+      SendGrant(promise_->claim);
     }
   };
   // Validators trim at different times, so that a quorum never pauses for it together.
@@ -289,7 +297,7 @@ std::vector<wire::Ballot::Signed> Voter::SignVotes() {
   std::vector<wire::Ballot::Signed> fresh;
   while (signed_ < std::min({logged_, committer_.order().followed, LastVotable(held())})) {
     const std::optional<Header>& header = committer_.chain().At(Next(signed_))->header;
-    if (!header) break;
+    if (!header || !HasLogged(wire::IdOf(*header))) break;
     signed_ = header->version;
     fresh.push_back({*header, context_.options.key->Sign(VoteMessage(*header, voting_term_))});
     if (const std::optional<Time>& arrived = committer_.chain().At(signed_)->arrived) {

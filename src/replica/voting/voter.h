@@ -8,6 +8,8 @@
 //   point than lead.h allows (A2).
 // - It logs from a stub only what the gate has admitted (A14).
 // - It grants only a strictly higher term, and from then on logs no block of an older one (A3).
+// - In a term it logs and signs one chain, which keeps what that term inherited, whatever the stub
+//   says. It lets no stub begin an era (A15).
 // - What it reports as committed never falls, whatever happens to the stores. It reports to a stub
 //   only in its own term, and only once it has heard that term's bulletin (A6).
 // - Until it has healed it neither votes, nor reports, nor answers a fresh read. It still grants
@@ -25,6 +27,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -124,6 +127,7 @@ class Voter {
 
   // A stub has shown that it runs, so it will soon take a term if it has none.
   void NoteStub() { stub_heard_at_ = context_.runtime.Now(); }
+  void NoteTermOfPeer(Term term) { peers_term_ = std::max(peers_term_, term); }
   void OnClaim(NodeId stub, const wire::Claim& claim);
   // The stub that is still taking the term that this node granted it, if any. One that claims
   // twice in a row in vain may be dying each time. Until some term has begun it is not named, and a
@@ -188,7 +192,12 @@ class Voter {
   void QueueBlocks();
   void StartWrite();
   void RemoveOldGenerations();  // Runs on the writer.
-  void SendGrant(std::uint64_t nonce);
+  bool IsWithinReach(Term term, Time now) const;
+  wire::Ticket TicketOf(Term term) const;
+  void SendGrant(const wire::Claim& claim);
+  void FindBlocksThatCannotRun();
+  // Whether it has logged this block in the term that it votes in.
+  bool HasLogged(const BlockId& id) const;
   std::vector<wire::Voted> ListVotes() const;
   CommitPoint Report() const;
 
@@ -214,6 +223,8 @@ class Voter {
   std::size_t failures_in_a_row_ = 0;
   Time write_at_ = Time::min();
 
+  std::set<BlockId> cannot_run_;  // Of those that it found in its log.
+  Term peers_term_{};             // The highest that another validator has answered with.
   std::optional<Promise> promise_;
   std::optional<NodeId> claimant_;
   Time claimed_at_;                        // When that stub last asked about its claim.
@@ -244,6 +255,7 @@ class Voter {
   std::map<NodeId, Time> show_closing_at_;
   Time rest_until_ = Time::min();  // No healer raises the term before this.
   Time raised_at_ = Time::min();
+  const Time started_at_ = context_.runtime.Now();
   Term raised_for_healer_{};  // The last time that this closed a term whose stub it had heard.
   Time stub_heard_at_ = Time::min();
 

@@ -139,6 +139,7 @@ void Voter::ShowClosing(NodeId asker) {
 // Entering.
 
 void Voter::Leave() {
+  peers_term_ = {};
   holds_handover_ = false;
   keeps_seat_ = has_healed_with_seat();
   health_ = Health::kUnhealed;

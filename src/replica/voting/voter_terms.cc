@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <utility>
 
+#include "merkle/sha256.h"
+#include "protocol/era.h"
+#include "protocol/warrant.h"
 #include "replica/voting/voter.h"
 
 namespace tallyfold::replica {
@@ -17,6 +20,9 @@ constexpr int kRestPerCampaign = 8;
 Duration LeastRest(const Timing& timing) { return timing.takeover / 4; }
 Duration LongestRest(const Timing& timing) { return 4 * timing.takeover; }
 Duration StubSilence(const Timing& timing) { return 2 * timing.takeover; }
+
+// Beyond the middle of an era. Claims without a pause would then take three days to end it.
+constexpr Duration kTimePerLateTerm = std::chrono::milliseconds(32);
 
 }  // namespace
 
@@ -51,7 +57,11 @@ void Voter::OnClaim(NodeId stub, const wire::Claim& claim) {
   if (superseded_ || lacks_permitted_version()) return;
   const bool promised = promise_ && promise_->stub == stub && promise_->claim.term == claim.term;
   const Time now = context_.runtime.Now();
-  if (!claim.again && claim.term > record_.term) {
+  if (!IsWithinReach(claim.term, now)) {
+    // An era may have begun without this node. The stub will repeat its claim.
+    const wire::Ask ask{.nonce = context_.runtime.Random(), .of_unhealed_too = true};
+    context_.SendToOtherValidators(*context_.view, wire::Encode(ask, context_.epoch()));
+  } else if (!claim.again && claim.term > record_.term) {
     if (promise_ && promise_->stub == stub && heard_term_ < promise_->claim.term) {
       repeat_claimant_ = stub;
     }
@@ -65,13 +75,22 @@ void Voter::OnClaim(NodeId stub, const wire::Claim& claim) {
     // The stub's second question, or else its first once more, because the grant went astray.
     NoteClaimant(stub, now);
     if (claim.again) confirmed_term_ = claim.term;
-    if (promise_->durable) return SendGrant(claim.nonce);
+    if (promise_->durable) return SendGrant(claim);
     context_.messenger.Send(
         stub, wire::Grant{.nonce = claim.nonce, .term = record_.term, .is_syncing = true});
   } else {
     context_.messenger.Send(stub,
                             wire::Grant{.nonce = claim.nonce, .term = record_.term, .boot = boot_});
   }
+}
+
+// A new era may give up what the last one ordered, and after the last term none could follow.
+bool Voter::IsWithinReach(Term term, Time now) const {
+  const Term known = std::max(record_.term, peers_term_);
+  if (term <= std::max(known, MiddleOfEra(known))) return true;
+  const Term from = std::max(record_.term, MiddleOfEra(known));
+  const Duration rested = now - std::max(raised_at_, started_at_);
+  return std::cmp_less_equal(Number(term) - Number(from), rested / kTimePerLateTerm);
 }
 
 void Voter::NoteClaimant(NodeId stub, Time now) {
@@ -148,9 +167,19 @@ wire::Answer Voter::AnswerOf(const wire::Ask& ask) {
   return answer;
 }
 
-void Voter::SendGrant(std::uint64_t nonce) {
+wire::Ticket Voter::TicketOf(Term term) const {
+  std::string secret = "tallyfold-ticket-1";
+  secret += context_.options.key->seed();
+  PutFixed64(secret, static_cast<std::uint64_t>(boot_));
+  PutFixed64(secret, Number(context_.epoch()));
+  PutFixed64(secret, Number(term));
+  const Hash hash = Sha256(secret);
+  return wire::Ticket{Reader(hash.view()).ReadFixed64()};
+}
+
+void Voter::SendGrant(const wire::Claim& claim) {
   if (superseded_ || !takes_part()) return;
-  wire::Grant grant{.nonce = nonce,
+  wire::Grant grant{.nonce = claim.nonce,
                     .granted = true,
                     .term = record_.term,
                     .voted = ListVotes(),
@@ -160,7 +189,9 @@ void Voter::SendGrant(std::uint64_t nonce) {
                     .fence = fences_.told(),
                     .seat = seat_,
                     .seatings = seats_.List(),
-                    .clock_ms = context_.options.wall_clock_ms()};
+                    .clock_ms = context_.options.wall_clock_ms(),
+                    .ticket = TicketOf(claim.term),
+                    .can_vote = CanVote()};
   if (record_.committed && record_.committed->header.version != Version{0}) {
     Result<Confirmation> confirmation = DecodeConfirmation(record_.committed->certificate);
     // Without its certificate the commit point cannot be reported, and a grant must not hide it.
@@ -172,14 +203,33 @@ void Voter::SendGrant(std::uint64_t nonce) {
       grant.certificate = std::move(confirmation->certificate);
     }
   }
+  if (claim.again) {
+    const wire::SecondRound round{claim.badge, context_.epoch(), claim.term, claim.roll};
+    grant.signature =
+        context_.options.key->Sign(wire::PledgeMessage(round, PledgeOf(context_.self(), grant)));
+  }
   context_.messenger.Send(promise_->stub, grant);
+}
+
+// Up to release 0.4.1 validators logged such a block, though none could vote for it. It stays in
+// the log, and a later release's rules may decode more.
+void Voter::FindBlocksThatCannotRun() {
+  if (context_.genesis.rules.number > kNewestRules) return;
+  for (const auto& [version, vote] : record_.voted) {
+    if (ExamineBlock(vote.block->transactions, context_.genesis.block_limit).decodes) continue;
+    cannot_run_.insert(wire::IdOf(*vote.block));
+    context_.Log(Severity::kWarning, "dropped version {}, which does not decode", Number(version));
+  }
 }
 
 std::vector<wire::Voted> Voter::ListVotes() const {
   std::vector<wire::Voted> votes;
   votes.reserve(record_.voted.size());
   for (const auto& [version, vote] : record_.voted) {
-    votes.push_back({vote.term, wire::IdOf(*vote.block), vote.block->parent});
+    const Block& block = *vote.block;
+    if (cannot_run_.contains(wire::IdOf(block))) continue;
+    votes.push_back(
+        {vote.term, wire::IdOf(block), block.parent, context_.ChangeIn(block).has_value()});
   }
   return votes;
 }
