@@ -225,8 +225,8 @@ TEST_P(RegionsSeeded, ATreeGrowsIntoThemThroughPowerCutsAndRollbacks) {
     ExpectVersion(rig.driver.state(), rig.model, Version{Number(rig.model.tip()) / 2});
     EXPECT_OK(rig.driver.state().Verify(rig.model.tip()));
     rig.ExpectPagesCounted();
-    EXPECT_LE(2 * rig.Files(kImages).size(), rig.Files("tree_00").size());
-    EXPECT_LT(rig.Files(kImages).size(), 64);
+    // A lap is about ten checkpoints, and over forty have had regions.
+    EXPECT_LT(rig.Files("tree_00").size(), 40);
   });
 }
 

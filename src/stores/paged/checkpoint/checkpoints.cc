@@ -323,10 +323,12 @@ Status Checkpoints::Publish(const Draft& draft) {
   const std::size_t node_bytes = capture.amendments.size() + capture.nodes.size();
   files.push_back({number, sweep_, node_bytes + images.size_bytes(), region_depth != 0});
   // Slices with regions take the nodes in another order, so they must make a lap of their own.
-  while (files.size() > 1 && files[1].has_regions == files.back().has_regions &&
-         IsWholeLap(files[1].sweep, draft.next_sweep)) {
-    files.pop_front();
-  }
+  const auto is_spare = [&] {
+    const auto next = std::ranges::find(files.begin() + 1, files.end(), files.back().has_regions,
+                                        &Stored::has_regions);
+    return next != files.end() && IsWholeLap(next->sweep, draft.next_sweep);
+  };
+  while (is_spare()) files.pop_front();
   const std::uint64_t oldest = files.front().number;
 
   std::string contents;
