@@ -10,6 +10,7 @@
 
 #include "base/check.h"
 #include "engine/sealing/catalog_files.h"
+#include "sealed/policy.h"
 
 namespace tallyfold {
 namespace {
@@ -17,6 +18,7 @@ namespace {
 using sealed::Kind;
 using sealed::ListedFile;
 using Clock = std::chrono::steady_clock;
+using Milliseconds = std::chrono::duration<double, std::milli>;
 
 // As after years of history, nearly all the files are records and marks, and are cold.
 class LongCatalog {
@@ -50,6 +52,16 @@ class LongCatalog {
     for (const sealed::FileList::Run& run : catalog_.listed().runs())
       change.retired.push_back(run.series.files().front().identity);
     Apply("pruning", change);
+  }
+
+  // What the sealer asks of it between changes.
+  void Look() {
+    const Clock::time_point began = Clock::now();
+    for (const sealed::FileList::Run& run : catalog_.listed().runs())
+      sealed::NextMerge(run.series.files(), {.memory_bytes = 1 << 30});
+    sealed::NextCold(catalog_, {});
+    sealed::FirstGap(catalog_, Previous(catalog_.listed().front().description.first));
+    costs_["a look"].push_back({Milliseconds(Clock::now() - began).count(), 0, 0});
   }
 
   void Print() {
@@ -90,7 +102,6 @@ class LongCatalog {
     const Clock::time_point changed = Clock::now();
     store_.OnPublished(*store_.Write(catalog_, change));
     TF_CHECK(store_.RemoveOthers().ok());
-    using Milliseconds = std::chrono::duration<double, std::milli>;
     costs_[name].push_back(
         {Milliseconds(changed - began).count(), Milliseconds(Clock::now() - changed).count(),
          static_cast<double>(disk_.counters().written_bytes - written_bytes) / 1e3});
@@ -119,6 +130,7 @@ int main(int count, char** arguments) {
     for (int range = 0; range < 16; ++range) catalog.Seal();
     for (std::size_t shard = 0; shard < tallyfold::kShardCount; ++shard) catalog.Merge(shard);
     catalog.Prune();
+    catalog.Look();
   }
   catalog.Print();
 }

@@ -13,7 +13,7 @@ The figures are medians on a memory disk and a busy machine. The old code ran un
 | Pruning: in memory | | 1.5 ms | |
 | Storing any of them | 720 ms, 338 MB | | 0.3 ms, 70 KB |
 
-The goal was 10 ms. The floor is one pass over the tags below, 4 MB, and two synced writes.
+With the machine twice as busy, a merge took 24 ms and sealing 2 to 4. The goal was 10 ms, so a merge in a long series just misses it. The floor is one pass over the tags below, 4 MB, and two synced writes.
 
 ## In memory
 
@@ -42,6 +42,6 @@ The sealer also built a set of all identities after each change, and searched th
 ## What still grows
 
 - **A new base** costs what every change did, and so do a start and a move of the cold folder.
-- **Choosing what to do next.** `NextMerge`, `NextCold`, the statistics and the check for missing files each walk all the files. One walk of a million touches 320 MB, or about 10 ms by estimate, and `NextMerge` looks at each file 16 times. They run on the sealer's thread and not in a commit. Each needs a cursor past the files that are finished.
+- **Choosing what to do next.** `NextMerge`, `NextCold`, the statistics and the check for missing files each walk all the files, on the sealer's thread and not in a commit. The benchmark's look at the first two took 174 ms, and 62 once `NextMerge` passed over cold files at a glance. Each needs a cursor past the files that are finished.
 - **Hot folders are listed** after each change. A node with a million files needs a cold volume, which is not listed.
 - **The count itself.** By arithmetic nine in ten are marks: at that rate one merge makes 70 MB, and the next would pass the cap of 1 GiB. Merging up to the cap would leave about 70,000 files a year, for 78 more bytes written for each transfer. Merging them as they move to the cold volume would cost none.

@@ -271,6 +271,8 @@ One validator and a follower of 1 GiB and four threads each shared four cores of
 | The source's, in exports | 10.8 s | 10.4 s | 8.6 s |
 | The follower's peak memory, records and accounts | 92, 78 MB | 123, 110 MB | |
 
+A chunk was first planted whole, which took a genesis in 192 MiB from a peak of 155 MB to 190. In lots of 4,096 entries it peaks at 166, against 155 and 165. The table is from before that.
+
 The follower does the same work as before, and reads as many bytes, but no longer after the fetch. On these four shared cores the fetch grew by most of what the end lost, and the whole took 4.0 s against 4.1, and 7.2 against 8.5.
 The gain needs cores or a disk that the fetch leaves idle. **By the earlier run of 500 GB it is the 4 minutes of read-back in 29, and that was not run again.**
 

@@ -239,6 +239,7 @@ std::uint64_t MergingBytes(Files files) {
 
 Files NextMerge(const Files all, const MergeLimits& limits) {
   for (Files series = all; !series.empty(); series = series.first(series.size() - 1)) {
+    if (series.back().is_cold()) continue;  // After some years nearly all are.
     const bool are_tables = series.front().description.kind == Kind::kTable;
     Files inputs = are_tables ? LastTables(series, limits) : LastRecords(series, limits);
     for (; inputs.size() >= 2; inputs = inputs.subspan(1)) {
