@@ -56,8 +56,11 @@ struct Copies {
   Copies(Disk& disk, const std::string& directory, const Hash& hash) {
     for (const std::string& path : PathsOf(directory, hash)) {
       Result<std::string> read = ReadCopy(disk, path, hash);
-      if (read.ok()) bytes = *std::move(read);
-      if (!read.ok()) wrong_paths.push_back(path);
+      if (read.ok()) {
+        bytes = *std::move(read);
+      } else {
+        wrong_paths.push_back(path);
+      }
     }
   }
 
