@@ -2,6 +2,7 @@
 
 #include <pthread.h>
 
+#include <algorithm>
 #include <system_error>
 #include <utility>
 
@@ -11,8 +12,8 @@
 namespace tallyfold {
 namespace {
 
-// Threads beyond this many end when their job does, and are started again for the next.
-constexpr std::size_t kMostIdle = 32;
+// This many stay for good.
+constexpr std::size_t kKeptThreads = 32;
 
 }  // namespace
 
@@ -42,26 +43,48 @@ Status CallThreads::Run(std::function<void()> job) {
     ++idle_;
   }
   jobs_.push_back(std::move(job));
+  most_busy_ = std::max(most_busy_, threads_.size() - idle_ + jobs_.size());
   lock.unlock();
   wake_.notify_one();
   return {};
+}
+
+std::size_t CallThreads::thread_count() const {
+  const std::lock_guard lock(mutex_);
+  return threads_.size();
+}
+
+bool CallThreads::HasSpareThreads() {
+  if (const Clock::time_point now = Clock::now(); now >= period_end_) {
+    earlier_most_busy_ = std::exchange(most_busy_, threads_.size() - idle_);
+    period_end_ = now + period_;
+  }
+  return threads_.size() > std::max({kKeptThreads, most_busy_, earlier_most_busy_});
 }
 
 void CallThreads::Work(Threads::iterator self) {
   pthread_setname_np(pthread_self(), "call");
   std::unique_lock lock(mutex_);
   for (;;) {
-    wake_.wait(lock, [this] { return !jobs_.empty() || stopping_; });
-    if (jobs_.empty()) return;
-    --idle_;
-    const std::function<void()> job = std::move(jobs_.front());
-    jobs_.pop_front();
-    lock.unlock();
-    job();
-    lock.lock();
-    if (idle_ >= jobs_.size() + kMostIdle && !stopping_) break;
-    ++idle_;
+    if (!jobs_.empty()) {
+      --idle_;
+      std::function<void()> job = std::move(jobs_.front());
+      jobs_.pop_front();
+      lock.unlock();
+      std::exchange(job, nullptr)();
+      lock.lock();
+      ++idle_;
+    } else if (stopping_) {
+      return;
+    } else if (HasSpareThreads()) {
+      break;
+    } else if (threads_.size() > kKeptThreads) {
+      wake_.wait_until(lock, Clock::time_point(period_end_));
+    } else {
+      wake_.wait(lock);
+    }
   }
+  --idle_;
   const std::jthread earlier = std::exchange(last_ended_, std::move(*self));
   threads_.erase(self);
   lock.unlock();
