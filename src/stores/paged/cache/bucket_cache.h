@@ -60,6 +60,12 @@ class BucketCache {
     if (node.link != 0) PrefetchMemory(slots_.At(node.link), std::min(BytesOf(node), kUsualBytes));
   }
 
+  // For a walk over all of its entries, each of which would otherwise wait for the one before.
+  void PrefetchAll(const Node& node) const {
+    constexpr std::size_t kMostBytes = 4096;
+    PrefetchMemory(slots_.At(node.link), std::min(BytesOf(node), kMostBytes));
+  }
+
   // These replace any record. What they are given must lie outside the cache.
   void Put(NodeId id, const Bucket& bucket);
   void PutBare(NodeId id, std::string_view delta);

@@ -18,6 +18,7 @@ constexpr std::size_t kRoundsPerSweep = 16;
 constexpr std::size_t kSampledBuckets = 128;
 constexpr std::size_t kMostSweptNodes = 16384;
 constexpr std::size_t kSampledPerThinnedByte = 12;
+constexpr std::size_t kWeighedAhead = 2;
 // The weight of each sweep in the price.
 constexpr float kSweepWeight = 0.25F;
 
@@ -64,6 +65,15 @@ bool Evictor::CanThin(const Node& node) {
          (cache_.Find(node)->whole == 0 || !nodes_.IsDirty(node));
 }
 
+float Evictor::WorthOfChosen(std::size_t index) {
+  const std::size_t end = std::min(index + kWeighedAhead + 1, chosen_.size());
+  for (std::size_t later = index == 0 ? 0 : index + kWeighedAhead; later < end; ++later) {
+    cache_.PrefetchAll(nodes_[chosen_[later]]);
+  }
+  const Node& node = nodes_[chosen_[index]];
+  return thinner_.WorthOf(*cache_.Find(node), cache_.StandingOf(node).reads);
+}
+
 bool Evictor::JudgeVisitors(std::size_t spared_bytes, float price) {
   chosen_.clear();
   for (; visitor_bytes_ > spared_bytes && visitors_.front().pins_before <= ended_pins_ &&
@@ -82,8 +92,13 @@ bool Evictor::JudgeVisitors(std::size_t spared_bytes, float price) {
     // A bucket that left the cache and came back is in the queue twice.
     if (!standing.visiting) return true;
     standing.visiting = false;
-    return !CanThin(node) || thinner_.WorthOf(*cache_.Find(node), standing.reads) > price;
+    return !CanThin(node);
   });
+  std::size_t cold_count = 0;
+  for (std::size_t i = 0; i < chosen_.size(); ++i) {
+    if (WorthOfChosen(i) <= price) chosen_[cold_count++] = chosen_[i];
+  }
+  chosen_.resize(cold_count);
   thinner_.Thin(chosen_, price, nodes_, cache_);
   return true;
 }
@@ -101,12 +116,13 @@ bool Evictor::Sweep(std::size_t limit_bytes) {
       cache_.Prefetch(nodes_[next_to_sweep_]);
       chosen_.push_back(next_to_sweep_);
     }
-    for (const NodeId id : chosen_) {
-      const Node& node = nodes_[id];
-      Standing& standing = cache_.StandingOf(node);
-      if (standing.visiting || !CanThin(node)) continue;
-      by_worth.emplace_back(thinner_.WorthOf(*cache_.Find(node), standing.reads), id);
-      standing.reads /= 2;
+    std::erase_if(chosen_, [&](NodeId id) {
+      return cache_.StandingOf(nodes_[id]).visiting || !CanThin(nodes_[id]);
+    });
+    for (std::size_t i = 0; i < chosen_.size(); ++i) {
+      const Node& node = nodes_[chosen_[i]];
+      by_worth.emplace_back(WorthOfChosen(i), chosen_[i]);
+      cache_.StandingOf(node).reads /= 2;
       sampled_bytes += cache_.BytesOf(node);
     }
   }

@@ -54,6 +54,8 @@ class Evictor {
   // Its index among pins_, or more than any if it has ended.
   std::size_t IndexOf(Ticket ticket) const { return static_cast<Ticket>(ticket - ended_pins_); }
   bool CanThin(const Node& node);
+  // That of chosen_[index]. It fetches a later one meanwhile.
+  float WorthOfChosen(std::size_t index);
   // These return false if they found no bucket to consider.
   bool JudgeVisitors(std::size_t spared_bytes, float price);
   bool Sweep(std::size_t limit_bytes);

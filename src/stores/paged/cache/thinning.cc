@@ -15,9 +15,10 @@ float Thinner::HeatOf(std::string_view chain) const {
 float Thinner::HeatOf(const Cell& cell) const {
   Warmth warmest = kNeverChanged;
   for (Reader reader(cell.entries()); !reader.done();) {
-    warmest = std::max(warmest, scale_.Of(SkipEntry(reader)));
+    const std::string_view chain = SkipEntry(reader);
+    if (!chain.empty()) warmest = std::max(warmest, scale_.Of(chain));
   }
-  return std::exp2(warmest - now_);
+  return warmest == kNeverChanged ? 0 : std::exp2(warmest - now_);
 }
 
 // The parts that thinning can drop are the entries of a whole bucket, or the cells of a thin one.
@@ -25,24 +26,30 @@ float Thinner::HeatOf(const Cell& cell) const {
 // memory.
 float Thinner::WorthOf(const Bucket& bucket, std::size_t reads) {
   heats_.clear();
+  std::size_t parts = 0;
   if (bucket.whole != 0) {
-    for (Reader reader(bucket.body()); !reader.done();) heats_.push_back(HeatOf(SkipEntry(reader)));
+    // An entry that has never changed counts, but adds no heat.
+    for (Reader reader(bucket.body()); !reader.done(); ++parts) {
+      const std::string_view chain = SkipEntry(reader);
+      if (!chain.empty()) heats_.push_back(HeatOf(chain));
+    }
   } else {
     for (Cell cell(bucket);; cell.Next()) {
       if (cell.held()) heats_.push_back(HeatOf(cell));
       if (cell.last()) break;
     }
+    parts = heats_.size();
   }
-  if (heats_.size() <= 1) return static_cast<float>(reads) + (heats_.empty() ? 0 : heats_[0]);
+  if (parts <= 1) return static_cast<float>(reads) + (heats_.empty() ? 0 : heats_[0]);
 
   // In keys of a thin bucket.
-  std::size_t cost = heats_.size();
+  std::size_t cost = parts;
   if (bucket.whole != 0) cost = std::min(cost, bucket.size_bytes() / kThinKeyBytes + 1);
   while (true) {
     const float total = std::accumulate(heats_.begin(), heats_.end(), static_cast<float>(reads));
     const float worth = total / static_cast<float>(cost);
     const auto hottest = std::ranges::max_element(heats_);
-    if (*hottest <= worth || cost == 1) return worth;
+    if (hottest == heats_.end() || *hottest <= worth || cost == 1) return worth;
     *hottest = 0;
     --cost;
   }
