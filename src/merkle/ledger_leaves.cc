@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <span>
 #include <utility>
+#include <vector>
 
 #include "base/check.h"
 #include "base/coding.h"
@@ -19,6 +20,8 @@ constexpr std::uint8_t kTransactionLeafKind = 0x01;
 constexpr std::size_t kLeavesPerTask = 512;
 // Leaves are copied together to be hashed, about this much at a time, which stays in the cache.
 constexpr std::size_t kBatchBytes = 128 << 10;
+// The two tags and the four lengths of a leaf that is in a batch.
+constexpr std::size_t kMostFramingBytes = 2 + 4 * 3;
 
 void AppendTransactionLeaf(std::string& out, const TransactionRecords& records) {
   PutByte(out, kTransactionLeafKind);
@@ -47,24 +50,30 @@ void HashTransactions(const ExecutedBlock& block, std::size_t first, std::span<H
     return TransactionRecords{(*block.transactions)[first], (*block.outcomes)[first],
                               (*block.events)[first], (*block.write_sets)[first]};
   };
-  const auto next_is_large = [&] {
+  const auto next_bytes = [&] {
     const auto [transaction, outcome, events, write_set] = next();
-    return transaction.size() + outcome.size() + events.size() + write_set.size() >= kBatchBytes;
+    return kMostFramingBytes + transaction.size() + outcome.size() + events.size() +
+           write_set.size();
   };
+  std::string bytes;
+  std::vector<std::string_view> batch;
+  batch.reserve(out.size());
   while (!out.empty()) {
-    if (next_is_large()) {
+    if (next_bytes() > kBatchBytes) {
       out.front() = HashInPlace(next());
       out = out.subspan(1);
       ++first;
       continue;
     }
-    ByteList batch;
-    batch.Reserve(out.size(), std::min(kBatchBytes, 256 * out.size()));
-    for (; batch.size() < out.size() && batch.bytes().size() < kBatchBytes && !next_is_large();
+    // It never grows beyond this, so the views stay good.
+    bytes.reserve(kBatchBytes);
+    bytes.clear();
+    for (batch.clear(); batch.size() < out.size() && bytes.size() + next_bytes() <= kBatchBytes;
          ++first) {
-      batch.buffer().push_back(kAccumulatorLeafTag);
-      AppendTransactionLeaf(batch.buffer(), next());
-      batch.EndItem();
+      const std::size_t begin = bytes.size();
+      bytes.push_back(kAccumulatorLeafTag);
+      AppendTransactionLeaf(bytes, next());
+      batch.push_back(std::string_view(bytes).substr(begin));
     }
     Sha256Many(batch, out.first(batch.size()));
     out = out.subspan(batch.size());
