@@ -60,8 +60,15 @@ Columns ColumnsOf(const Scalar& scalar) {
   Encoding bytes;
   decaf_255_scalar_encode(bytes.data(), &scalar);
   Columns columns{};
-  for (std::size_t bit = 0; bit < kRows * kColumns; ++bit) {
-    columns[bit % kColumns] |= (bytes[bit / 8] >> (bit % 8) & 1) << (bit / kColumns);
+  for (std::size_t first = 0; first < kColumns; first += 8) {
+    std::uint64_t rows = 0;  // Eight bits of each.
+    for (std::size_t row = 0; row < kRows; ++row) {
+      rows |= std::uint64_t{bytes[(row * kColumns + first) / 8]} << (8 * row);
+    }
+    // The product has the lowest bit of each byte together in its highest byte.
+    for (std::size_t bit = 0; bit < 8; ++bit) {
+      columns[first + bit] = (rows >> bit & 0x0101010101010101) * 0x0102040810204080 >> 56;
+    }
   }
   return columns;
 }
