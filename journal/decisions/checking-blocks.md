@@ -32,6 +32,7 @@ A block that decodes is kept, with a false time too, since it may be certified. 
 ## What remains
 
 A healer adopts blocks unchecked, as A8 needs. So if a stub lies, a validator's clock is fast by as much, and another validator restarts before the block is replaced, the two back it.
+That is a known issue. The healer cannot tell whether it once voted for the block, so it must report it. It could decline to vote for what it only adopted, but then a block that may be certified stalls the ledger for good once enough of its voters have lost their disks.
 With the fast clock's validator up and another down, the ledger stalls until that one returns. That needs no liar. A model tester got the same stall on real processes with one of four down, by setting two clocks back an hour under load, and by giving validators different limits.
 Restarting one that refused ended it, since a healer adopts the block. A stub that keeps claiming terms can stall the ledger until its key is unlisted. It could also fork it, until [warrants](warrants.md).
 

@@ -15,6 +15,8 @@ Signing the grants closed only the first row. The others were found by going thr
 | Second grants that are asked for one by one | While disks are lost in turn, a warrant is gathered that no quorum ever held | Tickets, below |
 | A fence | It voids certificates, and halts their holders | Only as far as the warrant bears it out |
 | A bulletin, a claim or a forged certificate of the last term | No term could follow, for good. A new era also drops a change of validators | Bulletins need a warrant, such a certificate is checked first, and claims have a ceiling |
+| A healer's second question | It raised the term at will, from a follower too | Only validators may put it |
+| A seat of the highest number | Validators synced it, and its key could never take another | A stub's seat must leave room for 2³² more |
 | A place that holds another transaction | The client got that one's receipt, so a payment that never ran was `ok` | The node compares the bytes |
 
 ## How validators learn the inheritance
@@ -46,6 +48,20 @@ Only a stub that has lied can cause that wait. A healer needs the same rule, sin
 `liars.cc` has four validators, two blocks and two terms, with any number of old images in turn. Its 1,103,429 states hold no fork, and each of its six clauses is needed.
 A first version also had plain restarts, votes in the last term and any number of rolls, and passed 8 million states with no end in sight. Three terms did not fit in 6 GB.
 The simulation's liar has only real grants and votes to work with. It plays each row above, and then seeded runs of random claims, branches and certificates among restarts and lost disks.
+
+## Cost
+
+An ordinary commit sends and signs nothing more. Its node compares each submission with its place, and looks up two hashes for each vote.
+A change of term has the same crossings. The stub checks each second grant as it comes, and each relay checks the warrant before it passes that on, which is twice on the way to the last validator.
+
+| Validators | Blocks in each vote log | Checking, on one core | Bytes, plain and packed | A certificate, for scale |
+|---|---|---|---|---|
+| 120 | 6 | 3.4 ms | 41,161 and 7,347 | 2.1 to 2.9 ms, 5,482 bytes |
+| 120 | 64 | 3.5 ms | 365,323 and 9,744 | |
+| 300 | 6 | 5.7 ms | 101,942 and 17,974 | 5.4 ms, 13,356 bytes |
+| 300 | 64 | 9.5 ms | 906,344 and 20,680 | |
+
+Each time is the best of 20, in processor time on a busy machine. Grants list nearly the same blocks, so the bulletin's usual compression does what a table of blocks would have.
 
 ## What still rests on a stub's word
 

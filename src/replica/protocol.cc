@@ -8,6 +8,15 @@
 #include "sync/throttle.h"
 
 namespace tallyfold::replica {
+namespace {
+
+// Seats are synced, so a stub's word must leave room for its validator to take later ones.
+std::vector<wire::Seating> WithRoomAbove(std::vector<wire::Seating> seatings) {
+  std::erase_if(seatings, [](auto& one) { return one.seat.number > UINT64_MAX - UINT32_MAX; });
+  return seatings;
+}
+
+}  // namespace
 
 Status RefusalOf(ReplicaState state, const std::string& reason) {
   if (state == ReplicaState::kServing) return {};
@@ -87,7 +96,8 @@ void Protocol::OnMessage(NodeId from, const wire::Message& message, const wire::
   } else if (std::holds_alternative<wire::Subscribe>(message)) {
     relay_.OnSubscribe(from);
   } else if (const auto* seated = std::get_if<wire::Seated>(&message)) {
-    if (!context_.genesis.IsFollower(from)) voter_.LearnSeats({&seated->seating, 1});
+    if (context_.genesis.IsValidator(from)) voter_.LearnSeats({&seated->seating, 1});
+    if (context_.genesis.IsStub(from)) voter_.LearnSeats(WithRoomAbove({seated->seating}));
     if (seated->seating.validator == from) relay_.OpenLaneTo(from);
   } else if (const auto* closing = std::get_if<wire::Closing>(&message)) {
     if (context_.genesis.IsValidator(from)) OnClosing(closing->closing);
@@ -216,7 +226,7 @@ HistoryStatus Protocol::DescribeHistory() const {
 
 void Protocol::OnBulletin(NodeId from, const wire::Bulletin& bulletin, const wire::Bytes& bytes) {
   fences_.Learn(committer_.warrants().FenceIn(bulletin));
-  voter_.LearnSeats(bulletin.seatings);
+  voter_.LearnSeats(WithRoomAbove(bulletin.seatings));
   if (bulletin.term < fences_.fence().term) return;
   if (!relay_.OnBulletin(from, bulletin, bytes) || lifecycle_.halt()) return;
   if (bulletin.block != nullptr) repairs_.Earn(*bulletin.block);
@@ -249,6 +259,7 @@ bool Protocol::Believes(NodeId from, const std::optional<wire::Badge>& badge) {
 }
 
 void Protocol::OnAsk(NodeId from, const wire::Ask& ask) {
+  if (ask.raise_to && !context_.genesis.IsValidator(from)) return;
   if (context_.genesis.IsStub(from)) {
     if (!Believes(from, ask.badge)) return;
     voter_.NoteStub();

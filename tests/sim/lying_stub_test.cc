@@ -2,6 +2,7 @@
 // plays the first stub, and the standby is a real one.
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "protocol/block_check.h"
 #include "replica/voting/vote_log.h"
@@ -162,6 +163,23 @@ TEST(LyingStub, OneFastClockDoesNotCarryItsTickIntoAnHonestTerm) {
       ExpectToGoOnInTrueTime(s);
     });
   }
+}
+
+// Known issue: A false stub, a fast clock and a restart can move ledger time far ahead
+TEST(LyingStub, NorDoesOneFastClockAndARestart) {
+  Skews skews{{kA, kDayMs}};
+  RunWithClocks(skews, [](Scenario& s) {
+    const BlockPointer block = TickTo(s.NowMs() + kDayMs);
+    BeginLying(s, block);
+    ASSERT_EQ(s.VotesFor(block, kLiarsTerm).votes.size(), 1);
+    s.Stop(kD, Ending::kKill);
+    s.Stop(kB, Ending::kKill);
+    s.Bring({kB});
+    s.Bring({kD, kStandby});
+    s.AwaitServing(kNodes, s.Pay(kC));
+    const bool is_far_ahead = LedgerTimeAt(s, kC) > s.NowMs() + kMostTickLeadMs;
+    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_far_ahead), "is_far_ahead");
+  });
 }
 
 TEST(LyingStub, ABlockThatAnEarlierReleaseLoggedAndCannotRunIsDropped) {

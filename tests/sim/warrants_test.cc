@@ -140,11 +140,13 @@ TEST(LyingStub, CanNeitherBeginAnEraNorUseUpTheTermsNorDrawAFence) {
     const wire::Warrant warrant = liar.Win(kFirst, kValidators);
     liar.Order(kFirst, warrant, first, kNodes);
     liar.Publish(kFirst, warrant, first, kNodes);
-    s.Start(kStandby);
     for (const Term term : {NextEra(kFirst), Term{UINT64_MAX}}) {
       EXPECT_TRUE(liar.Win(term, kValidators).pledges.empty());
-      s.Announce({.term = term, .fence = {term, Version{0}}, .warrant = warrant},
-                 {kA, kB, kC, kD, kFollower, kStandby});
+      const wire::Ask as_healer{.raise_to = term, .badge = wire::BadgeOf(s.genesis(), kStub)};
+      s.Sleep(500ms);
+      for (const NodeId asker : {kStub, kFollower})
+        s.network().Inject(asker, kA, wire::Encode(as_healer));
+      s.Announce({.term = term, .fence = {term, Version{0}}, .warrant = warrant}, kNodes);
       s.Announce({.term = kFirst, .fence = {term, Version{0}}, .warrant = warrant}, kNodes);
     }
     s.Announce(
@@ -156,8 +158,27 @@ TEST(LyingStub, CanNeitherBeginAnEraNorUseUpTheTermsNorDrawAFence) {
     }
     // The furthest that it can go leaves the standby its terms.
     ASSERT_EQ(liar.Win(MiddleOfEra(kFirst), kValidators).pledges.size(), 4);
+    s.Start(kStandby);
+    s.Announce({.term = Term{UINT64_MAX}, .warrant = warrant}, {kStandby});
     s.AwaitServing(kNodes, s.Pay(kB));
     EXPECT_EQ(EraOf(s.StatusOf(kB).term), 0);
+  });
+}
+
+TEST(LyingStub, ARestartUndoesAnySeatThatItInvents) {
+  RunWithLiar([](Scenario& s, Liar& liar) {
+    const wire::Warrant warrant = liar.Win(kFirst, kValidators);
+    for (const std::uint64_t number : {UINT64_MAX - UINT32_MAX, UINT64_MAX}) {
+      const wire::Seating invented{.validator = kA, .seat = {number}, .progress = UINT64_MAX};
+      s.Announce({.term = kFirst, .seatings = {invented}, .warrant = warrant}, kValidators);
+      for (const NodeId validator : kValidators)
+        s.network().Inject(kStub, validator, wire::Encode(wire::Seated{invented}));
+    }
+    s.Sleep(1s);
+    s.Stop(kA, Ending::kClean);
+    s.Bring({kA, kStandby});
+    s.Stop(kD, Ending::kKill);
+    EXPECT_EQ(s.Pay(kA), Version{1});
   });
 }
 
@@ -203,6 +224,39 @@ TEST(LyingStub, AStandbyTakesOverFromOneThatOrdersNothing) {
       s.AwaitServing(kNodes, Version{1});
     });
   }
+}
+
+TEST(Warrants, AValidatorThatMissedTheStartOfAnEraStillGrantsItsTerms) {
+  Scenario::Run([](Scenario& s) {
+    s.Bring(kNodes);
+    s.Stop(kA, Ending::kKill);
+    s.Sleep(1s);
+    const wire::Ask healers{.of_unhealed_too = true, .raise_to = NextEra(kFirst)};
+    for (const NodeId validator : {kB, kC})
+      s.network().Inject(kA, validator, wire::Encode(healers));
+    s.Sleep(1s);
+    ASSERT_EQ(EraOf(s.StatusOf(kB).term), 1);
+    ASSERT_EQ(EraOf(s.StatusOf(kD).term), 0);
+    s.Start(kStub);
+    EXPECT_EQ(s.Pay(kD), Version{1});
+  });
+}
+
+TEST(Warrants, NodesThatMissTheFirstBulletinAskForIt) {
+  Scenario::Run([](Scenario& s) {
+    s.Bring({kA, kB, kC, kFollower});
+    std::set<NodeId> askers;
+    s.network().SetFilter([&](NodeId from, NodeId to, const wire::Message* message) {
+      if (Is<wire::WantWarrant>(message)) askers.insert(from);
+      return !Is<wire::Bulletin>(message) || !std::get<wire::Bulletin>(*message).warrant ||
+             askers.contains(to);
+    });
+    s.Start(kStub);
+    EXPECT_EQ(s.Pay(kFollower), Version{1});
+    EXPECT_EQ(s.StubStatusOf(kStub).terms_taken, 1);
+    EXPECT_THAT(askers, testing::UnorderedElementsAre(kA, kB, kC, kFollower));
+    s.Heal();
+  });
 }
 
 // Does whatever comes to mind, while validators restart and lose their disks.
