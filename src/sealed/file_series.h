@@ -89,6 +89,7 @@ class FileList : public std::ranges::view_interface<FileList> {
 
   Iterator begin() const { return Iterator(runs_.data()); }
   Iterator end() const { return Iterator(runs_.data() + runs_.size()); }
+  std::size_t size() const { return end() - begin(); }
   std::span<const Run> runs() const { return runs_; }
 
  private:
