@@ -31,6 +31,7 @@ func (r *Receipt) OK() bool { return r != nil && r.Outcome == api.Outcome_OUTCOM
 type record struct {
 	Receipt
 	transaction []byte
+	isAbridged  bool // Then nothing proves its client and number.
 }
 
 func usesNumber(outcome api.Outcome) bool {
@@ -66,8 +67,8 @@ func (c *Client) records(ctx context.Context, n *node, first *api.Receipt, count
 	for i, leaf := range reply.Leaves {
 		parts := reader{rest: leaf[1:]}
 		transaction, outcome := parts.counted(), parts.part()
-		records[i] = record{outcome.receipt(first.Version, first.Index+uint32(i)), transaction}
-		if isAbridged(leaf) {
+		records[i] = record{outcome.receipt(first.Version, first.Index+uint32(i)), transaction, isAbridged(leaf)}
+		if records[i].isAbridged {
 			if len(proofs) == 0 || !isPaid(records[i], header, proofs[0]) {
 				return nil, falsehood
 			}
@@ -101,6 +102,8 @@ func (c *Client) uses(ctx context.Context, n *node, batch []encoded) ([]*Receipt
 		receipt.Replayed = true
 		if receipts = append(receipts, nil); bytes.Equal(use.transaction, batch[i].bytes) {
 			receipts[i] = &receipt
+		} else if use.isAbridged {
+			return nil, fail(ErrVerification, "only an abridged payment shows that sequence %d was taken", batch[i].GetSequence())
 		}
 	}
 	if len(receipts) == 0 {

@@ -173,7 +173,10 @@ func (s *stream) finish(ctx context.Context, last *api.VersionPart, received []*
 	block, first := Block{Header: header}, tree.End()
 	for _, executed := range received {
 		if executed.Skipped != nil {
-			if s.prefix == "" && !s.client.Scoped || !appendSubtrees(tree, tree.End()+uint64(executed.Skipped.Count), executed.Skipped.Subtrees) {
+			if s.prefix == "" && !s.client.Scoped {
+				return fail(ErrVerification, "transactions are left out of version %d: set Client.Scoped if the certificate has a scope", header.Version)
+			}
+			if !appendSubtrees(tree, tree.End()+uint64(executed.Skipped.Count), executed.Skipped.Subtrees) {
 				return mismatch
 			}
 			continue

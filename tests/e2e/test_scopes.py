@@ -1,6 +1,8 @@
 """A bank whose certificate has a scope runs its business, and learns nothing of its rivals'."""
 
+import itertools
 import json
+import shutil
 from contextlib import closing
 from dataclasses import replace
 
@@ -10,8 +12,19 @@ import tallyfold as tf
 from client_clock import PATIENT
 from client_drivers import Go
 from covers import sha256
-from harness import DENIED, INVALID, UNAVAILABLE, Cluster, json_lines, tallyfold, transfer
+from harness import (
+    DENIED,
+    INVALID,
+    PRUNED,
+    UNAVAILABLE,
+    Cluster,
+    json_lines,
+    tallyfold,
+    transfer,
+    wait_for,
+)
 from relay import Relay
+from tallyfold._coding import Reader, counted, varint
 from tallyfold.v1 import ledger_pb2 as pb
 from test_access import edit
 from test_payment_ids import RULES_2, connect, in_an_hour, payment
@@ -255,3 +268,115 @@ def test_a_scope_that_would_hide_nothing_is_refused(ledger, bank):
         config.write_text(sound.replace(old, new))
         assert cause in tallyfold("config", "check", "--config", config, code=INVALID).stderr
     config.write_text(sound)
+
+
+def relabelled(leaf, client, sequence):
+    """Makes a payment's leaf an abridged one with another number."""
+    parts = Reader(leaf[1:])
+    content = Reader(parts.string())
+    kind, _, _ = content.raw(1), content.string(), content.varint()
+    renamed = kind + counted(client.encode()) + varint(sequence) + content.rest()
+    return b"\x02" + counted(renamed) + parts.rest() + sha256(b"\x00" + leaf)
+
+
+@pytest.fixture
+def liar(ledger, cleanup):
+    """A node that says that any number of A/ops was used by a rival's payment."""
+    network = tf.Network.load(ledger.directory)
+    (node,), own = network.endpoints, ledger.directory / "v0"
+    node_keys = tf.Identity.load(own / "tls.crt", own / "tls.key")
+    relay = cleanup.enter_context(closing(Relay(node, network.identity, keys=node_keys)))
+    direct, submitted = Connection(ledger), []
+    paid = ledger.get("payment", "B/to-a")
+    place = {"version": paid["ran_in"], "index": paid["index"]}
+    (proof,) = direct.call(
+        "GetBatch", keys=[{"payment": "B/to-a"}], version=place["version"], prove=True
+    ).entries
+
+    def keep(method, request):
+        if method == "Submit":
+            submitted.append(request)
+
+    def lie(method, reply):
+        if method == "Submit":
+            # A block shows the true records of the duplicates.
+            again = direct.call("Submit", transactions=submitted[-1].transactions, as_block=True)
+            reply.CopyFrom(again)
+            reply.receipts[-1].outcome = pb.OUTCOME_CONFLICT
+        elif method == "GetReceipt":
+            reply.receipt.CopyFrom(pb.Receipt(outcome=pb.OUTCOME_OK, **place))
+        elif method == "GetLeaves" and reply.version == place["version"]:
+            reply.leaves[0] = relabelled(reply.leaves[0], "A/ops", 1)
+            reply.payment_proofs.append(proof.proof)
+        elif method == "GetTransaction":
+            reply.executed.abridged = sha256(b"\x00" + reply.leaf)
+            reply.executed.transaction.client = "A/ops"
+
+    relay.rewrite, relay.tamper = keep, lie
+    return relay
+
+
+def through(ledger, relay, **options):
+    network = replace(tf.Network.load(ledger.directory), endpoints=[relay.endpoint])
+    return tf.Client(network, name="A/ops", signers=[KEY["A"]], **PATIENT | options)
+
+
+def list_in_place_of_the_node(ledger, relay, folder):
+    """Gives a cluster's directory whose genesis leads to the relay."""
+    shutil.copytree(ledger.directory / "client", folder / "client")
+    shutil.copy(ledger.directory / "genesis.toml", folder)
+    (node,) = tf.Network.load(ledger.directory).endpoints
+    edit(folder / "genesis.toml", node.address, relay.endpoint.address)
+    return Cluster(folder)
+
+
+@pytest.mark.parametrize("client", ["python", "go", "command"])
+def test_an_abridged_leaf_cannot_make_a_transfer_that_ran_a_conflict(
+    ledger,
+    liar,
+    keys,  # noqa: F811
+    tmp_path,
+    client,
+):
+    step = transfer("A/eur", "B/eur", 1)
+    if client == "go":
+        with closing(Go(ledger, [liar.endpoint])) as go:
+            assert go.submit([step], "A/ops", None, "A") == "in doubt"
+    elif client == "python":
+        with through(ledger, liar) as python, pytest.raises(tf.UnsettledError, match="abridged"):
+            python.transfer("A/eur", "B/eur", 1)
+    else:
+        misled = list_in_place_of_the_node(ledger, liar, tmp_path / "misled")
+        options = "--client", "A/ops", "--sign", keys["A"]
+        assert misled.submit([[step]], *options, code=UNAVAILABLE) == []
+    assert ledger.balance("A/eur") == 106
+
+
+def test_an_abridged_leaf_cannot_be_a_numbers_receipt(ledger, liar, tmp_path):
+    with connect(ledger, "A/ops", "A") as client:
+        assert not client.transfer("A/eur", "B/eur", 500).ok
+    for scoped in (False, True):
+        with through(ledger, liar, scoped=scoped) as python, pytest.raises(tf.DeniedError):
+            python.receipt(1)
+    misled = list_in_place_of_the_node(ledger, liar, tmp_path / "misled")
+    assert "by its id" in misled.run("receipt", "A/ops", 1, code=DENIED).stderr
+
+
+def test_statements_of_a_salted_account_are_proved_down_to_the_floor(make_cluster, tmp_path):
+    cluster = make_cluster(*RULES_2, "--retain", 4, validators=1)
+    owners = [tf.SetOwner(label, 1, [KEY[label].public_key]) for label in "ABE"]
+    accounts = [tf.OpenAsset(f"{label}/eur", "E/EUR", 10**6) for label in "AB"]
+    bank, ids = list_as_scoped(cluster, tmp_path / "bank", ["A"]), itertools.count()
+    with connect(cluster, "/setup", "ABER") as client:
+        opened = client.pay("/setup", [*owners, tf.Declare("E/EUR", 2), *accounts])
+        assert [each.value for each in client.statement("A/eur")] == [10**6]
+
+        def pay_until_pruned():
+            assert client.pay(f"B/{next(ids)}", [tf.Transfer("B/eur", "A/eur", 1)]).ok
+            asked = cluster.run("get", "account", "A/eur", "--version", opened.version, code=None)
+            return asked.returncode == PRUNED
+
+        wait_for(pay_until_pruned, "the opening to be pruned")
+    listed = bank.run("statement", "--json", "account", "A/eur", code=None)
+    assert listed.returncode in (DENIED, PRUNED)
+    assert json_lines(listed.stdout)[0]["balance"] == 10**6 + next(ids)

@@ -203,9 +203,8 @@ Result<std::vector<bool>> PaymentRun::AreUsed(const ByteList& transactions) {
     if (!IsCover(transactions[index])) continue;
     // No node can answer for a batch that it has pruned.
     const std::string_view first = transactions[index + 1];
-    used[index] =
-        IsUsed(first) && (tally_.printed + index + 1 < start_.resume_after ||
-                          ledger_.UseOf(NumberOf(first)).status().code() == Code::kPruned);
+    used[index] = IsUsed(first) && (tally_.printed + index + 1 < start_.resume_after ||
+                                    ledger_.CheckHeld(NumberOf(first)).code() == Code::kPruned);
     if (!used[index]) index += BatchSize(transactions[index]);
   }
   return used;
@@ -236,7 +235,7 @@ Status PaymentRun::Recall(std::string_view transaction) {
     ReportWithoutOutcome(is_own);
     return {};
   }
-  const Result<ProvedLedger::Recorded> use = ledger_.UseOf(sender);
+  const Result<ProvedLedger::Recorded> use = ledger_.UseOf(sender, transaction);
   if (use.ok() && use->transaction == transaction) {
     Report(transaction, use->receipt, /*replayed=*/true);
     return {};

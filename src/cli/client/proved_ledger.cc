@@ -173,10 +173,19 @@ Status ProvedLedger::ReadSequences(std::span<const std::string_view> clients, bo
   return {};
 }
 
-Result<ProvedLedger::Recorded> ProvedLedger::UseOf(const Sender& sender) {
+Result<ProvedLedger::Recorded> ProvedLedger::UseOf(const Sender& sender,
+                                                   std::string_view expected) {
+  return FindUse(sender, expected);
+}
+
+Result<ProvedLedger::Recorded> ProvedLedger::FindUse(const Sender& sender,
+                                                     std::optional<std::string_view> expected) {
+  const auto is_unproved = [&](const Recorded& recorded) {
+    return recorded.is_abridged && expected && recorded.transaction != *expected;
+  };
   for (std::size_t offset = cursor_; offset < page_.records.size(); ++offset) {
     TF_ASSIGN(const Recorded recorded, InPage(offset));
-    if (!Uses(recorded, sender)) continue;
+    if (!Uses(recorded, sender) || is_unproved(recorded)) continue;
     cursor_ = offset + 1;
     NotePageAsShown();
     return recorded;
@@ -192,7 +201,13 @@ Result<ProvedLedger::Recorded> ProvedLedger::UseOf(const Sender& sender) {
     if (!reply.has_receipt()) return Error(Code::kCorrupt, "it denies that a used number was used");
     leaves_.MoveTo(receipts_.current());
     TF_ASSIGN(found, At(Version{receipt.version()}, receipt.index(), count));
-    return Uses(found, sender) ? Status() : FalseReceipt(receipt);
+    if (Uses(found, sender) && !is_unproved(found)) return {};
+    if (!found.is_abridged) return FalseReceipt(receipt);
+    page_ = {};  // Another node may show it whole.
+    return Error(
+        Code::kDenied,
+        "only an abridged payment shows that sequence {} was taken: read a payment by its id",
+        sender.sequence);
   };
   const Status status = receipts_.Call(&Ledger::GetReceipt, request, check).status();
   // The number is proved used, so a node that finds no use of it shows only that it holds none.
@@ -210,7 +225,7 @@ Result<std::uint64_t> ProvedLedger::FirstHeld(const Sender& pruned, std::uint64_
   std::uint64_t held = last + 1;
   while (gone + 1 < held) {
     const std::uint64_t middle = gone + (held - gone) / 2;
-    const Status status = UseOf({pruned.client, middle}).status();
+    const Status status = CheckHeld({pruned.client, middle});
     if (status.code() != Code::kPruned) TF_TRY(status);
     (status.ok() ? held : gone) = middle;
   }
@@ -474,7 +489,7 @@ Status ProvedLedger::CheckNumbered(std::string_view transaction, const v1::Recei
   const Sender sender = SenderOf(transaction).value_or(Sender{});
   bool is_true = true;
   if (claimed.outcome() == v1::OUTCOME_CONFLICT) {
-    TF_ASSIGN(const Recorded use, UseOf(sender));
+    TF_ASSIGN(const Recorded use, UseOf(sender, transaction));
     is_true = use.transaction != transaction;
   } else if (claimed.outcome() == v1::OUTCOME_DUPLICATE) {
     is_true = sender.sequence == 0;
@@ -502,7 +517,8 @@ Result<ProvedLedger::Recorded> ProvedLedger::InPage(std::size_t offset) const {
   TF_ASSIGN(const Receipt receipt,
             DecodeReceipt(Version{page_request_.version()}, page_request_.first_index() + offset,
                           records.outcome));
-  return Recorded{receipt, records.transaction};
+  // Whatever uses a number writes it, and an abridged record has no writes.
+  return Recorded{receipt, records.transaction, page_.has_abridged && records.write_set.empty()};
 }
 
 Status ProvedLedger::Fetch(Version version, std::uint32_t first_index, std::uint32_t count) {

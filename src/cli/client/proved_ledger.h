@@ -48,9 +48,13 @@ class ProvedLedger {
   struct Recorded {
     Receipt receipt;
     std::string_view transaction;  // Valid until the next call.
+    bool is_abridged = false;      // Then nothing proves its client and number.
   };
-  // The transaction that used a number, which is known to be used. kPruned if no node holds it.
-  Result<Recorded> UseOf(const Sender& sender);
+  // The transaction that used a number, which is known to be used. kPruned if no node holds it, and
+  // kDenied if they show only an abridged one that is not `expected`.
+  Result<Recorded> UseOf(const Sender& sender, std::string_view expected = {});
+  // The same for a caller that needs to know only whether it is pruned.
+  Status CheckHeld(const Sender& sender) { return FindUse(sender, std::nullopt).status(); }
   // The lowest of a client's used numbers up to `last` that some node holds, or else one more.
   Result<std::uint64_t> FirstHeld(const Sender& pruned, std::uint64_t last);
 
@@ -92,6 +96,7 @@ class ProvedLedger {
     Header certified;  // The same or a later one of that history, which is pruned later.
   };
 
+  Result<Recorded> FindUse(const Sender& sender, std::optional<std::string_view> expected);
   // Fetches `count` from there on, unless the page holds that place.
   Result<Recorded> At(Version version, std::uint32_t index, std::uint32_t count);
   Status CheckLeadsTo(const Header& older, const Header& newer, Client& nodes);

@@ -161,7 +161,10 @@ Result<ProvedPage> CheckStatementPage(ProvedLedger& ledger, const v1::GetStateme
     return down_to(first);
   };
   Result<ProvedPage> proved = walk();
-  if (proved.status().code() == Code::kPruned && checked <= newest) return down_to(checked);
+  const Code code = proved.status().code();
+  // A scoped caller is denied the transactions of a version whose balances prove nothing.
+  if ((code == Code::kPruned || code == Code::kDenied) && checked <= newest)
+    return down_to(checked);
   return proved;
 }
 

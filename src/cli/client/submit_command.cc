@@ -116,7 +116,7 @@ Result<std::optional<Status>> CheckEarlierUse(BlockSpool& spool, ProvedLedger& l
   const auto compare = [&](std::string_view transaction) -> Status {
     const Sender sender = SenderOf(transaction).value_or(Sender{});
     if (sender.client != start.client || sender.sequence > start.used) return {};
-    const Result<ProvedLedger::Recorded> use = ledger.UseOf(sender);
+    const Result<ProvedLedger::Recorded> use = ledger.UseOf(sender, transaction);
     if (use.status().code() == Code::kPruned) {
       return refuse(Code::kPruned,
                     "no node still holds them all, to check that they were this file's");
@@ -165,8 +165,7 @@ Status CheckOwnNumbers(BlockSpool& spool, ProvedLedger& ledger, const PaymentRun
     auto last = sequences.last.begin();
     for (const auto& [client, sequence] : lowest) {
       if (sequence > *last++) continue;
-      TF_TRY(ledger.UseOf({client, sequence})
-                 .status()
+      TF_TRY(ledger.CheckHeld({client, sequence})
                  .During("nothing was sent: a line's own number was already used"));
     }
     lowest.clear();

@@ -53,8 +53,7 @@ Status CheckPaid(const TransactionRecords& records, const Header& header, std::u
 Result<TransactionRecords> ReadLeaf(std::string_view leaf) {
   if (leaf.starts_with(kAbridgedLeafKind)) {
     return Error(Code::kDenied,
-                 "the node shows this caller only part of a transaction, which no proof covers: "
-                 "ask without one");
+                 "the node shows this caller only part of a transaction, which no proof covers");
   }
   Reader reader(leaf);
   const TransactionRecords records = SplitLeaf(reader);

@@ -300,7 +300,7 @@ class Reads:
         receipt = from_receipt(reply.receipt)
         if self.verifier is not None:
             try:
-                found = self.transaction(node, seconds, receipt.version, receipt.index)
+                found = self.transaction(node, seconds, receipt.version, receipt.index, whole=True)
             except NotFoundError:
                 raise VerificationError("a receipt points at no transaction") from None
             check_receipt(receipt, client, sequence, found)
@@ -314,12 +314,14 @@ class Reads:
         return self.confirm(reply.confirmation, reply.version if version is None else version)
 
     def transaction(
-        self, node: Node, seconds: float, version: int, index: int
+        self, node: Node, seconds: float, version: int, index: int, *, whole: bool = False
     ) -> pb.ExecutedTransaction:
         prove = self.verifier is not None
         request = pb.GetTransactionRequest(version=version, index=index, prove=prove)
         reply = node.call("GetTransaction", request, pb.GetTransactionReply, seconds)
         if self.verifier is not None:
+            if whole and reply.executed.abridged:
+                raise DeniedError("nothing proves an abridged payment's number: read it by its id")
             self.verifier.check_transaction(reply, version, index, self.leaf_of(reply.executed))
         return reply.executed
 

@@ -5,6 +5,7 @@ from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 from tallyfold import errors
+from tallyfold._abridged import is_abridged
 from tallyfold._coding import Reader, counted, encode_transaction, read_verdict, varint
 from tallyfold._layouts import HAS_SENDER
 from tallyfold._messages import failed_step, first_outcome, from_outcome
@@ -19,6 +20,7 @@ class _Recorded(NamedTuple):
     outcome: Outcome
     step: int | None
     first: Outcome | None
+    is_abridged: bool  # Then nothing proves its client and number.
 
     def uses_number_of(self, sent: pb.Transaction) -> bool:
         sender = counted(sent.client.encode()) + varint(sent.sequence)
@@ -29,7 +31,7 @@ class _Recorded(NamedTuple):
 def _split(leaf: bytes) -> _Recorded:
     """What a proved leaf opens with."""
     parts = Reader(leaf[1:])
-    return _Recorded(parts.string(), *read_verdict(Reader(parts.string())))
+    return _Recorded(parts.string(), *read_verdict(Reader(parts.string())), is_abridged(leaf))
 
 
 class ReplyCheck:
@@ -54,6 +56,7 @@ class ReplyCheck:
                 claimed,
                 failed_step(receipt),
                 first_outcome(receipt),
+                recorded.is_abridged,
             ):
                 raise errors.VerificationError(
                     "a receipt does not match the transaction that it points at"
@@ -75,6 +78,10 @@ class ReplyCheck:
                 use = next(following)
             if not use.uses_number_of(sent) or use.transaction == encode_transaction(sent):
                 raise errors.VerificationError(f"sequence {sent.sequence} is in no conflict")
+            if use.is_abridged:
+                raise errors.VerificationError(
+                    f"only an abridged payment shows that sequence {sent.sequence} was taken"
+                )
 
     def _named_by(self, receipts: Sequence[pb.Receipt]) -> Iterator[_Recorded]:
         # Receipts for consecutive places share a proof.

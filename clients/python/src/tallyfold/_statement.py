@@ -18,7 +18,7 @@ from dataclasses import dataclass, field, replace
 from tallyfold._coding import header_hash
 from tallyfold._nodes import Node, Nodes, SilenceError
 from tallyfold._periods import Period
-from tallyfold._reads import TIME, Reads, as_number, state_key, stored_value
+from tallyfold._reads import TIME, Reads, as_account, as_number, state_key, stored_value
 from tallyfold._stream import Stream
 from tallyfold.errors import DivergedError, PrunedError, VerificationError
 from tallyfold.ledger import Header
@@ -115,7 +115,8 @@ class _Audit:
     def _check(self, page: Page) -> Iterator[tuple[int, bytes | None]]:
         top = page.last
         for version, stored in page.changes:
-            _require(self._value_at(top) == stored == self._value_at(version), version)
+            proved = self._value_at(version)
+            _require(self._value_at(top) == proved and self._are_alike(stored, proved), version)
             # Putting the same value again is a change, and deleting an absent record is not.
             if not (differs := self._differs_before(version)):
                 _require(differs is None or stored is not None, version)
@@ -129,6 +130,12 @@ class _Audit:
         differs = self._differs_before(page.first)
         changed = self._is_put_by(page.first) if differs is None else differs
         _require(not changed, page.first)
+
+    def _are_alike(self, listed: bytes | None, proved: bytes | None) -> bool:
+        """A page does not list an account's salt."""
+        if self._key.HasField("account"):
+            return as_account(listed) == as_account(proved)
+        return listed == proved
 
     @property
     def _seconds(self) -> float:

@@ -169,7 +169,10 @@ class Stream:
                 raise VerificationError(f"the stream has a gap at version {self._version}")
             is_filtered = self._account_prefix or self._reads.scoped
             if not is_filtered and any(each.skipped.count for each in part.transactions):
-                raise VerificationError(f"transactions are left out of version {self._version}")
+                raise VerificationError(
+                    f"transactions are left out of version {self._version}: "
+                    "pass scoped=True if the certificate has a scope"
+                )
             if not part.last:
                 self._received += part.transactions
                 self._index += sum(map(_width, part.transactions))

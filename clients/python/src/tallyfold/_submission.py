@@ -316,7 +316,7 @@ class Courier:
 
     def _look_up(self, used: pb.Transaction, node: Node, seconds: float) -> Receipt | None:
         receipt = self._reads.receipt(node, seconds, used.client, used.sequence)
-        found = self._reads.transaction(node, seconds, receipt.version, receipt.index)
+        found = self._reads.transaction(node, seconds, receipt.version, receipt.index, whole=True)
         if encode_transaction(found.transaction) != encode_transaction(used):
             return None
         self._freshness.note(Mark.ACKNOWLEDGED, receipt.version)

@@ -180,7 +180,7 @@ class Change:
 
     epoch: int
     validators: Sequence[bytes]
-    rules: int
+    rules: int  # Plus 65,536 times the members' protocol, once a change has named one.
     registrar_threshold: int
     registrar_keys: Sequence[bytes]
     previous: Sequence[bytes]  # The validators of the epoch that it ends.
