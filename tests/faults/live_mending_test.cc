@@ -268,6 +268,34 @@ TEST(LiveMending, AllOfAShardsPagesComeBackThoughNothingIsSealed) {
   });
 }
 
+// A start reads no image, so only memory that has them all can replace one beside commits.
+TEST(LiveMending, AnImageOfARegionNeedsARecoveryOnlyIfMemoryLacksIt) {
+  for (const bool is_in_memory : {true, false}) {
+    RigOptions options = Options(4);
+    options.history.key_count = options.history.genesis_keys = 9000;
+    options.history.large_value_bytes = 100;
+    CrashRig::Run(options, [&](CrashRig& rig) {
+      ASSERT_OK(Boot(rig, 3));
+      if (!is_in_memory) rig.Stop();
+      const std::vector<std::string> paths = PathsOf(rig, {"merkle", "tree_05_regions_"});
+      ASSERT_FALSE(paths.empty());
+      for (const std::string& path : paths) SpoilPage(rig, path, 0);
+      if (is_in_memory) {
+        ASSERT_NO_FATAL_FAILURE(MendAll(rig));
+        return ExpectWholeWithNoRecovery(rig);
+      }
+      ASSERT_OK(rig.Open());
+      ASSERT_EQ(rig.engine().statistics().repairs, 0);
+      ASSERT_FALSE(ReadsBackWhole(rig));
+      ASSERT_OK(rig.engine().RepairBesideCommits(nullptr));
+      ASSERT_FALSE(rig.engine().statistics().damage.empty());
+      ASSERT_OK(rig.engine().Repair(nullptr));
+      EXPECT_TRUE(ReadsBackWhole(rig));
+      EXPECT_OK(rig.Commit(WideBlock("gives the model's root")));
+    });
+  }
+}
+
 constexpr std::size_t kLargeBaseKeys = 8000;
 
 // It is left with a base of version 0, and a floor that is far above that.
