@@ -231,7 +231,8 @@ def failed_write(cluster: Cluster) -> Figures:
     before = count(cluster.serving(), "recoveries")
     with cluster.load() as figures:
         store = next(cluster.stores_to_fail)
-        cluster.fault("fail", "op=write", f"store={store}")
+        # Only a failed write to its log needs a recovery.
+        cluster.fault("fail", "op=write", f"path=/{store}/000000")
         status = cluster.serving(past=("recoveries", before))
     return figures | {"store": store, "recovery_ms": int(status["storage"]["recovery_ms"])}
 
