@@ -16,7 +16,7 @@ each design decision, with the options that lost and their figures. Both record 
 - [Saving the hot keys](decisions/saving-hot-keys.md)
 - [What a cold page costs](decisions/cold-pages.md)
 - [Amending checkpoints](decisions/amending-checkpoints.md)
-- [Loading the tree on demand](decisions/tree-on-demand.md), a design that is not built
+- [Loading the tree on demand](decisions/tree-on-demand.md)
 - [One state layout, taken up in place](decisions/one-state-layout.md)
 - [Small changes to the large case, each by itself](decisions/small-speed-changes.md)
 - [Rebuilding the tree and the cache](decisions/rebuilt-tree.md)

@@ -1,25 +1,73 @@
 # Loading the tree on demand
 
-This is a design. Nothing here is built, and its figures are computed.
+**The problem.** A start, and so a rollback after a failed write, read a whole lap of checkpoints and every index of the base, and hashed the tree again.
+With nothing to replay, a node of 602 GB took 4.3 s on four cores. At 2 TB that is 4.7 GB of nodes when the state is young, up to 15 GB once its deltas are full, and 2 GB of indexes. The goal is 2 s.
 
-**The problem.** A start reads a whole lap of checkpoints and hashes the tree again: 4 to 5 s at 500 GB, and about 20 at 2 TB, against a goal of 2.
+## The roofline
 
-**Why the files of today cannot serve.** Records name nodes by the order in which they were made, and a bucket's state is spread over a slice and any number of later amendments. Nothing can be read without reading all.
+We took a disk of 2 GB/s and 150,000 reads a second, and 16 cores. The replay alone is 110,000 pages, or 0.7 s. A whole load adds 3.3 s for a young state and 8 for an old one, however fast its code.
+So no faster loop can meet the goal: most of the tree must stay unread.
+
+## The options
+
+All but the last are computed.
+
+| Option | Verdict |
+|---|---|
+| A faster whole load | Bound by the disk, as above |
+| Keep the tree in shared memory | A kill can leave it half changed, and a power cut loses it |
+| Keep the tree after a failed write | It does nothing for a kill, and an error may mean that a file which memory relies on has gone |
+| Page the array of nodes by id | In a state that grew by inserts, each of a path's lowest six nodes is a read of its own |
+| Regions at depth 16, with their amendments merged every eighth checkpoint | This entry's first design. A block touches 30 MB, so the full rate would come hardly sooner |
+| Regions at depth 22, each written again when it changes | 1 to 3 KB for a change that now takes 120 bytes |
+| The same, with a chain of patches | Three dependent reads a region, which makes the replay 3 s |
+| **Regions at depth 22, with only the slices left unread** | Chosen |
 
 ## The design
 
-1. **A region is the subtree under a node of the second tier,** at depth 16. At 2 TB there are 65,536, each of about 1,300 buckets and 130 KB.
-2. **Slices go by region,** with places for names. A region's image is one sealed piece, and the file's index gives its offset and its root.
-3. **Amendments are grouped by region,** under the same index. A lap of 128 files would make a region 128 reads, so each eighth checkpoint merges the amendments of the seven before. That makes it 23 at most, for twice their bytes.
-4. **A start reads only the indexes,** and hashes the 65,536 roots. It replays nothing yet, but sorts the log's tail by region, and takes the tiers' hashes from it.
-5. **A region is loaded by whoever first needs it,** as a page is: its pieces must give its root, and then its part of the tail is replayed. A background thread loads the rest in file order.
+The first design held that a region's amendments must lie in one place. They need not. **The changes of a lap do not grow with the state**: there are 128 checkpoints, each bounded by the replay's budget. Only the slices grow.
+So a start reads all the changes as before, by node id, and a slice keeps each subtree under depth 22 as a sealed image in a second file.
 
-## What it would and would not give
+- **Records are applied newest first,** and an older one only fills what is missing. An image is then just the oldest record of its nodes, and no node needs a file number. Outdated records are skipped, at any size.
+- **A region's root is a tier node,** which every change already writes for its chain. It now has its hash too. An image must give that hash before anything walks into it.
+- **Whatever finds a bucket by key loads its region first,** before it takes a lock. So no walk had to learn to stop halfway. Seven calls now return an error.
+- **The checkpoint says how much of each file of pages is live,** so checkpoints and cleaning go on while regions are absent.
+- **Regions begin at six nodes each,** or about 750 million keys. Below that the files are as they were, and so is the main job.
+- **An index of the base** over 32 KiB is read when it is first needed. Its format is unchanged.
 
-Serving would begin after about 0.5 s at any size. But a block of 150 transfers touches 230 regions, which is 30 MB and up to 5,000 reads, and 15,000 transfers a second touch nearly all regions within ten seconds.
-So commits would run at a fifth of the brief's rate until most of the 9 GB had been read, which takes 5 s at 2 GB/s however it is ordered. Reads and votes would come back at once, and the full rate only a little sooner than with a faster whole load.
+The warmer then reads the rest, so the tree is soon all in memory, and damage to an image can again be mended from it.
 
-Smaller regions at depth 22 would cure that: 20 buckets, one read. Their 4 million roots are 130 MB, or 0.2 s. That is the size to build, and it needs the amendments of a region in one place, which makes the checkpoint a tree of pages itself.
+## What each change gave
 
-**What makes it large.** Pages are sealed with their node's id, so ids must be stored in the images, and stay dense. Cleaning needs each file's live bytes, which a start now counts from all the nodes, so the checkpoint must keep them.
-And every walk of the tree, of which there are a dozen, must be able to meet a node that is not there and drop its locks.
+`state_benchmark --keys 116000000 --bucket-keys 2` has the tree of 2 TB, with 84 million buckets, in 11 GB of files. The checkpoints and five shards were on a real disk, and the other shards in memory.
+The machine was shared, at a load average of 45 to 140 on 32 cores, so trust the bytes, and then the processor time.
+
+| A start | Read, GB | Reads | Processor, s |
+|---|---|---|---|
+| Just loaded, and with all its regions, as before this work | 4.70 | 28,000 | 34.7 |
+| Just loaded | 0.21 | 2,200 | 3.9 |
+| After 18 million uniform updates, with a whole lap of changes | 3.29 | 118,000 | 13.3, 12.3 |
+| The same, with each step's cache misses side by side | 3.29 | 118,000 | 12.3, 10.8 |
+| After 10 million more, with checkpoints twice as often | 2.05 to 2.17 | 75,000 | 13.3, 13.3 |
+| The same, with the records' bytes fetched ahead | 2.17 | 74,000 | 12.4, 12.8 |
+
+Seven starts of the last two rows took 1.6 to 2.2 s when they could use all the cores, and 3.1 to 3.7 s on four, or on 16 busy ones. The roofline for those bytes and reads is 1.4 s.
+At 602 GB the base's indexes are 0.5 GB, of which a start now reads a sector or two for each file. We did not time that by itself.
+
+**A replayed bucket now costs two reads,** so it counts twice against the replay's budget. That halves the lap's changes too.
+It is the price of the design: at this size the state writes 740 bytes a uniform update, where it wrote 500, and took 4 to 16 us more of 41 to 47 in four short runs that took turns.
+The hashes of regions' roots are about 30 of those 500. The processor time of a start did not fall with it, and we do not know why. Deltas were longer by then.
+
+## What is left
+
+- **The rate comes back later than the first answer.** The other regions take 31 s of processor time, and were in after 11 s. Meanwhile blocks of 300 updates ran at 13,000 to 47,000 updates a second, where 15,000 transfers are 30,000.
+  The slow spells were those in which the loader held the locks for 512 regions on end. It now reads between every 32, which has not been timed. Its hashing could leave the locks altogether.
+- A quarter of a start is stalls behind stores to new memory, while it applies amendments. Half of those are older than their region's image, and could be skipped if files listed them in the order of the sweep.
+- **A bad sector in an image that memory never had costs a rebuild of the shard,** as one in any checkpoint does at a start. Parity would cure both.
+- The first start after an upgrade reads the old files whole. The first lap with regions takes 32 checkpoints.
+- Ids still cannot be compacted, so the tree's memory still [waits for a start](mass-delete.md) after a mass delete.
+
+## Wrong guesses
+
+- **The old lap would go by the usual rule.** Slices with regions take nodes in another order, so the old files must stay for a whole new lap. The first rule then kept them for ever, and the small test's limit on files was too loose to see it. The run at 602 GB did.
+- **Slices could go by ranges of ids.** In a state that grew, the regions' roots have the lowest ids, so a twentieth of the slices would have held all. A slice takes its share of the upper nodes instead.
