@@ -44,7 +44,7 @@ The machine was shared, at a load average of 45 to 140 on 32 cores, so trust the
 
 | A start | Read, GB | Reads | Processor, s |
 |---|---|---|---|
-| Just loaded, and with all its regions, as before this work | 4.70 | 28,000 | 34.7 |
+| Just loaded, and then all its regions, which every start used to read | 4.70 | 28,000 | 34.7 |
 | Just loaded | 0.21 | 2,200 | 3.9 |
 | After 18 million uniform updates, with a whole lap of changes | 3.29 | 118,000 | 13.3, 12.3 |
 | The same, with each step's cache misses side by side | 3.29 | 118,000 | 12.3, 10.8 |
@@ -55,7 +55,7 @@ Seven starts of the last two rows took 1.6 to 2.2 s when they could use all the 
 At 602 GB the base's indexes are 0.5 GB, of which a start now reads a sector or two for each file. We did not time that by itself.
 
 **A replayed bucket now costs two reads,** so it counts twice against the replay's budget. That halves the lap's changes too.
-It is the price of the design: at this size the state writes 740 bytes a uniform update, where it wrote 500, and took 4 to 16 us more of 41 to 47 in four short runs that took turns.
+It is the price of the design: at this size the state writes 740 bytes a uniform update, where it wrote 500, and took 3 to 16 us more than 40 to 48, in four short runs that took turns beside the warmer.
 The hashes of regions' roots are about 30 of those 500. The processor time of a start did not fall with it, and we do not know why. Deltas were longer by then.
 
 ## What is left
