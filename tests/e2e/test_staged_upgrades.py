@@ -90,6 +90,27 @@ def test_the_stub_refuses_until_enough_have_staged(make_cluster, tmp_path):
     assert json.loads(cluster.run("members", "show", "--json").stdout)["protocol"] == 8
 
 
+def test_a_member_that_cannot_hand_over_says_why(make_cluster, tmp_path):
+    cluster = make_cluster(validators=1, followers=1)
+    cluster.stop("stub1")
+    stage(cluster, "v0", "stub0", "f0")
+    config = cluster.directory / "f0/node.toml"
+    sound = config.read_text()
+    config.write_text(sound + "unfinished = [\n")
+    submit(cluster, "v0", signed_upgrade(cluster, tmp_path, "v0"))
+    cluster.start("stub1")
+
+    def reason():
+        return status(cluster, "stub1").get("reason", "")
+
+    held_up = f"cannot hand over to protocol {PROTOCOL}: "
+    wait_for(lambda: held_up + "stage a later release" in reason(), "the stub to say why")
+    wait_for(lambda: f"{held_up}{config}" in cluster.log("f0"), "the follower to say why")
+    config.write_text(sound)
+    stage(cluster, "stub1")
+    wait_for_next(cluster, "f0", "stub1")
+
+
 def test_a_new_program_does_not_touch_a_ledger_that_has_not_changed(
     make_cluster, tmp_path, cleanup
 ):
@@ -113,6 +134,36 @@ def test_a_new_program_does_not_touch_a_ledger_that_has_not_changed(
     submit(cluster, "v0", signed_upgrade(cluster, tmp_path, "v0"))
     wait_for_next(cluster, "v0")
     assert os.path.samefile(f"/proc/{node.pid}/exe", installed)
+
+
+def test_keys_and_a_backup_are_enough_for_the_new_program(make_cluster, tmp_path, cleanup):
+    cluster = make_cluster("--accounts", 2, validators=1)
+    stage(cluster, "v0", *STUBS)
+    submit(cluster, "v0", signed_upgrade(cluster, tmp_path, "v0"))
+    wait_for_next(cluster, "v0", *STUBS)
+    (paid,) = cluster.submit([[transfer("n0000000000", "n0000000001", 1)]], "--client", "payer")
+    cluster.run("backup", "create", "--to", tmp_path / "backups")
+    cluster.down()
+    shutil.rmtree(cluster.directory / "v0/data")
+    (cluster.directory / "v0/data").mkdir()
+    cluster.remove_pin("v0")
+    cluster.run("restore", "--node", "v0", "--from", tmp_path / "backups")
+    for pattern in ("*.cards", "*.protocol-*"):
+        for note in list(cluster.directory.rglob(pattern)):
+            note.unlink()
+
+    for name in ("v0", "stub0"):
+        config = cluster.directory / name / "node.toml"
+        member = cleanup.enter_context(subprocess.Popen([NEXT, "node", "--config", config]))
+        cleanup.callback(member.terminate)
+        wait_for(lambda m=member, n=name: m.poll() or status(cluster, n).get("epoch") == "1", name)
+        assert member.poll() is None
+    wait_for(lambda: status(cluster, "v0").get("version"), "v0 to open its data")
+    tallyfold(
+        "permit", "--config", cluster.directory / "v0/node.toml", "--version", paid["version"]
+    )
+    wait_for_next(cluster, "v0", "stub0")
+    assert cluster.get("client", "payer")["sequence"] == 1
 
 
 def test_a_staged_path_that_holds_the_old_program_again_is_refused(make_cluster, tmp_path):

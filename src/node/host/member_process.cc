@@ -9,6 +9,7 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <utility>
 
 #include "base/buffer_pool.h"
 #include "base/check.h"
@@ -196,10 +197,20 @@ class MemberProcess {
   // The staged program that a change has named, once the member's files say so too. Otherwise that
   // program would hand back.
   std::optional<Path> Successor() {
-    if (!HasStaged(ProtocolOf(setup_.network.cards->chain()))) return std::nullopt;
-    const Result<std::optional<Path>> program = ProgramInPlaceOfThis(options_.config);
-    if (program.ok() && *program) return *program;
-    FindStagedPrograms();  // It may have gone.
+    const std::uint64_t protocol = ProtocolOf(setup_.network.cards->chain());
+    if (protocol <= OwnProtocol()) return std::nullopt;
+    std::string cause = "stage a later release";
+    if (HasStaged(protocol)) {
+      const Result<std::optional<Path>> program = ProgramInPlaceOfThis(options_.config);
+      if (program.ok() && *program) return *program;
+      cause = program.ok() ? "it has yet to save that change" : program.status().message();
+      FindStagedPrograms();  // It may have gone.
+    }
+    const std::string why = fmt::format("it cannot hand over to protocol {}: {}", protocol, cause);
+    std::unique_lock lock(staged_mutex_);
+    const bool is_news = std::exchange(why_not_handed_over_, why) != why;
+    lock.unlock();
+    if (is_news) runtime_.Log(Severity::kWarning, why);
     return std::nullopt;
   }
 
@@ -399,6 +410,8 @@ class MemberProcess {
       const std::lock_guard lock(staged_mutex_);
       (*status.mutable_gauges())["protocol"] = OwnProtocol();
       (*status.mutable_gauges())["staged_protocol"] = staged_.empty() ? 0 : staged_.rbegin()->first;
+      if (!why_not_handed_over_.empty() && !status.has_halt())
+        status.set_reason(why_not_handed_over_);
     }
     v1::Process& process = *status.mutable_process();
     DescribeProcess(process);
@@ -416,6 +429,7 @@ class MemberProcess {
   const Time started_;
   std::mutex staged_mutex_;
   std::map<std::uint64_t, Path> staged_;  // Guarded by that.
+  std::string why_not_handed_over_;       // So is this.
   const std::unique_ptr<Disk> real_disk_;
   Disk* const stand_in_;
   const BackupWatch backups_{setup_.config};

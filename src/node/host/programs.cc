@@ -7,10 +7,12 @@
 #include <fstream>
 #include <sstream>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/check.h"
 #include "node/config/member_notes.h"
+#include "protocol/handover_store.h"
 #include "protocol/own_protocol.h"
 #include "rpc/cards/courier.h"
 
@@ -36,6 +38,14 @@ Path KeptProgram(std::uint64_t protocol) {
          fmt::format("lib/tallyfold/protocol-{}", protocol);
 }
 
+// After a restore, only the data may know of a change. The node itself reports any damage there.
+void LearnFromData(const NodeConfig& config, CardBook& book) {
+  if (config.data_dir.empty()) return;
+  Result<MemberChain> stored =
+      ReadHandovers(*NewRealDisk(), config.data_dir, book.chain().founders());
+  if (stored.ok()) book.Adopt(*std::move(stored));
+}
+
 }  // namespace
 
 std::uint64_t ProtocolOf(const MemberChain& chain) {
@@ -58,6 +68,7 @@ std::map<std::uint64_t, Path> StagedPrograms(const NodeConfig& config) {
 Result<std::optional<Path>> ProgramInPlaceOfThis(const Path& config_path) {
   TF_ASSIGN(const MemberSetup setup, LoadMemberFiles(config_path, ListReading::kSkippingLong));
   CardBook& book = *setup.network.cards;
+  if (ProtocolOf(book.chain()) < OwnProtocol()) LearnFromData(setup.config, book);
   const std::uint64_t wanted = ProtocolOf(book.chain());
   if (wanted >= OwnProtocol()) {
     const auto staged = StagedPrograms(setup.config);
