@@ -77,6 +77,7 @@ Result<std::vector<BucketHandle>> Shard::NextBuckets(std::optional<std::uint64_t
   const std::uint64_t last = place().last();
   TF_ASSIGN(std::vector<OldPiece> pieces,
             tree().OldBuckets(UINT64_MAX, *first, last, kBucketsPerStep));
+  handles.reserve(pieces.size());
   for (OldPiece& piece : pieces) {
     handles.push_back(*std::move(piece.bucket));
   }

@@ -33,6 +33,7 @@ Result<std::set<std::uint64_t>> LostAtTip(Shard& shard, const Patch& patch) {
     std::vector<BucketHandle> handles;
     TF_ASSIGN(std::vector<OldPiece> pieces,
               shard.tree().OldBuckets(UINT64_MAX, first, shard.place().last(), kBucketsPerRead));
+    handles.reserve(pieces.size());
     for (OldPiece& piece : pieces) {
       handles.push_back(*std::move(piece.bucket));
     }

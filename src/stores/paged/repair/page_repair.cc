@@ -52,6 +52,7 @@ Result<std::vector<BucketHandle>> Shard::FindDamagedPages() {
     std::vector<BucketHandle> handles;
     TF_ASSIGN(std::vector<OldPiece> pieces,
               tree().OldBuckets(UINT64_MAX, first, place_.last(), kBucketsPerRead));
+    handles.reserve(pieces.size());
     for (OldPiece& piece : pieces) {
       handles.push_back(*std::move(piece.bucket));
     }
