@@ -34,6 +34,12 @@ for each file, and an untrusted server cannot send a small file that unpacks to 
 | 3 | 3.63 | 127 MB/s |
 | 6 | 3.74 | 43 MB/s |
 
+## Encryption
+
+`create` proves the earlier files that its result rests on, and a job with only a public key cannot. There were three ways out. A shared secret key keeps the proofs, but lies on the machine whose loss the backups are for.
+Wrapping each file's key a second time, for the job, fails once that machine is replaced. So the job goes by a label in the clear. A checksum alone once let a backup [rest on a swapped file](../bugs/a-backup-rested-on-a-swapped-file.md),
+so the label names the file's header and name. Someone who can write to the bucket can forge a label, which only `verify --key` shows.
+
 ## Figures
 
 MinIO on loopback, a memory disk, and four cores of a busy machine for both. Each time is of three runs. The source is a stopped node, and the backup has every version.

@@ -38,6 +38,7 @@ from s3_server import (
     serving,
 )
 from test_backup import CORRUPT, replay, restore
+from test_encrypted_backups import make_key
 
 URL = "s3://ledger/north é+1"
 PREFIX = URL.removeprefix("s3://")
@@ -249,6 +250,16 @@ def test_a_spoiled_object_is_named_and_made_needless(tmp_path, gate, s3, source,
     for version in (2, LAST):
         restored = restore(URL, "--data", tmp_path / f"at {version}", "--version", version)
         assert restored["state_root"] == roots[version]
+
+
+def test_a_bucket_of_encrypted_backups_grows_and_restores(tmp_path, gate, source):
+    public, secret = make_key(tmp_path / "key")
+    for count in (100, LAST):
+        roots = replay(source, BLOCKS[:count])
+        tallyfold(*creating(source, "--since", 1, "--encrypt-to", public))
+    tallyfold("backup", "verify", URL, code=DENIED)
+    restored = restore(URL, "--data", tmp_path / "restored", "--key", secret)
+    assert restored["state_root"] == roots[LAST]
 
 
 def test_backups_on_a_later_page_of_the_listing_are_found(tmp_path, gate, s3, source, roots):

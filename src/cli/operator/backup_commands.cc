@@ -13,6 +13,7 @@
 #include "base/text.h"
 #include "base/wall_clock.h"
 #include "cli/common/target_options.h"
+#include "cli/operator/backup_cipher.h"
 #include "cli/operator/backup_members.h"
 #include "cli/operator/backup_place.h"
 #include "cli/operator/export_call.h"
@@ -59,6 +60,8 @@ struct Arguments {
   TargetArguments target;
   std::string data;
   std::string genesis;
+  std::string encrypt_to;
+  std::string key;
   std::uint64_t memory_bytes = DefaultMemory();
   std::optional<std::uint64_t> version;
   std::optional<std::uint64_t> set_aside;
@@ -374,6 +377,7 @@ class BackupCommand {
                 .accept_unproved_gap = arguments_.accept_unproved_gap};
     TF_ASSIGN(context_.remote,
               arguments_.backups.OpenRemote(*runtime_, arguments_.target.timeout, *context_.room));
+    TF_ASSIGN(context_.cipher, LoadBackupCipher(arguments_.encrypt_to, arguments_.key));
     context_.pack = context_.remote != nullptr;
     return {};
   }
@@ -612,6 +616,7 @@ void AddProvingOptions(Command& command, Arguments& arguments) {
   AddTargetOptions(command, arguments.target);
   command.Add("--genesis", arguments.genesis, "Check certificates against this genesis file")
       .Named("FILE");
+  command.Add("--key", arguments.key, "The secret key of encrypted backups").Named("FILE");
   command.AddSize("--memory", arguments.memory_bytes, "The bound on the whole process");
 }
 
@@ -636,6 +641,7 @@ void AddBackupCommands(Command program, const ProgramContext& context) {
   create.AddFlag("--quick", creating.quick, "Check earlier backups' files by name, and read none");
   create.AddFlag("--publish", creating.publish,
                  "Keep an index in the folder, for restores over HTTPS");
+  create.Add("--encrypt-to", creating.encrypt_to, "Encrypt them to this public key").Named("KEY");
   create.Add("--since", creating.version, "Keep every version from this one on").Named("VERSION");
   create
       .Add("--set-aside", creating.set_aside,

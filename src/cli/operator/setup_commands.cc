@@ -49,7 +49,7 @@ Status Keygen(const MemberArguments& arguments) {
                    (directory / file).string());
     }
   }
-  if (arguments.role == "owner") {
+  if (arguments.role == "owner" || arguments.role == "backup") {
     const SigningKey key = SigningKey::Generate();
     TF_TRY(SaveSigningKey(directory, key));
     PrintNote(fmt::format("Made {}, which is secret. Its public key is:",
@@ -153,9 +153,10 @@ void AddSetupCommands(Command program, const ProgramContext& context) {
                "The network has never run. Leave it out when replacing a validator's machine");
   init.Run([member] { return Init(*member); });
 
-  Command keygen = program.Subcommand("keygen", "Make the keys of a member, a client or an owner");
+  Command keygen =
+      program.Subcommand("keygen", "Make the keys of a member, a client, an owner or backups");
   const auto owner =
-      AddMemberArguments(keygen, {"validator", "follower", "stub", "client", "owner"});
+      AddMemberArguments(keygen, {"validator", "follower", "stub", "client", "owner", "backup"});
   keygen.Run([owner] { return Keygen(*owner); });
 
   const auto path = std::make_shared<std::string>();

@@ -15,6 +15,7 @@
 #include <string>
 #include <vector>
 
+#include "sync/backup/cipher.h"
 #include "sync/backup/store.h"
 #include "sync/backup/succession.h"
 #include "sync/history_replay.h"
@@ -67,6 +68,8 @@ struct BackupContext {
   std::shared_ptr<backup::Store> remote;
   // Whether new backups are packed and compressed.
   bool pack = false;
+  // If set, they are encrypted too. Reading any that is needs its secret key.
+  std::shared_ptr<const backup::Cipher> cipher;
 
   std::shared_ptr<backup::Store> OpenStore() const {
     return remote ? remote : backup::NewFolderStore(*disk);

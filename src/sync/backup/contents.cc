@@ -14,13 +14,6 @@ constexpr std::string_view kCompressedMagic = "tallyfold-zstd-1";
 // journal/decisions/backups-in-buckets.md has the sizes and rates of other levels.
 constexpr int kLevel = 1;
 
-Result<std::string> Decompress(std::string_view frame) {
-  const std::uint64_t bytes = ZSTD_getFrameContentSize(frame.data(), frame.size());
-  if (bytes > kOrdinaryFileBytes) return Error(Code::kCorrupt, "it does not decompress");
-  TF_ASSIGN(const std::unique_ptr<char[]> plain, ZstdContexts().Decompress(frame, bytes));
-  return std::string(plain.get(), bytes);
-}
-
 }  // namespace
 
 std::string Compressed(std::string contents) {
@@ -31,26 +24,36 @@ std::string Compressed(std::string contents) {
   return std::string(kCompressedMagic).append(frame);
 }
 
+Result<std::string> Decompressed(std::string stored, std::string_view path) {
+  if (!stored.starts_with(kCompressedMagic)) return stored;
+  const std::string_view frame = std::string_view(stored).substr(kCompressedMagic.size());
+  const std::uint64_t bytes = ZSTD_getFrameContentSize(frame.data(), frame.size());
+  if (bytes <= kOrdinaryFileBytes) {
+    const Result<std::unique_ptr<char[]>> plain = ZstdContexts().Decompress(frame, bytes);
+    if (plain.ok()) return std::string(plain->get(), bytes);
+  }
+  return Error(Code::kCorrupt, "{} does not decompress", path);
+}
+
 Status Missing(std::string_view path) { return Error(Code::kCorrupt, "{} is missing", path); }
 
 Status VisitContents(Store& store, const std::string& path, const PieceVisitor& visit) {
   bool is_first = true;
-  std::optional<std::string> frame;
+  std::optional<std::string> compressed;
   const Status read = store.Read(path, [&](std::string_view piece, std::uint64_t file_bytes) {
     if (std::exchange(is_first, false) && piece.starts_with(kCompressedMagic) &&
         file_bytes <= kOrdinaryFileBytes + sizeof(std::uint64_t)) {
-      frame.emplace(piece.substr(kCompressedMagic.size()));
-    } else if (frame) {
-      frame->append(piece);
+      compressed.emplace(piece);
+    } else if (compressed) {
+      compressed->append(piece);
     } else {
       visit(piece, file_bytes);
     }
   });
   if (read.code() == Code::kNotFound) return Missing(path);
-  if (!read.ok() || !frame) return read;
-  const Result<std::string> contents = Decompress(*frame);
-  TF_TRY(contents.status().During(path));
-  visit(*contents, contents->size());
+  if (!read.ok() || !compressed) return read;
+  TF_ASSIGN(const std::string contents, Decompressed(*std::move(compressed), path));
+  visit(contents, contents.size());
   return {};
 }
 

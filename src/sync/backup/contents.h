@@ -18,6 +18,8 @@ inline constexpr std::uint64_t kOrdinaryFileBytes = 5 << 20;
 
 // The contents themselves if they are large, or if compressing gains nothing.
 std::string Compressed(std::string contents);
+// Undoes that. The path is for errors.
+Result<std::string> Decompressed(std::string stored, std::string_view path);
 
 // The damage of a backup that lacks this file.
 Status Missing(std::string_view path);

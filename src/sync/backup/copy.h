@@ -3,10 +3,11 @@
 // Fills a backup's folder from its source.
 
 #include "sync/backup/origin.h"
+#include "sync/backup/parts.h"
 
 namespace tallyfold::backup {
 
 // Copies what the folder lacks of its plan.
-Status CopyMissing(Store& store, Origin& origin, const Folder& folder);
+Status CopyMissing(const Parts& parts, Origin& origin);
 
 }  // namespace tallyfold::backup

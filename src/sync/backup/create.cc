@@ -86,6 +86,7 @@ class Writer {
     // After a kill, names that are only in cache must become durable before they are relied on.
     TF_TRY(store_->Settle(directory_));
     TF_ASSIGN(folders_, ReadFolders(*store_, *context_.runtime, directory_));
+    TF_TRY(CheckSameRecipient(context_, folders_));
     if (!folders_.empty()) TF_TRY(TakeUpLast());
 
     if (options_.since) {
@@ -481,7 +482,8 @@ class Writer {
     TF_ASSIGN(Manifest plan, BareManifest());
     plan.piece_bytes = origin_.session().piece_bytes();
     plan.with_records = !context_.execute;
-    plan.packed = context_.pack;
+    plan.packed = context_.pack || context_.cipher;
+    if (context_.cipher) plan.recipient = context_.cipher->public_key();
     plan.source_had_eras = source_has_eras_;
     if (span.last < version()) plan.cut_at = planned_cut_ = span.last;
     const auto& [after, snapshot] = contents;
@@ -552,7 +554,7 @@ class Writer {
   Status Finish(bool is_resumed) {
     Folder& folder = folders_.back();
     const Version after = folder.manifest->after;
-    TF_TRY(CopyMissing(*store_, origin_, folder));
+    TF_TRY(CopyMissing(Parts(context_, folder, store_), origin_));
 
     Folder written = folder;
     if (!ReadFolder(*store_, written)) return Missing(folder.PathOf(kPlanFile));

@@ -11,13 +11,13 @@
 
 namespace tallyfold::backup {
 
-HistoryWriter::HistoryWriter(Store& store, const Folder& folder, SyncSession& session)
-    : store_(store),
-      folder_(folder),
+HistoryWriter::HistoryWriter(const Parts& parts, SyncSession& session)
+    : parts_(parts),
       piece_bytes_(session.piece_bytes()),
       changed_(session.runtime().NewCondition()) {
-  if (store.width() == 1) return;
-  std::ignore = SpawnUpTo(session.runtime(), "backup", std::min(store.width(), session.requests()),
+  const std::size_t width = parts.store().width();
+  if (width == 1) return;
+  std::ignore = SpawnUpTo(session.runtime(), "backup", std::min(width, session.requests()),
                           writers_, [this] { WriteUntilClosed(); });
 }
 
@@ -28,7 +28,7 @@ HistoryWriter::~HistoryWriter() {
 }
 
 Status HistoryWriter::Add(HistoryBatch batch) {
-  if (!folder_.manifest->packed) return Write(batch);
+  if (!parts_.folder().manifest->packed) return Write(batch);
   Header parent = batch.parent;
   for (HistoryVersion& version : batch.versions) {
     const std::size_t bytes = version.bytes();
@@ -53,7 +53,8 @@ Status HistoryWriter::Flush() {
 
 Status HistoryWriter::Write(const HistoryBatch& batch) {
   const HistoryFile file{.after = batch.parent.version, .last = batch.last().header.version};
-  return WriteContents(store_, folder_, file.name(), wire::Encode(batch));
+  const std::string ends = EncodeHeader(batch.parent) + EncodeHeader(batch.last().header);
+  return parts_.Write(file.name(), wire::Encode(batch), ends);
 }
 
 Status HistoryWriter::SendPack() {

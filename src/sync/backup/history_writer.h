@@ -7,7 +7,7 @@
 #include <mutex>
 #include <vector>
 
-#include "sync/backup/layout.h"
+#include "sync/backup/parts.h"
 #include "sync/session.h"
 
 namespace tallyfold::backup {
@@ -16,7 +16,7 @@ namespace tallyfold::backup {
 // suit the store and the session. So a kill may leave gaps between the files. For one thread.
 class HistoryWriter {
  public:
-  HistoryWriter(Store& store, const Folder& folder, SyncSession& session);
+  HistoryWriter(const Parts& parts, SyncSession& session);
   ~HistoryWriter();
 
   // Each batch follows the last, until Flush.
@@ -29,8 +29,7 @@ class HistoryWriter {
   Status SendPack();
   void WriteUntilClosed();
 
-  Store& store_;
-  const Folder& folder_;
+  const Parts& parts_;
   const std::size_t piece_bytes_;
   HistoryBatch pack_;
   std::size_t pack_bytes_ = 0;

@@ -3,7 +3,9 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/coding.h"
 #include "sync/backup/contents.h"
+#include "sync/backup/parts.h"
 #include "sync/wire.h"
 
 namespace tallyfold::backup {
@@ -12,28 +14,38 @@ namespace {
 // A transaction's hashes and its places in the lists take as much memory as this much of a file.
 constexpr std::uint64_t kFileBytesPerTransaction = 80;
 
-// The file's size, and something for each transaction of a snapshot's version.
-Result<std::uint64_t> Weigh(Store& store, const std::string& path) {
-  TF_ASSIGN(std::uint64_t bytes, store.Size(path));
-  if (!path.ends_with(kRecordsFile)) return bytes;
-  std::optional<std::uint64_t> transactions;
-  TF_TRY(VisitContents(store, path, [&](std::string_view piece, std::uint64_t file_bytes) {
-    if (!transactions) transactions = wire::TransactionsInRecords(piece);
-    bytes = file_bytes;
+struct Part {
+  const Folder* folder = nullptr;
+  std::string name;
+
+  std::string path() const { return folder->PathOf(name); }
+};
+
+Result<std::uint64_t> Weigh(const BackupContext& context, Store& store, const Part& part) {
+  if (part.name != kRecordsFile) return store.Size(part.path());
+  std::optional<std::uint64_t> weight;
+  if (part.folder->manifest && !part.folder->manifest->recipient.empty()) {
+    TF_ASSIGN(const std::string note, Parts(context, *part.folder).ReadNote(part.name));
+    TF_ASSIGN(const std::uint64_t bytes, store.Size(part.path()));
+    return std::clamp(Reader(note).ReadVarint(), bytes,
+                      (kOrdinaryFileBytes + bytes) * (1 + kFileBytesPerTransaction));
+  }
+  TF_TRY(VisitContents(store, part.path(), [&](std::string_view piece, std::uint64_t bytes) {
+    if (!weight) weight = WeightOfRecords(piece, bytes);
   }));
-  return bytes + kFileBytesPerTransaction * std::min(transactions.value_or(0), bytes);
+  return weight.value_or(0);
 }
 
 // A file that is damaged takes no room, and is left for its reader to report.
-Result<std::uint64_t> RoomFor(const BackupContext& context, const std::vector<std::string>& paths) {
+Result<std::uint64_t> RoomFor(const BackupContext& context, const std::vector<Part>& parts) {
   std::uint64_t heaviest = 0;
   if (!context.room) return heaviest;
   const std::shared_ptr<Store> store = context.OpenStore();
-  for (const std::string& path : paths) {
-    const Result<std::uint64_t> weight = Weigh(*store, path);
+  for (const Part& part : parts) {
+    const Result<std::uint64_t> weight = Weigh(context, *store, part);
     if (!weight.ok() || *weight <= std::max(heaviest, kOrdinaryFileBytes)) continue;
     if (context.room->Check(*weight).ok() ||
-        store->Read(path, [](std::string_view, std::uint64_t) {}).ok()) {
+        store->Read(part.path(), [](std::string_view, std::uint64_t) {}).ok()) {
       heaviest = *weight;
     }
   }
@@ -41,30 +53,32 @@ Result<std::uint64_t> RoomFor(const BackupContext& context, const std::vector<st
   return ReplyRoom::kCopies * heaviest;
 }
 
-void AddHistory(const Folder& folder, Version after, Version last,
-                std::vector<std::string>& paths) {
-  for (const HistoryFile& file : folder.history) {
-    if (file.last > after && file.after < last) paths.push_back(folder.PathOf(file.name()));
-  }
+void AddHistory(const Folder& folder, Version after, Version last, std::vector<Part>& parts) {
+  for (const HistoryFile& file : folder.HistoryBetween(after, last))
+    parts.push_back({&folder, file.name()});
 }
 
 }  // namespace
 
+std::uint64_t WeightOfRecords(std::string_view start, std::uint64_t bytes) {
+  return bytes + kFileBytesPerTransaction * std::min(wire::TransactionsInRecords(start), bytes);
+}
+
 Result<std::uint64_t> RoomToProve(const BackupContext& context, const Folder& folder,
                                   const HistoryFile& file) {
-  return RoomFor(context, {folder.PathOf(file.name())});
+  return RoomFor(context, {Part{&folder, file.name()}});
 }
 
 Result<std::uint64_t> RoomToProve(const BackupContext& context, const Folder& folder) {
-  std::vector paths{folder.PathOf(kRecordsFile)};
-  AddHistory(folder, Version{0}, folder.history_end, paths);
-  return RoomFor(context, paths);
+  std::vector parts{Part{&folder, std::string(kRecordsFile)}};
+  AddHistory(folder, Version{0}, folder.history_end, parts);
+  return RoomFor(context, parts);
 }
 
 Result<std::uint64_t> RoomToProve(const BackupContext& context, const Route& route) {
-  std::vector paths{route.start->PathOf(kRecordsFile)};
-  for (const Leg& leg : route.legs) AddHistory(*leg.folder, leg.after, leg.last, paths);
-  return RoomFor(context, paths);
+  std::vector parts{Part{route.start, std::string(kRecordsFile)}};
+  for (const Leg& leg : route.legs) AddHistory(*leg.folder, leg.after, leg.last, parts);
+  return RoomFor(context, parts);
 }
 
 bool NeedsEagerPurging(const BackupContext& context, std::uint64_t room_bytes) {

@@ -5,11 +5,14 @@
 // files weighs them first, and is refused before it begins. Too little memory is never damage.
 
 #include <cstdint>
-#include <string>
+#include <string_view>
 
 #include "sync/backup/catalog.h"
 
 namespace tallyfold::backup {
+
+// The size of the records of a snapshot, which begin so, and something for each transaction.
+std::uint64_t WeightOfRecords(std::string_view start, std::uint64_t bytes);
 
 // Each gives the memory that proving the heaviest of the files takes. If the context has no room
 // for that, it fails with kInvalid and names the memory that would do.

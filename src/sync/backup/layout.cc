@@ -132,7 +132,10 @@ std::string EncodeManifest(const Manifest& manifest) {
   if (manifest.cut_at) PutVarint(out, Number(*manifest.cut_at));
   if (FormatOf(manifest) < kFormatWithFounders) return out;
   PutByte(out, manifest.source_had_eras);
-  if (manifest.packed) PutByte(out, manifest.founders.has_value());
+  if (manifest.packed) {
+    PutBytes(out, manifest.recipient);
+    PutByte(out, manifest.founders.has_value());
+  }
   if (!manifest.founders) return out;
   PutHash(out, *manifest.founders);
   PutVarint(out, manifest.handovers.size());
@@ -166,6 +169,8 @@ Result<Manifest> DecodeManifest(std::string_view bytes) {
   }
   if (format >= kFormatWithFounders) manifest.source_had_eras = reader.ReadBool();
   manifest.packed = format == kNewestFormat;
+  if (manifest.packed) manifest.recipient = reader.ReadBytes();
+  if (manifest.recipient.size() > sizeof(Hash)) reader.Fail();
   if (manifest.packed ? reader.ReadBool() : format == kFormatWithFounders) {
     manifest.founders = reader.ReadHash();
     for (std::size_t left = reader.ReadCount(); left > 0 && reader.ok(); --left) {
@@ -211,6 +216,13 @@ std::vector<std::string> Folder::SnapshotFiles() const {
   return names;
 }
 
+std::vector<HistoryFile> Folder::HistoryBetween(Version after, Version last) const {
+  std::vector<HistoryFile> files = history;
+  std::erase_if(files,
+                [&](const HistoryFile& file) { return file.last <= after || file.after >= last; });
+  return files;
+}
+
 void Folder::LoseSnapshot(const Status& cause) {
   if (damage.ok()) damage = cause;
   snapshot_usable = false;
@@ -250,12 +262,6 @@ bool IsHalfWritten(std::string_view name) {
   if (!name.ends_with(kHalfWrittenEnd)) return false;
   name.remove_suffix(kHalfWrittenEnd.size());
   return name == kPlanFile || name == kManifestFile || IsContents(name);
-}
-
-Status WriteContents(Store& store, const Folder& folder, std::string_view name,
-                     std::string contents) {
-  if (folder.manifest->packed) contents = Compressed(std::move(contents));
-  return store.Write(folder.PathOf(name), contents);
 }
 
 bool ReadFolder(Store& store, Folder& folder) {

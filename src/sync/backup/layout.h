@@ -43,6 +43,8 @@ struct Manifest {
   std::optional<Version> cut_at;
   bool source_had_eras = false;  // So the ledger cannot have gone back on it within its era.
   bool packed = false;           // Its files may be compressed, and may each hold several batches.
+  std::string
+      recipient;  // The public key that they are encrypted to, if any. They are then packed.
   std::optional<Hash> founders;  // Set once the validators have changed.
   // Every manifest repeats them, so those that ReadFolders gives share one copy of each.
   std::vector<std::shared_ptr<const std::string>> handovers;
@@ -88,6 +90,8 @@ struct Folder {
   std::string PathOf(std::string_view file) const;
   // The names of the snapshot's files, if it has one.
   std::vector<std::string> SnapshotFiles() const;
+  // The files that hold any version after `after`, up to `last`.
+  std::vector<HistoryFile> HistoryBetween(Version after, Version last) const;
 
   // Each gives up a part, for a reason that is an error.
   void LoseSnapshot(const Status& cause);
@@ -104,10 +108,6 @@ std::optional<Folder> FolderAt(std::string path);
 bool IsContents(std::string_view name);
 // Whether an interrupted run had not yet given it its name.
 bool IsHalfWritten(std::string_view name);
-
-// Writes one of those parts as the folder's plan says.
-Status WriteContents(Store& store, const Folder& folder, std::string_view name,
-                     std::string contents);
 
 // Reads the folder's manifest and the names of its files again. A failure is noted as its damage.
 // Returns false if it holds none of a backup's files, or was given up.

@@ -8,6 +8,7 @@
 #include "base/worker_pool.h"
 #include "sync/backup/contents.h"
 #include "sync/backup/large_files.h"
+#include "sync/backup/parts.h"
 #include "sync/checks.h"
 #include "sync/chunk_fetch.h"
 #include "sync/chunk_plan.h"
@@ -19,18 +20,18 @@ namespace {
 constexpr Duration kShowEvery = std::chrono::milliseconds(250);
 
 template <typename Decode>
-auto ReadFile(Store& store, const std::string& path, Decode decode) -> decltype(decode("")) {
-  TF_ASSIGN(const std::string bytes, ReadContents(store, path));
+auto ReadFile(const Parts& parts, std::string_view name, Decode decode) -> decltype(decode("")) {
+  TF_ASSIGN(const std::string bytes, parts.Read(name));
   auto decoded = decode(bytes);
-  TF_TRY(decoded.status().During(path));
+  TF_TRY(decoded.status().During(parts.folder().PathOf(name)));
   return decoded;
 }
 
 // Serves a backup's snapshot as a peer would.
 class FolderSource final : public Source {
  public:
-  FolderSource(std::shared_ptr<Store> store, const Folder& folder)
-      : store_(std::move(store)), folder_(folder) {}
+  FolderSource(const BackupContext& context, const Folder& folder)
+      : parts_(context, folder), folder_(folder) {}
 
   std::string name() const override { return folder_.name(); }
 
@@ -38,12 +39,12 @@ class FolderSource final : public Source {
     const auto after =
         std::ranges::upper_bound(folder_.chunks, request.prefix.bits, {}, &Prefix::bits);
     TF_CHECK(after != folder_.chunks.begin());
-    return ReadFile(*store_, folder_.PathOf(NameOf(*std::prev(after))), wire::DecodeChunk);
+    return ReadFile(parts_, NameOf(*std::prev(after)), wire::DecodeChunk);
   }
 
   // The snapshot's head has its path, so its records are their own anchor.
   Result<AnchoredRecords> ReadRecords(const VersionRequest&, Duration) override {
-    return ReadFile(*store_, folder_.PathOf(kRecordsFile), wire::DecodeAnchoredRecords);
+    return ReadFile(parts_, kRecordsFile, wire::DecodeAnchoredRecords);
   }
 
   // Files need no lease, and the rest is read from the manifest or by ReadHistory.
@@ -55,7 +56,7 @@ class FolderSource final : public Source {
  private:
   static Status NotServed() { return Error(Code::kInvalid, "a backup serves only its snapshot"); }
 
-  const std::shared_ptr<Store> store_;
+  const Parts parts_;
   const Folder& folder_;
 };
 
@@ -64,19 +65,54 @@ SyncOptions WithErrorsPassed(SyncOptions options) {
   return options;
 }
 
+// Without the secret key, only the ends of a file are known.
+Result<Header> NotedHeader(const Parts& parts, const HistoryFile& file, Version version) {
+  if (version != file.after && version != file.last)
+    return Error(Code::kDenied, "only the secret key shows version {}", Number(version));
+  TF_ASSIGN(const std::string ends, parts.ReadNote(file.name()));
+  const std::size_t offset = version == file.after ? 0 : std::min(ends.size(), kHeaderBytes);
+  return DecodeHeader(std::string_view(ends).substr(offset, kHeaderBytes));
+}
+
+// Gives the result of each file's checksum and label.
+std::vector<Status> CheckLabels(const BackupContext& context, const Parts& parts,
+                                std::span<const std::string> names) {
+  std::vector<Status> results(names.size());
+  WorkerPool(*context.runtime, "backup", std::min(parts.store().width(), context.sync.requests))
+      .ForEach(names.size(),
+               [&](std::size_t index) { results[index] = parts.ReadNote(names[index]).status(); });
+  return results;
+}
+
+Status CheckLabelsOfLeg(const BackupContext& context, const Parts& parts, const Leg& leg) {
+  const std::vector<HistoryFile> files = leg.folder->HistoryBetween(leg.after, leg.last);
+  std::vector<std::string> names(files.size());
+  std::ranges::transform(files, names.begin(), &HistoryFile::name);
+  const std::vector<Status> results = CheckLabels(context, parts, names);
+  const auto bad = std::ranges::find_if_not(results, &Status::ok);
+  if (bad == results.end()) return {};
+  leg.folder->LoseHistoryAfter(files[bad - results.begin()].after, *bad);
+  return *bad;
+}
+
 Status ProveSnapshot(const BackupContext& context, const Folder& folder) {
+  if (const Parts parts(context, folder); !parts.are_readable()) {
+    for (const Status& result : CheckLabels(context, parts, folder.SnapshotFiles())) TF_TRY(result);
+    return {};
+  }
   const Header& header = folder.manifest->snapshot->header;
   BackupSession session = ReadingSession(context, folder);
   TF_TRY(FetchRecords(*session, header.version, header).status());
   return FetchChunks(*session, header, {}, [](const Chunk&) { return Status(); });
 }
 
-Result<HistoryBatch> ProveHistoryFile(Store& store, const Folder& folder, const HistoryFile& file) {
+Result<HistoryBatch> ProveHistoryFile(const Parts& parts, const HistoryFile& file) {
+  const Folder& folder = parts.folder();
   const std::string path = folder.PathOf(file.name());
   const auto decode = [&](std::string_view bytes) {
     return wire::DecodePackedHistory(bytes, folder.manifest->with_records);
   };
-  TF_ASSIGN(HistoryBatch batch, ReadFile(store, path, decode));
+  TF_ASSIGN(HistoryBatch batch, ReadFile(parts, file.name(), decode));
   const HistoryRequest request{.after = file.after, .last = file.last, .prove_each = true};
   TF_TRY(CheckHistory(batch, request, folder.manifest->newest.header).During(path));
   if (batch.last().header.version != file.last) return Error(Code::kCorrupt, "{} is short", path);
@@ -102,16 +138,15 @@ Status ForHistoryFiles(
     const std::function<Status(const HistoryFile&, Result<HistoryBatch>)>& visit) {
   BackupSession session = ReadingSession(context, folder);
   session->meter().Begin(SyncPhase::kHistory, last);
-  std::vector<HistoryFile> wanted = folder.history;
-  std::erase_if(wanted,
-                [&](const HistoryFile& file) { return file.last <= after || file.after >= last; });
-  const std::shared_ptr<Store> store = context.OpenStore();
-  WorkerPool readers(*context.runtime, "backup", std::min(store->width(), session->requests()));
+  const std::vector<HistoryFile> wanted = folder.HistoryBetween(after, last);
+  const Parts parts(context, folder);
+  WorkerPool readers(*context.runtime, "backup",
+                     std::min(parts.store().width(), session->requests()));
   for (std::span<const HistoryFile> rest = wanted; !rest.empty();) {
     std::vector<std::optional<Result<HistoryBatch>>> batches(
-        GroupOf(*store, folder, rest, readers.width()));
+        GroupOf(parts.store(), folder, rest, readers.width()));
     readers.ForEach(batches.size(), [&](std::size_t index) {
-      batches[index].emplace(ProveHistoryFile(*store, folder, rest[index]));
+      batches[index].emplace(ProveHistoryFile(parts, rest[index]));
     });
     for (std::optional<Result<HistoryBatch>>& batch : batches) {
       const HistoryFile& file = rest.front();
@@ -152,7 +187,7 @@ BackupSession ReadingSession(const BackupContext& context, const Folder& folder)
   options.requests = RequestsThatFit(options, folder.manifest->piece_bytes);
   // A file that cannot be read now will be no better in a moment.
   options.pool.patience = {};
-  return {context, OneSource(std::make_unique<FolderSource>(context.OpenStore(), folder)), options};
+  return {context, OneSource(std::make_unique<FolderSource>(context, folder)), options};
 }
 
 Status CheckManifest(const BackupContext& context, Folder& folder) {
@@ -222,8 +257,10 @@ Result<Header> BackedUpHeader(const BackupContext& context, const Folder& folder
     return candidate.after <= version && version <= candidate.last;
   });
   TF_CHECK(file != folder.history.end());
+  const Parts parts(context, folder);
+  if (!parts.are_readable()) return NotedHeader(parts, *file, version);
   TF_TRY(RoomToProve(context, folder, *file).status());
-  TF_ASSIGN(const HistoryBatch batch, ProveHistoryFile(*context.OpenStore(), folder, *file));
+  TF_ASSIGN(const HistoryBatch batch, ProveHistoryFile(parts, *file));
   if (version == file->after) return batch.parent;
   return batch.versions[Number(version) - Number(Next(file->after))].header;
 }
@@ -236,6 +273,8 @@ Status CheckSnapshot(const BackupContext& context, Folder& folder) {
 
 Status CheckBlocks(const BackupContext& context, const Leg& leg) {
   Folder& folder = *leg.folder;
+  if (const Parts parts(context, folder); !parts.are_readable())
+    return CheckLabelsOfLeg(context, parts, leg);
   return ForHistoryFiles(context, folder, leg.after, leg.last,
                          [&](const HistoryFile& file, const Result<HistoryBatch>& batch) {
                            if (!batch.ok()) folder.LoseHistoryAfter(file.after, batch.status());
@@ -254,6 +293,8 @@ Status CheckLeg(const BackupContext& context, const Route& route, const Leg& leg
                  before.name());
   };
   Status status = check_seam();
+  // The later backup was checked against the earlier when it was made.
+  if (status.code() == Code::kDenied && !Parts(context, before).are_readable()) return {};
   if (!status.ok()) leg.folder->LoseHistoryAfter(leg.after, status);
   return status;
 }

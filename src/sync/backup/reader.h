@@ -49,7 +49,8 @@ bool HasOwnCertificate(const BackupContext& context, const Manifest& manifest);
 Status ReadHistory(const BackupContext& context, const Folder& folder, Version after, Version last,
                    const HistoryConsumer& consume);
 
-// The proved header of a version that the folder holds.
+// The proved header of a version that the folder holds. Without its secret key, that is only what
+// a label says, and kDenied inside a file. The checks below then go by checksums and labels.
 Result<Header> BackedUpHeader(const BackupContext& context, const Folder& folder, Version version);
 
 // Each proves one part of a folder, notes what is bad as the folder's damage, and returns that.

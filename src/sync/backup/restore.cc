@@ -10,6 +10,7 @@
 #include "base/check.h"
 #include "sync/backup/backup.h"
 #include "sync/backup/lineage.h"
+#include "sync/backup/parts.h"
 #include "sync/backup/reader.h"
 #include "sync/backup/restorer.h"
 
@@ -71,6 +72,7 @@ Result<Restored> RestoreBackup(const BackupContext& context, const RestoreOption
     return Error(Code::kNotFound, "{} holds no finished backup", context.directory);
   }
   for (backup::Folder& folder : folders) TF_TRY(backup::CheckManifest(context, folder));
+  TF_TRY(backup::CheckCanDecrypt(context, folders));
   backup::DisownGivenUp(context, folders);
 
   // The newest backup counts even if it is damaged, so that damage never lowers the version.

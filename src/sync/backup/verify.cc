@@ -10,6 +10,7 @@
 #include "sync/backup/backup.h"
 #include "sync/backup/large_files.h"
 #include "sync/backup/lineage.h"
+#include "sync/backup/parts.h"
 #include "sync/backup/reader.h"
 
 namespace tallyfold {
@@ -68,6 +69,7 @@ Result<std::vector<BackupSummary>> ListBackups(const BackupContext& context) {
 Result<std::vector<BackupSummary>> VerifyBackups(const BackupContext& context) {
   TF_ASSIGN(auto folders,
             backup::ReadFolders(*context.OpenStore(), *context.runtime, context.directory));
+  TF_TRY(backup::CheckCanDecrypt(context, folders));
   std::vector<const backup::Folder*> earlier;
   for (backup::Folder& folder : folders) {
     if (!folder.finished) continue;
