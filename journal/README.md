@@ -101,6 +101,7 @@ each design decision, with the options that lost and their figures. Both record 
 - [How fast a node syncs](decisions/sync-speed.md)
 - [What a backup or a restore may claim](decisions/backup-claims.md)
 - [Backups in a bucket](decisions/backups-in-buckets.md)
+- [Retention by age, and only of what is backed up](decisions/retention-by-age.md)
 - [What a lease may cost](decisions/leases.md)
 - [Only retention and one command delete an archive](decisions/only-one-command-deletes-an-archive.md)
 - [An archive is imported as if it were a peer](decisions/importing-archives.md)

@@ -78,6 +78,12 @@ struct EngineOptions {
   // How much the sealed files of the kept versions may take, and on a full disk their logs too.
   // The oldest versions go when they pass this or the limit above.
   std::optional<std::uint64_t> retained_bytes;
+  // If set, the versions below the one that it gives may go too. Neither this nor the next may
+  // block, and any thread may call them.
+  std::function<Version()> oldest_wanted;
+  // If set, it is given the oldest version that is kept, and pruning then stops at the one that it
+  // gives, even on a full disk. A repair or a sync still goes by `retained_versions`.
+  std::function<Version(Version oldest)> saved_elsewhere;
   // A directory, which must exist, for the sealed files of old versions. It may be slow. While it
   // is away, reads of those versions are kUnavailable, and all else goes on.
   std::string cold_directory;
@@ -119,7 +125,9 @@ struct EngineOptions {
   std::function<Result<std::string>(const Committed& later, const Header&, std::span<const Hash>)>
       confirm_earlier;
 
-  bool prunes() const { return retained_versions || retained_bytes; }
+  bool prunes() const { return retained_versions || retained_bytes || oldest_wanted; }
+  // How many versions are wanted when this is the newest, whatever their size. Empty is all.
+  std::optional<std::uint64_t> WindowAt(Version newest) const;
 };
 
 // The options of an archive: the second engine in which releases before 0.4.0 kept the history

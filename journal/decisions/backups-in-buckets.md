@@ -28,6 +28,8 @@ The first lasting failure of the store latches. Otherwise a minute of 503s would
 Only contents of up to 5 MiB are compressed, and a pack is cut by versions so that it stays under that. So a file's size in the listing still says whether it needs much memory, with no request
 for each file, and an untrusted server cannot send a small file that unpacks to a huge one. A single larger version is stored as it is.
 
+Folders are packed too. That made a restore on a small disk fail a test: it looked at its free space once a file, and a file now had sixteen times the versions. It looks every 256 versions again.
+
 | zstd level, on 100 MB of history | Ratio | One busy core |
 |---|---|---|
 | **1** | 3.71 | 200 MB/s |

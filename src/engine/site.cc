@@ -39,6 +39,7 @@ EngineOptions ArchiveOptions(const EngineOptions& options) {
   archive.threads = std::max<std::size_t>(options.threads / 2, 1);
   archive.retained_versions.reset();
   archive.retained_bytes.reset();
+  archive.oldest_wanted = nullptr;
   archive.cold_directory.clear();
   archive.scrub_bytes_per_second = 0;
   archive.await_repair = false;
@@ -73,6 +74,12 @@ std::unique_ptr<Site> Site::Archive() const {
 
 std::string Site::DirectoryOf(std::string_view store_name) const {
   return StoreFolderOf(options, store_name);
+}
+
+std::optional<std::uint64_t> EngineOptions::WindowAt(Version newest) const {
+  if (!oldest_wanted) return retained_versions;
+  const std::uint64_t wanted = Number(newest) - Number(std::min(oldest_wanted(), newest)) + 1;
+  return std::min(wanted, retained_versions.value_or(wanted));
 }
 
 Status CheckOptions(const EngineOptions& options) {

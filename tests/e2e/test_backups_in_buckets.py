@@ -137,17 +137,16 @@ class Hold:
         return job
 
 
-def test_a_bucket_holds_every_version_in_less_room_than_a_folder(tmp_path, gate, s3, source):
+def test_a_bucket_holds_every_version_in_little_room(tmp_path, gate, s3, source):
     roots = replay(source, BLOCKS[:50])
-    for place in (URL, tmp_path / "plain"):
-        tallyfold(*creating(source, "--since", 1, to=place))
+    tallyfold(*creating(source, "--since", 1))
     roots |= replay(source, BLOCKS)
-    for place in (URL + "/", tmp_path / "plain"):
-        tallyfold(*creating(source, to=place))
+    tallyfold(*creating(source, to=URL + "/"))
 
     backups = listed()
     assert [(b["oldest_version"], b["version"]) for b in backups] == [(1, 50), (1, LAST)]
-    assert 3 * backups[1]["bytes"] < listed(tmp_path / "plain")[1]["bytes"]
+    names_bytes = 2 * len(BLOCKS[0][0]["open"]["account"]) * sum(map(len, BLOCKS[50:]))
+    assert 3 * backups[1]["bytes"] < names_bytes
     assert_restores(tmp_path, roots, 1, 77, LAST)
 
     # A copy of the objects is a folder of backups.
@@ -382,9 +381,9 @@ def test_a_node_gives_the_age_of_its_backup(tmp_path, bank):
     bank.run("backup", "create", "--node", "v0", "--to", URL, code=INVALID)
     wait_for(age, "a job that fails to start the clock")
     [note] = bank.directory.glob("v0/*.backup")
-    note.write_text("1000 1\n")
+    note.write_text("1000\n")
     wait_for(lambda: age() > 10**9, "an old backup")
     bank.run("backup", "create", "--node", "v0", "--to", URL, code=INVALID)
-    assert note.read_text() == "1000 1\n"
+    assert note.read_text() == "1000\n"
     bank.run("backup", "create", "--node", "v0", "--to", tmp_path / "backups")
     wait_for(lambda: 0 < age() < 10**9, "a new backup")

@@ -21,6 +21,7 @@
 #include "cli/operator/reach.h"
 #include "cli/program.h"
 #include "engine/marker.h"
+#include "merkle/ledger_leaves.h"
 #include "node/config/member_setup.h"
 #include "node/config/storage_checks.h"
 #include "node/host/backup_note.h"
@@ -189,7 +190,7 @@ class BackupCommand {
     }
     const Status prepared = Prepare();
     // A job that never succeeds must raise the alert too.
-    TellNode(std::nullopt);
+    TellNode(nullptr);
     TF_TRY(prepared);
     context_.gave_up = [this](const Committed& later, const Committed& earlier) {
       if (!fence_) fence_ = FenceOfSource();
@@ -378,7 +379,7 @@ class BackupCommand {
     TF_ASSIGN(context_.remote,
               arguments_.backups.OpenRemote(*runtime_, arguments_.target.timeout, *context_.room));
     TF_ASSIGN(context_.cipher, LoadBackupCipher(arguments_.encrypt_to, arguments_.key));
-    context_.pack = context_.remote != nullptr;
+    context_.pack = true;
     return {};
   }
 
@@ -498,20 +499,29 @@ class BackupCommand {
     const Status indexed = UpdateIndex(/*may_begin=*/backup.ok());
     TF_TRY(backup.status());
     TF_TRY(indexed);
-    TellNode(backup->version);
+    TellNode(&*backup);
     PrintLine(arguments_.json ? FormatJson(ToJson(*backup)) : Describe(*backup));
     return {};
   }
 
-  // Without a version, it leaves any note that is there.
-  void TellNode(std::optional<Version> saved) const {
+  // Without a backup, it leaves any note that is there.
+  void TellNode(const BackupSummary* saved) const {
     if (!target_ || !target_->config) return;
     const auto tell = [&]() -> Status {
       TF_ASSIGN(const NodeConfig config, LoadNodeConfig(*target_->config));
-      if (!saved && ReadBackupNote(config).ok()) return {};
-      return WriteBackupNote(config, {.time_ms = began_ms_, .version = saved});
+      BackupNote note{.time_ms = began_ms_};
+      if (saved == nullptr)
+        return ReadBackupNote(config).ok() ? Status() : WriteBackupNote(config, note);
+      if (saved->header) note.saved = {*saved->oldest, saved->version, HeaderHash(*saved->header)};
+      // A run claims only the versions from its own snapshot on, and earlier runs saved the rest.
+      if (note.saved && config.prunes_only_backed_up) {
+        TF_ASSIGN(const std::vector<BackupSummary> backups, ListBackups(context_));
+        const auto listed = std::ranges::find(backups, saved->name, &BackupSummary::name);
+        if (listed != backups.end()) note.saved->first = listed->oldest.value_or(note.saved->first);
+      }
+      return WriteBackupNote(config, note);
     };
-    if (const Status told = tell(); !told.ok() && saved)
+    if (const Status told = tell(); !told.ok() && saved != nullptr)
       runtime_->Log(Severity::kWarning,
                     told.During("the node will not know of this backup").message());
   }

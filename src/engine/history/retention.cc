@@ -15,9 +15,16 @@ constexpr std::uint64_t kMeasuresPerLimit = 64;
 }  // namespace
 
 Version Retention::WantedFloor(const OverallMarker& marker, bool in_a_hurry) {
+  const Version floor = FloorForLimits(marker, in_a_hurry);
+  const auto& saved_elsewhere = stores_.site().options.saved_elsewhere;
+  if (!saved_elsewhere || floor <= marker.oldest_kept()) return floor;
+  return std::min(floor, saved_elsewhere(marker.oldest_kept()));
+}
+
+Version Retention::FloorForLimits(const OverallMarker& marker, bool in_a_hurry) {
   const EngineOptions& options = stores_.site().options;
   const std::uint64_t held = Number(marker.version()) - Number(marker.oldest_kept()) + 1;
-  const std::uint64_t retained = options.retained_versions.value_or(held);
+  const std::uint64_t retained = options.WindowAt(marker.version()).value_or(held);
   const std::uint64_t stride = in_a_hurry ? 1 : std::max<std::uint64_t>(retained / 4, 1);
   const bool is_due = held > retained && held - retained >= stride;
   const Version floor{Number(marker.oldest_kept()) + (is_due ? held - retained : 0)};

@@ -26,6 +26,7 @@ class Retention {
   bool is_asked_for_logs() const { return is_asked_for_logs_; }
 
  private:
+  Version FloorForLimits(const OverallMarker& marker, bool in_a_hurry);
   Version FloorForSize(const OverallMarker& marker, std::uint64_t limit_bytes,
                        std::uint64_t most_pruned_bytes);
   std::uint64_t HistoryBytesFrom(const OverallMarker& marker, const sealed::Catalog& catalog,

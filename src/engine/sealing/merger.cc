@@ -57,7 +57,7 @@ std::uint64_t Merger::LeastGrowth(std::span<const ListedFile> series,
 
 sealed::MergeLimits Merger::Limits(Version floor) const {
   return {.floor = floor,
-          .retained_versions = site_.options.retained_versions,
+          .retained_versions = site_.options.WindowAt(gate_.marker()->version()),
           .memory_bytes = memory_bytes_,
           .retained_bytes = site_.options.retained_bytes};
 }

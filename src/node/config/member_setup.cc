@@ -150,6 +150,13 @@ Result<MemberSetup> LoadMemberFiles(const Path& config_path, ListReading lists) 
 Result<MemberSetup> LoadMemberSetup(const Path& config_path, Disk* disk) {
   TF_ASSIGN(MemberSetup setup, LoadMemberFiles(config_path, ListReading::kWhole));
   if (setup.member().role != Role::kStub) TF_TRY(CheckStorage(setup.config, setup.network, disk));
+  // Only a change could have switched rules on.
+  if (setup.config.retained_age && setup.network.opening.rules.number == 0 &&
+      setup.network.cards->epoch() == Epoch{0}) {
+    return Error(Code::kInvalid,
+                 "storage.retain_age needs rules, and as far as {} knows the ledger has no time",
+                 setup.config.name);
+  }
   if (const auto note = FoundingNote::Of(setup)) {
     if (Status first = note->Check(); !first.ok() && WouldFoundLedger(setup)) return first;
   }

@@ -7,6 +7,7 @@
 #include <array>
 #include <cstdlib>
 #include <span>
+#include <utility>
 
 #include "base/check.h"
 #include "base/text.h"
@@ -33,6 +34,19 @@ void ReadTime(TomlTable& table, std::string_view key, Duration& value) {
   if (value < 100us || value > 1h) {
     table.Check(key, Error(Code::kInvalid, "it must be from 100us to 1h"));
   }
+}
+
+// Minutes are refused, since whoever meant months would lose nearly all history.
+Result<Duration> ParseAge(std::string_view text) {
+  constexpr std::array<std::pair<char, Duration>, 3> kUnits = {{{'d', 24h}, {'h', 1h}, {'s', 1s}}};
+  constexpr Duration kLongest = 24h * 365 * 100;
+  for (const auto& [letter, unit] : kUnits) {
+    if (!text.ends_with(letter)) continue;
+    const Result<std::uint64_t> count = ParseWholeNumber(text.substr(0, text.size() - 1));
+    if (count.ok() && *count > 0 && std::cmp_less_equal(*count, kLongest / unit))
+      return static_cast<std::int64_t>(*count) * unit;
+  }
+  return Error(Code::kInvalid, "it must be a number of days, hours or seconds, such as \"3650d\"");
 }
 
 template <typename Enum>
@@ -133,6 +147,21 @@ void ReadStorage(TomlTable table, NodeConfig& config) {
       table.Check("retain_size", Error(Code::kInvalid, "it must be at least 1MiB"));
     }
   }
+  if (table.Has("retain_age")) {
+    std::string text;
+    table.Read("retain_age", text);
+    const Result<Duration> age = ParseAge(text);
+    table.Check("retain_age", age.status());
+    if (age.ok()) config.retained_age = *age;
+  }
+  table.Read("prune_only_backed_up", config.prunes_only_backed_up);
+  // With a window, a repair or a sync may give up versions too.
+  if (config.prunes_only_backed_up &&
+      (config.retained_versions || (!config.retained_age && !config.retained_bytes))) {
+    table.Check(
+        "prune_only_backed_up",
+        Error(Code::kInvalid, "it needs retain_age or retain_size, and no retain_versions"));
+  }
   table.ReadUnresolved("cold_path", config.cold_path);
   table.Read("hot_versions", config.hot_versions);
   table.ReadSize("segment_size", config.segment_bytes);
@@ -210,6 +239,10 @@ data_dir = {}
 {}
 # How much disk the kept versions may take, beside the state itself.
 {}
+# For how long, in ledger time, to keep versions.
+{}
+# Whether those two spare all that `backup create --config` has yet to save.
+{}
 # A directory on a cheaper volume, to which all but the newest hot_versions move.
 {}
 {}
@@ -230,6 +263,9 @@ replay_limit_versions = {}
            std::to_string(config.retained_versions.value_or(0)), "10000000"),
       Line("retain_size", config.retained_bytes.has_value(),
            SizeText(config.retained_bytes.value_or(0)), "\"500GiB\""),
+      Line("retain_age", config.retained_age.has_value(),
+           fmt::format("\"{}s\"", config.retained_age.value_or(0s) / 1s), "\"3650d\""),
+      Line("prune_only_backed_up", config.prunes_only_backed_up, "true", "true"),
       Line("cold_path", !config.cold_path.empty(), Text(config.cold_path),
            "\"/mnt/cold/tallyfold\""),
       Line("hot_versions", config.hot_versions != NodeConfig().hot_versions,

@@ -54,6 +54,8 @@ struct NodeConfig {
   std::map<std::string, Path> store_paths;
   std::optional<std::uint64_t> retained_versions;
   std::optional<std::uint64_t> retained_bytes;
+  std::optional<Duration> retained_age;
+  bool prunes_only_backed_up = false;
   Path cold_path;
   std::uint64_t hot_versions = EngineOptions().hot_versions;
   std::uint64_t segment_bytes = 0;  // Zero leaves it to the node.

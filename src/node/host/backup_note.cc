@@ -1,5 +1,7 @@
 #include "node/host/backup_note.h"
 
+#include <absl/strings/str_split.h>
+
 #include <algorithm>
 #include <chrono>
 #include <mutex>
@@ -7,6 +9,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/coding.h"
 #include "base/shortage.h"
 #include "base/text.h"
 #include "base/wall_clock.h"
@@ -17,7 +20,7 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 constexpr auto kReadEvery = std::chrono::seconds(2);
-constexpr std::size_t kMostBytes = 64;
+constexpr std::size_t kMostBytes = 256;
 
 }  // namespace
 
@@ -25,18 +28,24 @@ Result<BackupNote> ReadBackupNote(const NodeConfig& config) {
   TF_ASSIGN(std::string text,
             ReadLocalFile(FindNote(config, kBackupNote), Secrecy::kPublic, kMostBytes));
   if (text.ends_with('\n')) text.pop_back();
-  const std::size_t space = text.find(' ');
+  const std::vector<std::string> words = absl::StrSplit(text, ' ');
   BackupNote note;
-  TF_ASSIGN(note.time_ms, ParseWholeNumber(text.substr(0, space)));
-  if (space == std::string::npos) return note;
-  TF_ASSIGN(const std::uint64_t version, ParseWholeNumber(text.substr(space + 1)));
-  note.version = Version{version};
+  TF_ASSIGN(note.time_ms, ParseWholeNumber(words[0]));
+  if (words.size() != 4) return note;
+  TF_ASSIGN(const std::uint64_t first, ParseWholeNumber(words[1]));
+  TF_ASSIGN(const std::uint64_t last, ParseWholeNumber(words[2]));
+  TF_ASSIGN(const std::string hash, FromHex(words[3]));
+  note.saved = {Version{first}, Version{last}, Reader(hash).ReadHash()};
   return note;
 }
 
 Status WriteBackupNote(const NodeConfig& config, const BackupNote& note) {
-  const std::string version = note.version ? fmt::format(" {}", Number(*note.version)) : "";
-  return ReplaceFile(NotePath(config, kBackupNote), fmt::format("{}{}\n", note.time_ms, version));
+  std::string text = std::to_string(note.time_ms);
+  if (const auto& saved = note.saved) {
+    text += fmt::format(" {} {} {}", Number(saved->first), Number(saved->last),
+                        ToHex(saved->header_hash));
+  }
+  return ReplaceFile(NotePath(config, kBackupNote), text + '\n');
 }
 
 struct BackupWatch::State {

@@ -14,7 +14,13 @@ namespace tallyfold {
 struct BackupNote {
   // When the last run that succeeded began. Until one has, when the first began.
   std::uint64_t time_ms = 0;
-  std::optional<Version> version;  // What that run saved.
+  // The versions that the backups then restored, with no gap.
+  struct Saved {
+    Version first{};
+    Version last{};
+    Hash header_hash;  // Of the last.
+  };
+  std::optional<Saved> saved;
 };
 
 Result<BackupNote> ReadBackupNote(const NodeConfig& config);

@@ -31,6 +31,7 @@
 #include "node/host/log_writer.h"
 #include "node/host/process.h"
 #include "node/host/programs.h"
+#include "node/host/pruning_adviser.h"
 #include "node/host/scratch_file.h"
 #include "node/monitor/timeline.h"
 #include "replica/voting/pin.h"
@@ -228,6 +229,7 @@ class MemberProcess {
     headroom_.Stop();
     server_.transport().Disconnect();
     if (replica_) replica_->Stop();
+    adviser_.Stop();
     server_.Stop();
   }
 
@@ -312,7 +314,9 @@ class MemberProcess {
     // This is enough for any transaction that a block for this much memory can hold.
     options.largest_filling_loan_bytes =
         std::min(options.largest_filling_loan_bytes, config.memory_bytes / 5 * 3);
+    adviser_.Advise(options.engine);
     TF_ASSIGN(replica_, Replica::Start(std::move(options), disk(), runtime_, transport()));
+    adviser_.Start(*replica_);
     members_.Serve(
         {.learn = std::bind_front(&Replica::LearnMembers, replica_.get()),
          .has_settled = [this, known = setup_.network.cards->chain().floor()](Version change) {
@@ -433,6 +437,7 @@ class MemberProcess {
   const std::unique_ptr<Disk> real_disk_;
   Disk* const stand_in_;
   const BackupWatch backups_{setup_.config};
+  PruningAdviser adviser_{setup_.config, backups_, runtime_};
   Timeline timeline_;
   Headroom headroom_;
   CardGossip gossip_;

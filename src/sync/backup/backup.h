@@ -66,7 +66,8 @@ struct BackupContext {
   bool accept_unproved_gap = false;
   // Has the directory, if that is not on the disk.
   std::shared_ptr<backup::Store> remote;
-  // Whether new backups are packed and compressed.
+  // Whether new backups are packed and compressed. An embedder's are not, so that earlier releases
+  // still read them.
   bool pack = false;
   // If set, they are encrypted too. Reading any that is needs its secret key.
   std::shared_ptr<const backup::Cipher> cipher;

@@ -69,6 +69,7 @@ class Restorer {
     // The read-back must find every version that was restored.
     engine_options_.retained_versions.reset();
     engine_options_.retained_bytes.reset();
+    engine_options_.oldest_wanted = nullptr;
   }
 
   Result<Restored> Run(Restored restored) {
@@ -416,8 +417,13 @@ class Restorer {
         return Error(Code::kMismatch, "{} does not continue the history at version {}", folder.path,
                      Number(tip.version));
       }
-      TF_TRY(ReplayHistory(engine, std::span(batch.versions).first(wanted).subspan(held), policy));
-      return SealIfShortOfRoom(engine);
+      // The logs of a packed file's versions may not all fit.
+      for (std::uint64_t done = held; done < wanted; done += kMaxBatchVersions) {
+        const std::uint64_t count = std::min<std::uint64_t>(wanted - done, kMaxBatchVersions);
+        TF_TRY(ReplayHistory(engine, std::span(batch.versions).subspan(done, count), policy));
+        TF_TRY(SealIfShortOfRoom(engine));
+      }
+      return {};
     });
   }
 
