@@ -26,12 +26,14 @@ bool WarrantKeeper::Admit(NodeId from, const wire::Bulletin& bulletin, const wir
                                            *bulletin.warrant, context_.workers, &tables_);
   if (heritage.ok()) {
     checked_ = {bulletin.term, bulletin.stub, *std::move(heritage), bytes};
-  } else if (const Time now = context_.runtime.Now(); now >= warn_at_) {
+    return true;
+  }
+  if (const Time now = context_.runtime.Now(); now >= warn_at_) {
     warn_at_ = now + kWarningRest * context_.timing.takeover;
     context_.Log(Severity::kWarning, "ignoring term {} of {}: {}", Number(bulletin.term),
                  context_.genesis.Describe(bulletin.stub), heritage.status().message());
   }
-  return heritage.ok();
+  return false;
 }
 
 bool WarrantKeeper::Covers(const wire::Bulletin& bulletin) const {
