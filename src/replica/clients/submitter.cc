@@ -167,10 +167,9 @@ void Submitter::Drive(Time now, const Engine* engine, Term term) {
   }
   if (large_bytes_ > 0) ShareBlocks();
   window_.Age(now);
-  // A node that is catching up knows its lag before it takes its first submission.
-  const Version committed = committer_.chain().base().version;
-  lag_.Update(now, committed, acknowledged_);
   if (engine != nullptr) {
+    const Version committed = committer_.chain().base().version;
+    lag_.Update(now, committed, acknowledged_);
     while (!placed_.empty() && placed_.begin()->first <= committed) {
       Resolve(placed_.extract(placed_.begin()).mapped(), *engine);
     }
