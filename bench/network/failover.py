@@ -77,6 +77,7 @@ def measure(members: Deployment, event: Event, rate: int) -> Json:
     loads = []
     for bank in members.banks:
         options = ["--quiet", "--seconds", "600", "--rate", str(rate // SITES), "--clients", "100"]
+        options += ["--trace", str(members.plan / f"trace-{bank.site}.csv")]
         for name in members.validators[bank.site :: SITES]:
             options += ["--start-at", name]
         loads.append(bank.run(Load, network, [*options, "--seed", str(1 + bank.site)]))
@@ -106,7 +107,7 @@ def main() -> int:
     parser.add_argument("--rate", type=int, default=3000, help="transfers a second, in all")
     parser.add_argument("--runs", type=int, default=3, help="of each event")
     parser.add_argument("--events", nargs="+", choices=EVENTS, default=list(EVENTS))
-    parser.add_argument("--dir", type=Path, help="a new folder that keeps the data and the logs")
+    parser.add_argument("--dir", type=Path, help="a new folder that keeps the logs and last traces")
     arguments = parser.parse_args()
 
     audited = True

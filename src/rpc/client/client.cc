@@ -187,6 +187,9 @@ class Client::Tour {
     const std::size_t node = attempted_ = round_.back();
     round_.pop_back();
     cards_known_[node] = CardsKnown(node);
+    if (options_.ranking->HasFailedSince(options_.nodes[node],
+                                         std::exchange(client_.asked_at_[node], now)))
+      channels_.erase(node);
     const Channel channel = ChannelTo(node);
     if (std::exchange(started_, true)) ++client_.retries_;
     const Duration left = std::max<Duration>(give_up_at_ - now, options_.attempt_timeout / 4);
@@ -377,7 +380,11 @@ class Client::Tour {
         IsWellSince(ended.node, ended.began) &&
         IsConnecting(channels_.at(ended.node)->GetState(/*try_to_connect=*/false));
     if (!IsAboutTheLedger(code) && !is_busy && !is_own_delay) {
-      options_.ranking->NoteSlow(options_.nodes[ended.node], now);
+      if (now - ended.began < std::min(Lateness(), timeout_ / 2)) {
+        options_.ranking->NoteFailed(options_.nodes[ended.node], now);
+      } else {
+        options_.ranking->NoteSlow(options_.nodes[ended.node], now);
+      }
       // A new connection is tried at once, where an old one would wait before it reconnects.
       channels_.erase(ended.node);
     }

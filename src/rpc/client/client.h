@@ -161,6 +161,7 @@ class Client {
   // To the current node and a few others. A handshake costs more than hundreds of requests, so a
   // client that is late because its machine is busy must not make one for each second attempt.
   std::map<std::size_t, Channel> channels_;
+  std::map<std::size_t, NodeRanking::Clock::time_point> asked_at_;
   std::optional<Duration> usual_;  // How long answers take, smoothed.
   std::size_t expected_reply_bytes_ = 0;
   std::uint64_t retries_ = 0;

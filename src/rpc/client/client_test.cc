@@ -253,6 +253,18 @@ TEST(NodeRanking, AClientComesBackToItsOwnNodeOnceThatIsWell) {
   EXPECT_EQ(ranking.Order(nodes, 1, now + 1min).front(), 2U);
 }
 
+TEST(NodeRanking, AnOwnNodeThatFailedPromptlyIsSoonPreferredToAFarOneAgain) {
+  std::vector<Endpoint> nodes = Nodes(4);
+  nodes[2].name = "near";
+  const NodeRanking::Clock::time_point now;
+  NodeRanking ranking({"near"});
+  for (const std::size_t failed : {2, 3}) ranking.NoteFailed(nodes[failed], now);
+  EXPECT_EQ(ranking.Order(nodes, 1, now + 500ms).front(), 1U);
+  EXPECT_THAT(ranking.Order(nodes, 1, now + 2s), testing::ElementsAre(2, 1, 0, 3));
+  EXPECT_TRUE(ranking.HasFailedSince(nodes[2], now - 1s));
+  EXPECT_FALSE(ranking.HasFailedSince(nodes[2], now));
+}
+
 TEST(NodeRanking, TheNextIsDrawnAtRandomAndASlowNodeComesLastForAWhile) {
   const std::vector<Endpoint> nodes = Nodes(4);
   const NodeRanking::Clock::time_point now;

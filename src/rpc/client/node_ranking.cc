@@ -7,12 +7,31 @@ namespace tallyfold {
 namespace {
 
 constexpr std::chrono::seconds kSlowFor{30};
+// Asking a near node in vain costs next to nothing, and a far one needs a handshake.
+constexpr std::chrono::seconds kOwnFailedFor{1};
 
 }  // namespace
 
 void NodeRanking::NoteSlow(const Endpoint& node, Clock::time_point now) {
+  Shun(node, now + kSlowFor);
+}
+
+void NodeRanking::NoteFailed(const Endpoint& node, Clock::time_point now) {
+  if (!own_.contains(node.name)) return NoteSlow(node, now);
+  Shun(node, now + kOwnFailedFor);
   const std::lock_guard lock(mutex_);
-  slow_until_[node.address] = now + kSlowFor;
+  failed_[node.address] = now;
+}
+
+bool NodeRanking::HasFailedSince(const Endpoint& node, Clock::time_point time) {
+  const std::lock_guard lock(mutex_);
+  const auto last = failed_.find(node.address);
+  return last != failed_.end() && last->second > time;
+}
+
+void NodeRanking::Shun(const Endpoint& node, Clock::time_point until) {
+  const std::lock_guard lock(mutex_);
+  slow_until_[node.address] = until;
   answered_.erase(node.address);
 }
 

@@ -25,6 +25,11 @@ class NodeRanking {
   explicit NodeRanking(std::set<std::string> own = {}) : own_(std::move(own)) {}
 
   void NoteSlow(const Endpoint& node, Clock::time_point now);
+  // It failed a request promptly, as while it restarts. One of the client's own is soon tried
+  // again.
+  void NoteFailed(const Endpoint& node, Clock::time_point now);
+  // Only of the client's own. A connection from before then is probably dead.
+  bool HasFailedSince(const Endpoint& node, Clock::time_point time);
   void NoteAnswered(const Endpoint& node, Clock::time_point asked_at);
   // Whether it has answered a request that was sent after this time, and has not been slow since.
   bool HasAnsweredSince(const Endpoint& node, Clock::time_point time);
@@ -36,10 +41,13 @@ class NodeRanking {
                                  Clock::time_point now);
 
  private:
+  void Shun(const Endpoint& node, Clock::time_point until);
+
   const std::set<std::string> own_;
   std::mutex mutex_;                                     // Guards the rest.
   std::map<std::string, Clock::time_point> slow_until_;  // By address.
   std::map<std::string, Clock::time_point> answered_;    // When the newest such was sent.
+  std::map<std::string, Clock::time_point> failed_;
   std::minstd_rand random_{std::random_device()()};
 };
 
