@@ -21,6 +21,8 @@ using std::chrono::nanoseconds;
 constexpr Duration kTimePerByte = nanoseconds(100);
 // When commits are slow, blocks are spaced so that about this many are under way.
 constexpr int kBlocksUnderWay = 6;
+// A bare quorum waits for its slowest member, whose time for a block grows with the block.
+constexpr int kBlocksUnderWayWhenBare = 12;
 // How long a slow network's retries are recognised for, in takeover times.
 constexpr int kLongestMemory = 15;
 // On a fast one, only for this many versions, since a node that prunes must still hold the place.
@@ -439,7 +441,8 @@ Duration Sequencer::BlockInterval() const {
   // pin. Larger blocks would only
   // lengthen that, and so grow again.
   const Duration chance = std::min(5 * wait_for_stragglers_ / 2, time_to_acknowledge_ / 2);
-  return std::max(least, (time_to_acknowledge_ - chance) / kBlocksUnderWay);
+  const int blocks = quorum_is_bare_ ? kBlocksUnderWayWhenBare : kBlocksUnderWay;
+  return std::max(least, (time_to_acknowledge_ - chance) / blocks);
 }
 
 // A certificate confirms every earlier version too, so under backlog the others are skipped.

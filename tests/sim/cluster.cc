@@ -15,7 +15,6 @@
 #include "replica/voting/permit.h"
 #include "replica/wrong_state.h"
 #include "settlement/block_run.h"
-#include "sim/costly_disk.h"
 #include "sync/engine_source.h"
 #include "tallyfold/directory.h"
 
@@ -267,9 +266,9 @@ void Cluster::Start(NodeId id) {
     return;
   }
   oracle_.NoteStart(id);
-  if (options_.work_per_byte > Duration{}) {
+  if (options_.work_cost) {
     member.costly_disk =
-        std::make_unique<CostlyDisk>(*member.disk, runtime_, options_.work_per_byte);
+        std::make_unique<CostlyDisk>(*member.disk, runtime_, options_.work_cost(id));
   }
   Disk& disk = member.costly_disk ? *member.costly_disk : *member.disk;
   std::shared_ptr<Replica> replica =

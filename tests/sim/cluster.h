@@ -16,6 +16,7 @@
 #include "disk/fault_disk.h"
 #include "orderer/orderer.h"
 #include "replica/replica.h"
+#include "sim/costly_disk.h"
 #include "sim/network.h"
 #include "sim/oracle.h"
 #include "sync/backup/backup.h"
@@ -28,7 +29,7 @@ struct ClusterOptions {
   std::size_t stubs = 1;
   std::size_t followers = 0;
   Duration disk_latency = std::chrono::microseconds(300);
-  Duration work_per_byte{};  // See costly_disk.h.
+  std::function<WorkCost(NodeId)> work_cost;  // If it is set, blocks take processor time.
   // If set, it gives when a member that is due to wake from a sleep or a wait next runs.
   std::function<Time(NodeId, Time)> runs_at;
   Timing timing;

@@ -2,7 +2,7 @@
 
 // Charges a simulated node for the processor time of its blocks. A write to the store of
 // transactions takes a time for each byte, so a larger block takes longer and a node has a highest
-// rate. Nothing is charged for each block or message, or for serving peers.
+// rate. Nothing is charged for messages, or for serving peers.
 
 #include <memory>
 #include <string>
@@ -15,12 +15,17 @@
 
 namespace tallyfold::sim {
 
+struct WorkCost {
+  Duration per_write{};
+  Duration per_byte{};
+};
+
 // Any thread may call it.
 class CostlyDisk final : public ForwardingDisk {
  public:
   // Each write takes between none and twice this.
-  CostlyDisk(Disk& below, Runtime& runtime, Duration time_per_byte)
-      : ForwardingDisk(below), runtime_(runtime), time_per_byte_(time_per_byte) {}
+  CostlyDisk(Disk& below, Runtime& runtime, WorkCost cost)
+      : ForwardingDisk(below), runtime_(runtime), cost_(cost) {}
 
   Result<std::unique_ptr<File>> Open(const std::string& path, OpenMode mode) override {
     TF_ASSIGN(std::unique_ptr<File> file, below().Open(path, mode));
@@ -45,7 +50,8 @@ class CostlyDisk final : public ForwardingDisk {
 
     Status Write(std::uint64_t offset, std::span<const char> bytes) override {
       const auto percent = static_cast<std::int64_t>(disk_.runtime_.Random() % 201);
-      disk_.runtime_.Sleep(disk_.time_per_byte_ * std::ssize(bytes) * percent / 100);
+      disk_.runtime_.Sleep((disk_.cost_.per_write + disk_.cost_.per_byte * std::ssize(bytes)) *
+                           percent / 100);
       return below().Write(offset, bytes);
     }
 
@@ -54,7 +60,7 @@ class CostlyDisk final : public ForwardingDisk {
   };
 
   Runtime& runtime_;
-  const Duration time_per_byte_;
+  const WorkCost cost_;
 };
 
 }  // namespace tallyfold::sim

@@ -23,6 +23,8 @@ constexpr Duration kCoolDown = 1s;
 constexpr Duration kAfterSurge = 2s;
 // A validator of four cores is full at about 140,000 transfers a second.
 constexpr Duration kWorkPerByte = 45ns;
+// Of the 14 ms that a block costs among 120 validators. Only a starved one is charged for it.
+constexpr Duration kWorkPerBlock = 3ms;
 
 // Submits at a fixed rate, whatever the answers, and tries each refused submission elsewhere.
 class Load {
@@ -124,10 +126,17 @@ ClusterOptions OptionsOf(const WideAreaCase& given) {
                          .stubs = 2,
                          .followers = given.followers,
                          .disk_latency = given.disk_latency,
-                         .work_per_byte = given.is_harsh ? kWorkPerByte : Duration{},
                          .log = given.log,
                          .members_change = given.replaces_validator};
   options.block_limit = BlockLimit(std::max(given.memory_bytes, BlockLimit::kUsualMemoryBytes));
+  if (given.is_harsh) {
+    options.work_cost = [&given](NodeId member) {
+      const bool is_starved = given.last_slowness > 1 && Number(member) + 1 == given.validators;
+      return is_starved
+                 ? WorkCost{kWorkPerBlock * given.last_slowness, kWorkPerByte * given.last_slowness}
+                 : WorkCost{{}, kWorkPerByte};
+    };
+  }
   options.adjust_stub = [&given](OrdererOptions& stub) {
     stub.block_transactions /= kTransfersEach;
     stub.fan_out = given.fan_out;
@@ -236,7 +245,7 @@ Result<WideAreaFigures> Measure(Runtime& runtime, const WideAreaCase& given) {
   if (given.stall > Duration{}) Stall(cluster, *load, given.stall);
   load->RunUntil(cluster, runtime.Now() + given.warm_up);
   std::vector<NodeId> dying = cluster.replicas();
-  dying.resize(given.validators);
+  dying.resize(given.validators - (given.last_slowness > 1 ? 1 : 0));
   std::ranges::shuffle(dying, std::mt19937_64(given.seed));
   dying.resize(given.dying_validators);
   for (const NodeId validator : dying) cluster.CutPower(validator);

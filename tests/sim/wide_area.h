@@ -37,6 +37,8 @@ struct WideAreaCase {
   Duration disk_latency = std::chrono::milliseconds(4);
   // So many validators have a tenth of the link, long pauses and slow disks, and no clients.
   std::size_t sick_validators = 0;
+  // In a harsh case the last validator works so many times more slowly, and never dies.
+  int last_slowness = 1;
   double loss = 0.001;
   double transfers_per_second = 15'000;
   // These lose power when the measured time begins.

@@ -98,6 +98,13 @@ int main(int argc, char** argv) {
         .measured = 3s}},
       {"returning-harsh", returning_harsh(120)},
       {"returning-harsh-36", returning_harsh(36)},
+      {"returning-starved",
+       [&] {
+         WideAreaCase starved = returning_harsh(10);
+         starved.last_slowness = 3;
+         starved.transfers_per_second = 40'000;
+         return starved;
+       }()},
       {"sick", {.validator = {.megabits_per_second = 200}, .sick_validators = 10}},
       {"thin", {.validator = {.megabits_per_second = 30}, .transfers_per_second = 10'000}},
       {"overload",
