@@ -61,3 +61,54 @@ So these walks are evidence and no proof. They miss four clauses that fixed sche
 
 The first walks across a change certified nothing after it, and passed for that reason. Each search prints how far it got, and one more errand mended that.
 Only the bound is shared with the node. The healer's waits are not modelled, since safety depends on none of them.
+
+**With a lying stub.** The search checks that a validator which has rejoined has no counted vote above its commit point, whichever chain that was for. The model of liars then takes that as given, for its one version, and lets such healers rejoin among stubs that order two chains and hoard grants.
+Its complete search of four validators and two terms finds no fork, and finds one without either the bound or the term. No single model has both several versions and a liar.
+
+## What it gains
+
+| Simulated, one seed | Before | Now |
+|---|---|---|
+| Ten validators at three sites, one restarts: the worst wait, which is 273 ms with no failure | 501 ms, one term | **274 ms**, none |
+| 11 of 36 return at 80,000 tx/s: p99 meanwhile | 746 ms, one term | **453 ms**, none |
+| The same: until all serve | 10.4 s | 10.6 s |
+
+While those 11 were away the p99 was 474 ms before and 526 now. Nobody heals then, and the two runs draw different losses, but no second seed was run to show that this is chance.
+
+On real processes `failover.py` showed no change of term in any restart, rolling restart or return of a third, unless the machine was so starved that a run with no failure had one too. Its waits mostly show that machine, which had two to six times as much work as cores.
+These are single runs at 300 tx/s, a tenth of the usual rate, in its calmer minutes.
+
+| Worst wait in ms | Goal | Rejoining alone | And clients that come back |
+|---|---|---|---|
+| Nothing fails | 350 | 337 | 346 |
+| One restarts, or is killed | 450 | | **483**, 442 |
+| All restart in turn | 700 | **1,150** | **811** |
+| Three die, and return | 1,000 | | 969 |
+
+**Wrong guess.** We took the terms to be all of a rolling restart's cost. But `load` shunned each restarted node for 30 s, so a site's clients gathered on its last node, and then all went to far ones at once, each with a new handshake.
+A node of its own site that fails promptly is now shunned for a second. One stale connection still sent everyone away for that second, so those are dropped too, which the table's runs lacked.
+That changes only `load --start-at`. The Go and Python clients know of no near nodes, and pay that handshake whenever they move to a far one.
+
+What is left of one restart is the client's: a request that was under way is sent again, and waits for a second commit.
+
+## A bare quorum
+
+[Real runs](where-the-time-goes-in-a-network.md#what-to-change-first) blamed one starved survivor, larger blocks and the returners. `wide_area returning-starved` now has a survivor that works three times more slowly, and pays 9 ms for each block.
+Three of its ten validators die and return. Each cell is the p99 from the deaths until all serve, in ms, with each change alone.
+
+| Offered tx/s | 40,000 | 48,000 | 54,000 | 66,000 | 80,000, beyond the survivor |
+|---|---|---|---|---|---|
+| Rejoining alone: six blocks under way | 471 | 486 | 538 | 659 | 1,581 |
+| **Twelve while the quorum is bare** | **460** | **475** | **496** | **575** | **1,216** |
+| Twenty-four. The least interval then decides | | 475 | 496 | | |
+| Three | | | | 764 | 2,999 |
+| Returners know their lag before they serve. Dropped | 470 | 487 | 538 | 659 | 1,581 |
+
+Smaller blocks cost the returners up to 1.8 s more, since each has more versions to replay. Only that survivor is charged for each block, so on real hosts the gain may be less.
+
+Two more changes were not built, since nothing here could show that they pay.
+
+- **Returners that fetch from followers and each other first.** The simulated p99 during a return is no higher than before it. It prices the bytes that survivors send, but not their reading.
+- **Stopping the sealer on a survivor that lags.** It already gives way while the quorum is bare, but still had 0.6 cores on real hosts. The simulation does not make sealing and commits share a processor. This is the next thing to try on separate machines.
+
+So the 4.7 s of 120 real validators has not been measured again, and a survivor that cannot keep the rate still sets it.

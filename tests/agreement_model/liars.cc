@@ -66,6 +66,7 @@ class Search {
         Pledge(*world, who);
         CastVotes(*world, who);
         Fail(*world, who);
+        Rejoin(*world, who);
       }
       CallRoll(*world);
       for (const unsigned quorum : kQuorums) {
@@ -243,6 +244,19 @@ class Search {
       healer.logged = term > TermOf(own) ? static_cast<Vote>(2 * term + block) : own;
       Add(world);
     }
+  }
+
+  // The others are its only quorum. The stub's answer costs a liar nothing.
+  void Rejoin(World world, int who) {
+    Validator& healer = world.validators[who];
+    if (!healer.lost || (healer.sent != 0 && Has(kRejoinsBeyond))) return;
+    const std::uint8_t term = world.validators[(who + 1) % kValidators].term;
+    for (const Validator& other : world.validators) {
+      if (&other != &healer && other.term != term) return;
+    }
+    if (Has(kRejoinsInTerm)) healer.term = std::max(healer.term, term);
+    healer.lost = false;
+    Add(world);
   }
 
   const int last_;

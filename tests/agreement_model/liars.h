@@ -9,7 +9,8 @@
 //
 // The last term's grants come one by one, and whatever its warrant allows counts as certified. An
 // earlier term's, and a healer's two rounds, are one step, since model.h covers what may happen
-// within those.
+// within those. A healer may rejoin instead (A16), below this version. model.h shows that it has
+// then never voted for this one.
 
 #include <cstddef>
 #include <cstdint>
@@ -24,6 +25,8 @@ enum class LiarClause : std::uint8_t {
   kCountRivals,     // Of two blocks of one term, the one that may have been certified is inherited,
   kAllowForLosses,  // though one of its voters may have forgotten it.
   kHealersCount,    // A healer adopts by the same rule.
+  kRejoinsBeyond,   // One that rejoins is past all its votes,
+  kRejoinsInTerm,   // and takes the term of the quorum that it hears.
 };
 
 struct LiarFinding {

@@ -15,8 +15,8 @@ TEST(LiarModel, NoStubsFork) {
 }
 
 TEST(LiarModel, EachClauseIsNeeded) {
-  for (const LiarClause clause :
-       {kCheckWarrant, kSignRoll, kSecretTickets, kCountRivals, kAllowForLosses, kHealersCount}) {
+  for (const LiarClause clause : {kCheckWarrant, kSignRoll, kSecretTickets, kCountRivals,
+                                  kAllowForLosses, kHealersCount, kRejoinsBeyond, kRejoinsInTerm}) {
     EXPECT_TRUE(SearchLiars(2, clause).forks) << static_cast<int>(clause);
   }
 }
