@@ -21,8 +21,9 @@ using std::chrono::nanoseconds;
 constexpr Duration kTimePerByte = nanoseconds(100);
 // When commits are slow, blocks are spaced so that about this many are under way.
 constexpr int kBlocksUnderWay = 6;
-// A bare quorum waits for its slowest member, whose time for a block grows with the block.
-constexpr int kBlocksUnderWayWhenBare = 12;
+// A bare quorum may wait for one slow member, whose time for a block grows with the block.
+// Otherwise smaller blocks would only give those who return more versions to replay.
+constexpr int kBlocksUnderWayWhenHeldUp = 12;
 // How long a slow network's retries are recognised for, in takeover times.
 constexpr int kLongestMemory = 15;
 // On a fast one, only for this many versions, since a node that prunes must still hold the place.
@@ -441,7 +442,8 @@ Duration Sequencer::BlockInterval() const {
   // pin. Larger blocks would only
   // lengthen that, and so grow again.
   const Duration chance = std::min(5 * wait_for_stragglers_ / 2, time_to_acknowledge_ / 2);
-  const int blocks = quorum_is_bare_ ? kBlocksUnderWayWhenBare : kBlocksUnderWay;
+  const bool is_held_up = quorum_is_bare_ && chance > time_to_acknowledge_ / 4;
+  const int blocks = is_held_up ? kBlocksUnderWayWhenHeldUp : kBlocksUnderWay;
   return std::max(least, (time_to_acknowledge_ - chance) / blocks);
 }
 
