@@ -99,12 +99,20 @@ Three of its ten validators die and return. Each cell is the p99 from the deaths
 | Offered tx/s | 40,000 | 48,000 | 54,000 | 66,000 | 80,000, beyond the survivor |
 |---|---|---|---|---|---|
 | Rejoining alone: six blocks under way | 471 | 486 | 538 | 659 | 1,581 |
-| **Twelve while the quorum is bare** | **460** | **475** | **496** | **575** | **1,216** |
+| Twelve while the quorum is bare | 460 | 475 | 496 | 575 | 1,216 |
 | Twenty-four. The least interval then decides | | 475 | 496 | | |
 | Three | | | | 764 | 2,999 |
 | Returners know their lag before they serve. Dropped | 470 | 487 | 538 | 659 | 1,581 |
 
-Smaller blocks cost the returners up to 1.8 s more, since each has more versions to replay. Only that survivor is charged for each block, so on real hosts the gain may be less.
+Smaller blocks cost the returners up to 1.8 s more, since each has more versions to replay. One with little memory then missed the 8 s of `WideArea.AReturningValidatorWithLittleMemoryServesWithinSeconds`, where no survivor is slow.
+**So the stub cuts them only while the last vote of a bare quorum comes well after the usual share.** That was run on a later build, with more seeds, which also showed how much is chance.
+
+| Rate and seed | 54,000, 1 | 66,000, 1 | 66,000, 2 | 66,000, 3 | 80,000, 1 | 80,000, 2 |
+|---|---|---|---|---|---|---|
+| Six | 543 | 766 | 1,082 | 691 | 779 | 1,569 |
+| Twelve when held up | 696 | 726 | 730 | 765 | 660 | 1,363 |
+
+It gains where the survivor is near its limit, and below that the runs show nothing. Only that survivor is charged for each block, so on real hosts the gain may be less.
 
 Two more changes were not built, since nothing here could show that they pay.
 
