@@ -55,7 +55,7 @@ var checkTexts = [checkCount]struct{ name, promises, claim string }{
 	quorumDurable:       {"quorum-durable", "A6", "When all are down, a quorum's disks hold every acknowledged version"},
 	silentUnlessServing: {"silence", "P5 A4 A5", "A node that is starting, syncing or halted neither answers nor votes"},
 	startsCaughtUp:      {"caught-up", "A5", "A node serves only once it has all that was acknowledged before it started"},
-	healsFirst:          {"healing", "A8 A9", "A validator votes and answers only once it has healed, and blank disks wait for a permit"},
+	healsFirst:          {"healing", "A8 A9 A16", "A validator votes and answers only once it has healed, and blank disks wait for a permit"},
 	haltsRightly:        {"halts", "P2 A4", "Only a node that executed wrongly halts, and it stays halted until cleared"},
 	votesConsistent:     {"votes", "A2", "One block for each version and term, votes that chain, and nothing lowered"},
 	termsUnique:         {"terms", "A3", "No two stubs order in one term"},

@@ -2,6 +2,9 @@ package main
 
 import "sort"
 
+// No vote leads its voter's commit point by more than this (A2).
+const leadVersions = 32
+
 func (s *sighting) shows(gauge string, level uint64) bool {
 	shown, found := s.Gauges[gauge]
 	return found && shown == level
@@ -40,7 +43,7 @@ func (a *audit) calendar() *calendar {
 }
 
 // testHealing judges a validator that has voted or served by what healing must have left behind
-// (A8), whatever it says of itself. A status is gathered piece by piece, so the next one is judged.
+// (A8, A16), whatever it says of itself. A status is gathered piece by piece, so the next is judged.
 func (a *audit) testHealing(node string, seen *calendar) {
 	looks, resyncs := a.diaries[node].sightings, a.notesOf(node, "resync")
 	for i := range looks {
@@ -54,12 +57,16 @@ func (a *audit) testHealing(node string, seen *calendar) {
 			continue
 		}
 		who, started := a.witness(node, "status", first.began), first.startedAfter()
+		known := a.acknowledged.before(started)
 		if term := seen.terms.before(started); term > 0 && next.State == "serving" {
 			// Nobody votes in a term whose epoch has ended, so a healer need not close it (M5.1).
 			closed := next.Term > term || next.Term == term && next.Epoch > seen.epochOf[term]
-			a.expect(healsFirst, closed, "%v takes part in term %d, but started after a stub held term %d", who, next.Term, term)
+			rejoined := next.Term == term && next.GetVersion() >= known+leadVersions
+			a.expect(healsFirst, closed || rejoined,
+				"%v takes part in term %d at version %d, but started after a stub held term %d and %d was acknowledged",
+				who, next.Term, next.GetVersion(), term, known)
 		}
-		if known := a.acknowledged.before(started); next.Version != nil && !anyBetween(resyncs, started, next.ended) {
+		if next.Version != nil && !anyBetween(resyncs, started, next.ended) {
 			a.expect(healsFirst, *next.Version >= known, "%v takes part at version %d, but started after %d was acknowledged", who, *next.Version, known)
 		}
 	}

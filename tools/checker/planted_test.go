@@ -356,7 +356,26 @@ func TestEnteringAnEpochIsNoFailureToHeal(t *testing.T) {
 	}
 }
 
+// rejoinAfter has v0 start, and serve in the stub's term so far beyond what had been acknowledged.
+func rejoinAfter(versions uint64) func(*specimen) {
+	return func(s *specimen) {
+		s.show("stub0", &api.NodeStatus{State: "ordering", Term: farTerm})
+		version := s.audit().acknowledged.before(s.tick()) + versions
+		for range [2]int{} {
+			s.show("v0", &api.NodeStatus{State: "serving", Term: farTerm, Version: &version})
+		}
+	}
+}
+
+func TestRejoiningIsNoFailureToHeal(t *testing.T) {
+	s := newSpecimen(t)
+	if rejoinAfter(leadVersions)(s); s.audit().failed[healsFirst] > 0 {
+		t.Error("it was taken for one")
+	}
+}
+
 var healingPlants = []plant{
+	{"a start that rejoins a version too soon", healsFirst, rejoinAfter(leadVersions - 1)},
 	{"a start that leaves the stub's term alone", healsFirst, func(s *specimen) {
 		s.show("stub0", &api.NodeStatus{State: "ordering", Term: farTerm})
 		s.serveFrom(0)
