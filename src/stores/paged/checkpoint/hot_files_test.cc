@@ -2,7 +2,10 @@
 
 #include <gmock/gmock.h>
 
+#include "disk/files.h"
 #include "disk/memory_disk.h"
+#include "stores/paged/cache/saved_bucket.h"
+#include "stores/paged/format/record.h"
 #include "support/expect.h"
 
 namespace tallyfold::paged {
@@ -46,6 +49,37 @@ TEST_F(HotFilesTest, AScanEndsAtAFileOfAnotherCheckpoint) {
   EXPECT_THAT(Scan({2, 7}), ElementsAre());
   ASSERT_OK(HotFiles(checkpoints_).Write({1, 7}, {}, "another"));
   EXPECT_THAT(Scan({2, 102}), ElementsAre(Pair("2", 0)));
+}
+
+TEST_F(HotFilesTest, ALongFileComesInPiecesOfWholeBucketsUpToAnyThatIsDamaged) {
+  Write(0);
+  std::string buckets;
+  for (std::uint64_t node = 0; buckets.size() < 3'500'000; ++node) {
+    PutVarint(buckets, node);
+    PutPlace(buckets, Place::OfShard(0));
+    PutBytes(buckets, "");
+  }
+  ASSERT_OK(written_.Write({1, 101}, {}, buckets));
+  const auto joined = [&] {
+    std::string all;
+    for (const auto& [piece, renewed] : Scan({1, 101})) {
+      EXPECT_LT(piece.size(), 1'100'000);
+      Reader reader(piece);
+      while (piece != "0" && !reader.done()) ReadSavedBucket(reader);
+      EXPECT_TRUE(reader.ok());
+      all += piece;
+    }
+    return all;
+  };
+  EXPECT_TRUE(joined() == buckets + "0");
+
+  const std::string path = HotFamilyOf(checkpoints_).PathOf(1);
+  std::string bytes = *ReadRawFile(*disk_, path);
+  bytes[2'500'000] ^= 1;
+  ASSERT_OK(WriteRawFile(*disk_, path, bytes));
+  const std::string sound = joined();
+  EXPECT_NEAR(sound.size(), 2 << 20, 100);
+  EXPECT_TRUE(buckets.starts_with(sound));
 }
 
 }  // namespace
