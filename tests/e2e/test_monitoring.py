@@ -86,6 +86,7 @@ def test_status_names_a_write_that_hangs_in_the_background(make_cluster):
     cluster.stop("v0")
     add_below(cluster.directory / "v0/node.toml", "data_dir =", 'seal_interval = "100ms"')
     cluster.start("v0")
+    cluster.wait_until_serving()
     cluster.fault("v0", "hold path=.sealed op=write")
     cluster.submit([[transfer("n0000000000", "n0000000001", 5)]])
 
