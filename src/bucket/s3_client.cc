@@ -135,7 +135,8 @@ Result<std::vector<backup::StoredFile>> S3Client::List(const std::string& prefix
     if (!reply.ok()) return http_.Refused(reply, what);
     const Result<std::string> next = ReadPage(reply.body, prefix, files);
     if (!next.ok()) return http_.Fail(next.status().During(what));
-    if (!tokens.insert(token = *next).second)
+    token = *next;
+    if (!tokens.insert(token).second)
       return http_.Fail(Error(Code::kInvalid, "{}: the store repeats a page", what));
   } while (!token.empty());
   std::ranges::sort(files, {}, &backup::StoredFile::path);

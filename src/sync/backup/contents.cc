@@ -40,7 +40,7 @@ Status Missing(std::string_view path) { return Error(Code::kCorrupt, "{} is miss
 Status VisitContents(Store& store, const std::string& path, const PieceVisitor& visit) {
   bool is_first = true;
   std::optional<std::string> compressed;
-  const Status read = store.Read(path, [&](std::string_view piece, std::uint64_t file_bytes) {
+  Status read = store.Read(path, [&](std::string_view piece, std::uint64_t file_bytes) {
     if (std::exchange(is_first, false) && piece.starts_with(kCompressedMagic) &&
         file_bytes <= kOrdinaryFileBytes + sizeof(std::uint64_t)) {
       compressed.emplace(piece);
