@@ -15,6 +15,7 @@ each design decision, with the options that lost and their figures. Both record 
 - [Room for hot keys](decisions/room-for-hot-keys.md)
 - [Saving the hot keys](decisions/saving-hot-keys.md)
 - [What a cold page costs](decisions/cold-pages.md)
+- [The commit path, by profile](decisions/commit-path-by-profile.md)
 - [Amending checkpoints](decisions/amending-checkpoints.md)
 - [Loading the tree on demand](decisions/tree-on-demand.md)
 - [One state layout, taken up in place](decisions/one-state-layout.md)

@@ -74,4 +74,4 @@ a median of 17, and 16 to 27 after, with a median of 19. **The goal of 20 ms on 
 - Under uniform traffic the first version saved keys that would never be wanted, and checkpoints wrote 963 bytes against 892, even with amendments. Now nothing is saved while five in six changes to buckets need a read.
 - The files took 930 to 960 MiB in those runs.
 - The first start after an upgrade, a restore or a lost checkpoint has no such files, and is left to the traffic. The scan is gone.
-- The cache's [loan](lending-to-the-cache.md) comes back only as the cache fills, so a start may thin some of the keys that it has just read.
+- The cache's [loan](lending-to-the-cache.md) comes back only as the cache fills, so a start may thin some of the keys that it has just read. That [proved to cost 0.05 reads a transfer](commit-path-by-profile.md#page-reads), and is cured.
