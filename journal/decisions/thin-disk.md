@@ -28,12 +28,41 @@ It is in `src/lab/thin`, and lies beneath the disk that injects faults.
 | How a node gets it | With `--allow-faults`. That layer remembers every unsynced sector, and a genesis leaves whole bases unsynced | An option of its own. The run allows faults only after the genesis and the sync |
 | Free space | A fixed figure | 200 times the real one, so that it falls as the real disk fills |
 
-Since [format 5](data-format-5.md) a base is runs of sectors with parity. Its codec stores each sector's checksum, which adds about a byte for each record of 512, and works the parity out again. The run below is from before that.
+Since [format 5](data-format-5.md) a base is runs of sectors with parity. Its codec stores each sector's checksum, which adds about a byte for each record of 512, and works the parity out again. The first run, below, is from before that.
 
-## The largest run so far
+## 602 GB
+
+    bench/full_size.py --dir DIR --records 990000000 --memory 8GiB --copy --seconds 60 --strike-seconds 1020
+
+The steps ran in three calls, with `--keep` and `--skip`, and the follower's files were copied by hand. The build from before [regions](tree-on-demand.md) founded the state, so the run also shows that upgrade.
+The validator, its stubs and the load shared four cores with other work, at a load average of up to 200 on 32, and got one to three. The follower ran on the others, at low priority. The index was in memory, and the nodes on a real disk.
+
+| Step | Result |
+|---|---|
+| Index | 4.4 GB, in 31 s and 490 s of processor time |
+| Genesis | 601.7 GB, stored in 4.3, in 24 minutes and 6,960 s of processor time. It peaked at 4.7 GB of memory |
+| Load | 14,711 transfers a second over ten minutes that had one recovery, with a median of 78 ms |
+| 5 kills | Recovery took 8.2 to 13.8 s, and commits paused for 11 to 18. A lone validator also listens for others for 2.4 s |
+| 9 failed writes, in 9 stores | 9.0 to 12.7 s, and 10 to 18 |
+| 5 full disks, of 5 s | 8.3 to 13.0 s, and 9 to 18 |
+| 4 bad sectors in a base, and 1 in pages | No recovery. The longest gaps were 0.5 to 2.7 s, and 1.1 to 1.6 with no fault. Two pages were made again in 123 ms |
+| End | One root on both nodes, at version 29,011, after 21 minutes. Each stored 8 GB |
+
+One recovery of 12 s was sampled. For 4.5 s the layer read its lists, 2.4 GB, one file at a time. The tree then took 4.8 s, and 8 s of processor time. The replay took 2.8 s, mostly to make pages again at 200 us each.
+The earlier build took 13 to 54 s on the same state, but it also had the slower layer, so the two cannot be compared.
+
+What it showed:
+
+- **The files from before regions were never removed,** so starts kept reading them. That is fixed.
+- **The layer read pages one at a time,** and held the node to 5,300 transfers a second. Twelve threads now do it.
+- A failed write that struck a sealed file needs no recovery, and the script waited for one. It now names the log.
+
+**2 TB did not fit.** At these rates it takes 8.3 hours of processor time to found, 18 GB for the index, and for each node 17 GB, 8 GB more in half an hour of load, and 16 GiB of memory. The load wants twelve idle cores.
+
+## The first run
 
 One run, of 40 million records and a million accounts, with 2 GiB a node. All processes shared four cores with other work, at a load average of
-140 to 220 on 32 cores, and the files were in memory. **Trust the counts. The times say little, and have no device's latency.** Nothing larger has been run on this layer.
+140 to 220 on 32 cores, and the files were in memory. **Trust the counts. The times say little, and have no device's latency.**
 
     bench/full_size.py --dir DIR --records 40000000 --accounts 1000000 --memory 2GiB --seconds 15
 
@@ -49,7 +78,7 @@ One run, of 40 million records and a million accounts, with 2 GiB a node. All pr
 | End | One root on both nodes, at version 22,998 |
 
 After genesis a key took 0.94 bytes in bases, 0.48 in pages, 0.51 in the bases' own indexes and 0.3 in a checkpoint, and 3.4 with all other files.
-By extrapolation, four billion keys take 9 to 14 GB a node, and 18 GB of index. An index holds at most 2^32 - 1 keys.
+By extrapolation, four billion keys take 9 to 14 GB a node (17 since format 5), and 18 GB of index. An index holds at most 2^32 - 1 keys.
 
 **The bad sector was a surprise,** and the first guess, that the layer was slow at small reads, was wrong. A profile of a second run, of 32 million records and
 with no follower, showed the repair generating the whole genesis again. When no peer holds version 0, `GenesisRepair` checks the genesis's root before it takes one block
@@ -57,7 +86,7 @@ from it. So that pause grows with the whole state, and not with a shard.
 
 ## What a run does not show
 
-- A device's latency or bandwidth, its power cuts, or a full disk of the true size. Reads of bases and pages run on the caller's thread, one at a time.
+- A device's latency or bandwidth, its power cuts, or a full disk of the true size.
 - Processor time without the layer's. A read of a page makes and hashes its values again, which slows cold reads and so recovery.
 - A start without the layer's part in it: opening a file reads all its records, which is about 1.4 bytes a key.
 - An old state. Sealed files, backups, logs and changed entries are stored in full, and overwritten bytes keep their space until their file is removed.
