@@ -63,7 +63,7 @@ The hashes of regions' roots are about 30 of those 500. The processor time of a 
 - **The rate comes back later than the first answer.** The other regions take 31 s of processor time, and were in after 11 s. Meanwhile blocks of 300 updates ran at 13,000 to 47,000 updates a second, where 15,000 transfers are 30,000.
   The slow spells were those in which the loader held the locks for 512 regions on end. It now reads between every 32, which has not been timed. Its hashing could leave the locks altogether.
 - A quarter of a start is stalls behind stores to new memory, while it applies amendments. Half of those are older than their region's image, and could be skipped if files listed them in the order of the sweep.
-- **A bad sector in an image that memory never had costs a rebuild of the shard,** as one in any checkpoint does at a start. Parity would cure both.
+- **A bad sector in an image that memory never had costs a rebuild of the shard,** as one in any checkpoint does at a start. At 602 GB that stopped commits for seven minutes, on about one core, and ended at the follower's root. Parity would cure both.
 - The first start after an upgrade reads the old files whole. The first lap with regions takes 32 checkpoints.
 - Ids still cannot be compacted, so the tree's memory still [waits for a start](mass-delete.md) after a mass delete.
 
