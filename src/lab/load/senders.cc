@@ -14,6 +14,19 @@ namespace {
 
 constexpr std::uint64_t kLargestAmount = 100;
 
+// A reply that a change of validators has overtaken is asked for again. A false one ends the load.
+Result<v1::GetBatchReply> ReadProved(Client& client, Verifier& verifier,
+                                     const v1::GetBatchRequest& request) {
+  Status proof;
+  const auto check = [&](const v1::GetBatchReply& reply) {
+    proof = verifier.Check(request, reply);
+    return proof.code() == Code::kUnavailable ? proof : Status();
+  };
+  TF_ASSIGN(v1::GetBatchReply reply, client.Call(&v1::Ledger::Stub::GetBatch, request, check));
+  TF_TRY(proof);
+  return reply;
+}
+
 }  // namespace
 
 Payer::Payer(ClientOptions options, std::string name, const Accounts& accounts,
@@ -95,8 +108,7 @@ Status Payer::Audit(Verifier& verifier) {
   v1::GetBatchRequest request;
   request.add_keys()->set_client(name_);
   request.set_prove(true);
-  TF_ASSIGN(const v1::GetBatchReply reply, client_.Call(&v1::Ledger::Stub::GetBatch, request));
-  TF_TRY(verifier.Check(request, reply));
+  TF_ASSIGN(const v1::GetBatchReply reply, ReadProved(client_, verifier, request));
   if (reply.entries(0).sequence() == sequence_) return {};
   return Error(Code::kCorrupt, "{} had {} transactions acknowledged, but version {} holds {}",
                name_, sequence_, reply.version(), reply.entries(0).sequence());
@@ -115,8 +127,7 @@ Status Prover::Read(std::uint64_t count) {
   for (std::uint64_t added = 0; added < count; ++added) {
     request.add_keys()->set_account(accounts_.names(accounts_.picker.Pick(random_)));
   }
-  TF_ASSIGN(const v1::GetBatchReply reply, client_.Call(&v1::Ledger::Stub::GetBatch, request));
-  TF_TRY(verifier_.Check(request, reply));
+  TF_ASSIGN(const v1::GetBatchReply reply, ReadProved(client_, verifier_, request));
   for (int index = 0; index < reply.entries_size(); ++index) {
     if (reply.entries(index).found()) continue;
     return Error(Code::kCorrupt, "account {} is absent at version {}",
