@@ -4,7 +4,6 @@
 #include "engine/sealing/catalog_files.h"
 #include "faults/scenarios.h"
 #include "sealed/file/sectors.h"
-#include "sealed/policy.h"
 
 namespace tallyfold {
 namespace {
@@ -119,29 +118,6 @@ TEST(SealingPipeline, ReadsNoLogBesideCommitsAndWritesWhatTheLogsWouldGive) {
       ExpectWhollySealed(late);
       EXPECT_TRUE(ContentsOf(late) == from_memory) << pipeline_bytes;
     }
-  });
-}
-
-TEST(SealingPipeline, LeavesTheMarksOfRangesFarBehindForLater) {
-  CrashRig::Run({}, [](CrashRig& rig) {
-    Boot(rig, kManyRangesBytes, UINT32_MAX);
-    CommitSteadily(rig, 150);
-    rig.Stop();
-    rig.engine_options().tuning.seal_interval_ms = kIntervalMs;
-    ASSERT_OK(rig.Recover());
-    Inject(rig, "hold op=sync path=catalog-");
-    rig.Settle();
-    // Each range has one table there, and perhaps marks.
-    const std::size_t ranges = DraftRanges(rig);
-    const std::size_t marks =
-        PathsWith(rig, ".sealed.new", PathOf(ShardName(kMarkedShard))).size() - ranges;
-    EXPECT_GT(marks, 0);
-    EXPECT_LT(marks, ranges);
-    rig.disk().Release();
-    ExpectWhollySealed(rig);
-    const sealed::Catalog catalog = CatalogOf(rig);
-    EXPECT_EQ(sealed::FirstGapIn(catalog.Series(Kind::kMarks, kMarkedShard), Version{0}).first,
-              Next(rig.model().tip()));
   });
 }
 

@@ -5,7 +5,6 @@
 
 #include "base/check.h"
 #include "base/shortage.h"
-#include "engine/sealing/horizons.h"
 
 namespace tallyfold {
 namespace {
@@ -16,9 +15,6 @@ constexpr Duration kLongestPause = std::chrono::seconds(1);
 // One thread costs commits the least, and can finish a range that took this long to fill.
 constexpr Duration kSlowFill = std::chrono::seconds(5);
 constexpr Duration kLookInterval = std::chrono::milliseconds(100);
-constexpr std::uint64_t kNearVersions = 64;
-// Logs stay until their marks are sealed, and the commits' brake does not count those.
-constexpr std::uint64_t kMostLogBytesAwaitingMarks = 2 * kLongLogsBytes;
 constexpr std::size_t kMostFillers = 4;
 constexpr std::uint64_t kMemoryPerVersionByte = 4;
 // For two ranges that are under way, and those that wait to be published.
@@ -85,23 +81,10 @@ void RangePipeline::End(Status obstacle) {
   changed_->NotifyAll();
 }
 
-// Marks end with a whole level of each shard's tree. Far behind the commits, that is found only by
-// reading on through several ranges' worth of log, which is better done once for several ranges.
-bool RangePipeline::TakesMarks(Version first, std::uint64_t last_length) const {
-  const std::shared_ptr<const OverallMarker> marker = gate_.marker();
-  const std::uint64_t unsealed = Number(Next(marker->version())) - Number(first);
-  if (unsealed <= std::max(last_length, kNearVersions)) return true;
-  const std::uint64_t sealed = Number(first) - Number(std::min(first, marker->log_floor()));
-  const std::uint64_t version_bytes = stores_.MeasureLogs().kept_bytes / (sealed + unsealed);
-  return sealed * version_bytes >= kMostLogBytesAwaitingMarks;
-}
-
 void RangePipeline::FillRanges() {
   const IoPurposeScope purpose(IoPurpose::kSealing, &io_backlog_);
-  RangeDraft::Plan plan{.first = first_, .may_borrow = false};
-  std::uint64_t last_length = 0;
+  RangeDraft::Plan plan{.first = first_, .may_borrow = false, .takes_marks = true};
   for (bool goes_on = true; goes_on;) {
-    plan.takes_marks = TakesMarks(plan.first, last_length);
     plan.memory_bytes = host_.memory_bytes();
     plan.largest_version_bytes = plan.memory_bytes / kMemoryPerVersionByte;
     Filled filled{.drafts = std::make_unique<DraftDisk>(paced_disk_, site_.lost_files)};
@@ -115,7 +98,6 @@ void RangePipeline::FillRanges() {
     filled.error = has_more.status();
     filled.is_hurried = site_.runtime.Now() - began < kSlowFill && !AreCommitsUrgent(site_.options);
     goes_on = has_more.ok() && *has_more && draft.obstacle().ok();
-    last_length = Number(draft.next()) - Number(plan.first);
     plan.first = draft.next();
     plan.roots_before = draft.end_roots();
     plan.depths_before = draft.depths();

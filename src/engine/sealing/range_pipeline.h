@@ -9,7 +9,6 @@
 //
 // So nothing that the owner does holds sealing up. The files are drafts until it publishes them,
 // and a crash loses only those. journal/decisions/sealing-pipeline.md has the measurements.
-// A range that is far behind the commits leaves its marks to the owner (Sealer::SealMarks).
 //
 // It ends when commits pause or are too few to fill a range in an interval of sealing, and at
 // whatever is unusual: an error, a large version, urgent commits, or a disk with little room.
@@ -67,8 +66,6 @@ class RangePipeline {
     bool is_last = false;
   };
 
-  // `last_length` is the number of versions in the range before.
-  bool TakesMarks(Version first, std::uint64_t last_length) const;
   void FillRanges();
   // Says whether another range should follow.
   Result<bool> Fill(RangeDraft& draft);

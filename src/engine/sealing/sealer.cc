@@ -279,7 +279,7 @@ Status Sealer::SealMarks() {
     TF_ASSIGN(const std::vector<sealed::Description> wanted,
               marks_.Wanted(catalog, gathers ? kRecordsBytesPerMarks : 0));
     if (wanted.empty()) return {};
-    if (gathers && is_behind() && catalog.Find(Kind::kRecords, 0, Next(wanted[0].last)) == nullptr)
+    if (gathers && goal_ && catalog.Find(Kind::kRecords, 0, Next(wanted[0].last)) == nullptr)
       return {};
     TF_ASSIGN(const std::uint64_t room_bytes, room_.ToSeal());
     if (room_bytes == 0) return {};
