@@ -10,7 +10,6 @@
 #include <bit>
 #include <cerrno>
 #include <span>
-#include <vector>
 
 #include "base/check.h"
 
@@ -23,10 +22,6 @@ constexpr unsigned kKernelThreads = 4;
 constexpr std::size_t kLargestTransferBytes = std::size_t{1} << 30;
 constexpr long kBriefWaitNanoseconds = 2'000'000;
 
-unsigned DepthFor(QueueUse use) {
-  return use == QueueUse::kThisThread ? kStreamedReadsInFlight : kReadsInFlight;
-}
-
 void End(QueuedRead& transfer, std::int64_t outcome) {
   transfer.outcome = outcome;
   if (transfer.ended != nullptr) ++*transfer.ended;
@@ -34,7 +29,8 @@ void End(QueuedRead& transfer, std::int64_t outcome) {
 
 class UringQueue final : public ReadQueue {
  public:
-  UringQueue(unsigned depth, unsigned flags) : error_(-io_uring_queue_init(depth, &ring_, flags)) {
+  explicit UringQueue(unsigned flags)
+      : error_(-io_uring_queue_init(kReadsInFlight, &ring_, flags)) {
     // A kernel too old to know this bound runs without it.
     std::array<unsigned, 2> most = {kKernelThreads, kKernelThreads};
     if (error_ == 0) io_uring_register_iowq_max_workers(&ring_, most.data());
@@ -83,11 +79,7 @@ class UringQueue final : public ReadQueue {
 // These four system calls are all that libaio wraps, so embedders are spared that library.
 class AioQueue final : public ReadQueue {
  public:
-  explicit AioQueue(unsigned depth)
-      : error_(syscall(SYS_io_setup, depth, &context_) == 0 ? 0 : errno),
-        requests_(depth),
-        pointers_(depth),
-        events_(depth) {}
+  AioQueue() : error_(syscall(SYS_io_setup, kReadsInFlight, &context_) == 0 ? 0 : errno) {}
   AioQueue(const AioQueue&) = delete;
   AioQueue& operator=(const AioQueue&) = delete;
   ~AioQueue() override {
@@ -101,7 +93,7 @@ class AioQueue final : public ReadQueue {
   }
 
   void Queue(QueuedRead& transfer) override {
-    TF_CHECK(queued_ < requests_.size());
+    TF_CHECK(queued_ < kReadsInFlight);
     iocb& request = requests_[queued_];
     request = {};
     request.aio_data = reinterpret_cast<std::uintptr_t>(&transfer);
@@ -143,10 +135,10 @@ class AioQueue final : public ReadQueue {
   aio_context_t context_ = 0;
   const int error_;
   // The kernel copies a request when it takes it.
-  std::vector<iocb> requests_;
-  std::vector<iocb*> pointers_;
+  std::array<iocb, kReadsInFlight> requests_{};
+  std::array<iocb*, kReadsInFlight> pointers_{};
   std::size_t queued_ = 0;
-  std::vector<io_event> events_;
+  std::array<io_event, kReadsInFlight> events_{};
 };
 
 template <typename Queue>
@@ -165,14 +157,12 @@ OpenedQueue OpenUringQueue(QueueUse use) {
   if (use == QueueUse::kThisThread) {
     // Completions then wait for the thread to ask, and do not interrupt it. That needs Linux 6.1.
     constexpr unsigned kFlags = IORING_SETUP_SINGLE_ISSUER | IORING_SETUP_DEFER_TASKRUN;
-    OpenedQueue opened = Checked(std::make_unique<UringQueue>(DepthFor(use), kFlags));
+    OpenedQueue opened = Checked(std::make_unique<UringQueue>(kFlags));
     if (opened.error != EINVAL) return opened;
   }
-  return Checked(std::make_unique<UringQueue>(DepthFor(use), 0));
+  return Checked(std::make_unique<UringQueue>(0));
 }
 
-OpenedQueue OpenAioQueue(QueueUse use) {
-  return Checked(std::make_unique<AioQueue>(DepthFor(use)));
-}
+OpenedQueue OpenAioQueue(QueueUse /*use*/) { return Checked(std::make_unique<AioQueue>()); }
 
 }  // namespace tallyfold

@@ -8,12 +8,8 @@
 
 namespace tallyfold {
 
-// For the small batches of many threads.
+// Deeper queues only add waiting, and on some devices they lower the rate as well.
 inline constexpr std::size_t kReadsInFlight = 128;
-// For the one thread that streams a device's large batches. A virtual disk ends all that it holds
-// at about the same time, so as many again must be waiting. Linux takes 256 requests for a device,
-// and the rest of those are left for the logs. See journal/decisions/sparing-the-device.md.
-inline constexpr std::size_t kStreamedReadsInFlight = 224;
 
 struct QueuedRead {
   int descriptor = -1;
@@ -31,7 +27,7 @@ class ReadQueue {
  public:
   virtual ~ReadQueue() = default;
 
-  // Takes as many that have not ended as its use allows. The kernel may read less than was asked.
+  // Takes up to kReadsInFlight that have not ended. The kernel may read less than was asked.
   virtual void Queue(QueuedRead& transfer) = 0;
   // Submits what is queued, waits for about `wanted` transfers to end, and says how many did.
   // A brief wait ends after a few milliseconds in any case, and needs a queue that is not full.
@@ -47,8 +43,7 @@ struct OpenedQueue {
   bool refused() const;
 };
 
-// A queue that only the thread that opened it will use can be quicker. It takes
-// kStreamedReadsInFlight, and any other kReadsInFlight.
+// A queue that only the thread that opened it will use can be quicker.
 enum class QueueUse : std::uint8_t { kAnyThread, kThisThread };
 
 OpenedQueue OpenUringQueue(QueueUse use = QueueUse::kAnyThread);

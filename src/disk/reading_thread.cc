@@ -43,7 +43,7 @@ void ReadingThread::Run() {
     if (queue == nullptr) queue = open_queue_();
     for (Batch* batch : batches_) {
       for (; queue != nullptr && batch->started < batch->transfers.size() &&
-             in_flight < kStreamedReadsInFlight;
+             in_flight < kReadsInFlight;
            ++in_flight) {
         QueuedRead& transfer = batch->transfers[batch->started++];
         transfer.ended = &batch->ended;
@@ -53,7 +53,7 @@ void ReadingThread::Run() {
     if (queue != nullptr) {
       // Each read that ends makes room for another at once, which keeps the queue full.
       // While there is room, one slow read must not keep a new batch out.
-      const bool is_full = in_flight == kStreamedReadsInFlight;
+      const bool is_full = in_flight == kReadsInFlight;
       lock.unlock();
       in_flight -= queue->Complete(1, is_full ? ReadQueue::Wait::kLong : ReadQueue::Wait::kBrief);
       lock.lock();

@@ -18,7 +18,7 @@ namespace {
 
 // With two batches under way, the disk's queue stays full from one to the next.
 constexpr std::size_t kReaders = 2;
-constexpr std::size_t kBatchReads = 2 * kStreamedReadsInFlight;
+constexpr std::size_t kBatchReads = 4 * kReadsInFlight;
 
 // The files' blocks are numbered on from one file to the next, and each is kept under its first.
 struct Blocks {
