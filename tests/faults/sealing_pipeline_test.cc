@@ -1,5 +1,6 @@
 // The pipeline seals what one thread would, from memory, and little holds it up.
 
+#include "base/io_purpose.h"
 #include "engine/marker.h"
 #include "engine/sealing/catalog_files.h"
 #include "faults/scenarios.h"
@@ -118,6 +119,27 @@ TEST(SealingPipeline, ReadsNoLogBesideCommitsAndWritesWhatTheLogsWouldGive) {
       ExpectWhollySealed(late);
       EXPECT_TRUE(ContentsOf(late) == from_memory) << pipeline_bytes;
     }
+  });
+}
+
+TEST(SealingPipeline, HasTheDisksHighestAllowanceAndSoDoMergesOfLongStacks) {
+  CrashRig::Run({}, [](CrashRig& rig) {
+    Boot(rig, kManyRangesBytes / 2);
+    std::map<IoPurpose, std::vector<double>> levels;
+    rig.observe = [&](Operations operation, const std::string& path) {
+      if (operation == Operations::kWrite && path.ends_with(".sealed.new"))
+        levels[CurrentIoPurpose()].push_back(CurrentIoBacklog()->level());
+    };
+    // The ranges gather, and are then published together.
+    Inject(rig, "hold op=sync path=catalog-");
+    CommitSteadily(rig, 30);
+    for (int i = 0; i < 1000 && DraftRanges(rig) < 60; ++i) CommitSteadily(rig, 1);
+    EXPECT_EQ(std::ranges::min(levels.at(IoPurpose::kSealing)), 1);
+    rig.disk().Release();
+    ExpectWhollySealed(rig);
+    rig.observe = nullptr;
+    EXPECT_EQ(std::ranges::max(levels.at(IoPurpose::kMerging)), 1);
+    EXPECT_EQ(levels.at(IoPurpose::kMerging).back(), 0);
   });
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/io_purpose.h"
 #include "engine/sealing/steps.h"
 #include "engine/sealing/table_proofs.h"
 #include "sealed/merging.h"
@@ -21,6 +22,21 @@ constexpr std::uint64_t kPressedGrowth = 10;
 constexpr std::size_t kLongStackTables = 48;
 constexpr std::uint64_t kUsualStackBytes = 6 << 20;
 constexpr std::size_t kLongSeriesFiles = 256;
+
+// The tables before a snapshot are no part of the stack after it.
+std::span<const ListedFile> AfterSnapshots(std::span<const ListedFile> series,
+                                           std::span<const ListedFile> snapshots) {
+  if (series.front().description.kind != Kind::kTable || snapshots.empty()) return series;
+  const Version first = Next(snapshots.back().description.last);
+  return series.subspan(sealed::Expired(series, first, {}).size());
+}
+
+// It is 1 or more for a series that is long.
+double LengthOf(std::span<const ListedFile> series, std::span<const ListedFile> snapshots) {
+  const bool is_stack = series.front().description.kind == Kind::kTable;
+  return static_cast<double>(AfterSnapshots(series, snapshots).size()) /
+         static_cast<double>(is_stack ? kLongStackTables : kLongSeriesFiles);
+}
 
 }  // namespace
 
@@ -43,16 +59,23 @@ bool Merger::AreListed(std::span<const ListedFile> files) const {
 std::uint64_t Merger::LeastGrowth(std::span<const ListedFile> series,
                                   std::span<const ListedFile> snapshots) const {
   const bool is_stack = series.front().description.kind == Kind::kTable;
-  // The tables before a snapshot are no part of the stack after it.
-  if (is_stack && !snapshots.empty()) {
-    series =
-        series.subspan(sealed::Expired(series, Next(snapshots.back().description.last), {}).size());
-  }
-  const bool is_long = series.size() >= (is_stack ? kLongStackTables : kLongSeriesFiles);
+  const bool is_long = LengthOf(series, snapshots) >= 1;
   // A snapshot, a proof or a chunk reads all of a stack's tables at once.
-  const bool fits =
-      !is_stack || sealed::MergingBytes(series) <= std::max(memory_bytes_ / 2, kUsualStackBytes);
+  const bool fits = !is_stack || sealed::MergingBytes(AfterSnapshots(series, snapshots)) <=
+                                     std::max(memory_bytes_ / 2, kUsualStackBytes);
   return host_.is_pressed() && !is_long && fits ? kPressedGrowth : 1;
+}
+
+// A sealer that is level has the disk's least allowance, on which merges cannot keep up with it.
+Status Merger::RunMerges(double longest, const std::function<Status()>& work) const {
+  return host_.run([&] {
+    IoBacklog own;
+    own.Set(longest, 0.5, 1);
+    const IoBacklog* const sealers = CurrentIoBacklog();
+    const bool is_higher = sealers == nullptr || own.level() > sealers->level();
+    const IoPurposeScope purpose(IoPurpose::kMerging, is_higher ? &own : sealers);
+    return work();
+  });
 }
 
 sealed::MergeLimits Merger::Limits(Version floor) const {
@@ -71,6 +94,7 @@ Status Merger::MergeIn(const Part& part) {
   sealed::MergeLimits limits = Limits(part.first);
   std::vector<std::span<const ListedFile>> merges;
   std::uint64_t merged_bytes = 0;
+  double longest = 0;
   std::uint64_t threads = workshop_.workers == nullptr ? 1 : workshop_.workers->width();
   for (const std::span<const ListedFile> series :
        AllSeries(catalog, {Kind::kRecords, Kind::kTable})) {
@@ -88,6 +112,7 @@ Status Merger::MergeIn(const Part& part) {
     TF_ASSIGN(const bool has_room, room_.Has(merged_bytes + bytes));
     if (!has_room) continue;
     merges.push_back(inputs);
+    longest = std::max(longest, LengthOf(series, limits.snapshots));
     threads =
         std::clamp<std::uint64_t>(host_.memory_bytes() / sealed::MergingBytes(inputs), 1, threads);
     // Small merges share a write of the marker. Large ones free their inputs before the next.
@@ -109,7 +134,7 @@ Status Merger::MergeIn(const Part& part) {
   };
   // In a wider pool any worker that is awake would join in, beyond the memory.
   WorkerPool mergers(site_.runtime, "sealer", std::min<std::size_t>(threads, merges.size()));
-  Status failure = host_.run([&] { return mergers.TryEach(merges.size(), merge); });
+  Status failure = RunMerges(longest, [&] { return mergers.TryEach(merges.size(), merge); });
   if (!failure.ok() && !IsSealedDamage(failure)) return failure;
 
   sealed::CatalogChange change;
@@ -140,6 +165,7 @@ Status Merger::MergeMarksIn(const Part& part) {
   limits.records = catalog.Series(Kind::kRecords);
   std::vector<std::span<const ListedFile>> groups;
   std::vector<ListedFile> inputs;
+  double longest = 0;
   for (const std::span<const ListedFile> series : AllSeries(catalog, {Kind::kMarks})) {
     limits.least_growth = LeastGrowth(series, limits.snapshots);
     const std::span<const ListedFile> group = sealed::NextMerge(series, limits);
@@ -147,12 +173,13 @@ Status Merger::MergeMarksIn(const Part& part) {
     TF_ASSIGN(const bool has_room, room_.Has(sealed::BytesOf(inputs) + sealed::BytesOf(group)));
     if (!has_room) continue;
     groups.push_back(group);
+    longest = std::max(longest, LengthOf(series, {}));
     inputs.insert(inputs.end(), group.begin(), group.end());
   }
   if (groups.empty()) return {};
   sealed::CatalogChange change;
   const std::uint64_t memory_bytes = host_.memory_bytes();
-  const Status merged = host_.run([&]() -> Status {
+  const Status merged = RunMerges(longest, [&]() -> Status {
     TF_ASSIGN(change.added, sealed::MergeMarks(workshop_, groups, limits.floor,
                                                sealed::RootsIn(workshop_, catalog), memory_bytes));
     return {};

@@ -37,6 +37,7 @@ class Merger {
   bool AreListed(std::span<const sealed::ListedFile> files) const;
   std::uint64_t LeastGrowth(std::span<const sealed::ListedFile> series,
                             std::span<const sealed::ListedFile> snapshots) const;
+  Status RunMerges(double longest, const std::function<Status()>& work) const;
   Status MergeIn(const Part& part);
   Status MergeMarksIn(const Part& part);
   Status TakeSnapshotIn(const Part& part);
