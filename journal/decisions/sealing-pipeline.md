@@ -39,11 +39,10 @@ In that run of 45 s the lag stayed between 51 and 104 versions, but for two mome
 Following from memory and taking marks with the range were not timed apart. The processor time that is left is nearly all in the encoders and proofs: the check of the writes is about a twentieth.
 A model of the brake, whose sealer does 40% of what is offered, settles at one delay, which then varies by under 7%.
 
-**Flat out on a real disk it does not stay in memory.** In three runs on a quiet machine, with 100 million accounts in 1 GiB at 152,000 to 159,000 a second, the lag rose from 10 versions to 633 in 32 s.
+**Flat out on a real disk it did not stay in memory.** In three runs on a quiet machine, with 100 million accounts in 1 GiB at 152,000 to 159,000 a second, the lag rose from 10 versions to 633 in 32 s.
 It then held at 580 to 750, even from a start of 1,430. So sealing is level, where it had lost 700 to 1,000 versions in 50 s, but it read 1,550 to 1,840 B a transfer, and the goal of 400 is missed there.
-The likely cause, which no run has tested: the disk's scheduler gives sealing its least allowance until 192 MiB are unsealed, though the stores keep only about 10 MiB in memory.
-So the pipeline falls out of memory, needs several times the reads, and settles at the backlog whose allowance gives them.
-The next step is to give the pipeline an `IoBacklog` of its own, always at its highest level, and to time that flat out and at a fixed rate, since it may cost the p99.
+The disk's scheduler gave sealing its least allowance until 192 MiB were unsealed, though the stores keep only about 10 MiB in memory.
+So the pipeline fell out of memory, needed several times the reads, and settled at the backlog whose allowance gave them. It [now has the highest allowance](sparing-the-device.md), and reads about 205 B.
 
 ## What went wrong
 

@@ -68,6 +68,35 @@ Cells with one figure give the median, and the others give the runs in order.
 - **On a memory disk** one run of 25 s, on a young state of 25 million accounts, gave 225,000 a second with sealing level, at 49 µs and a p99 of 258 ms. The older build gave 281,000, and fell 2,800 versions further behind.
   Another process was busy on the other 16 cores. The goal of 300,000 is missed.
 
+## With the sealer in memory: 414d1230
+
+80bcde8f and 414d1230 took turns on one state, which had had 125 million transfers at first and 258 million at the end. A turn was 70 s at 140,000 and 40 s flat out, each after a start and 5 or 8 s flat out.
+**Only two turns of each count.** The older build's first output was lost. In the newer build's last turn the host withheld 155 processor seconds, and it gave 128,000 with a queue of 6 s, and 123,000 flat out.
+414d1230 was built with the switches of the second trial, all off. It had [two changes that were then taken out](sparing-the-device.md), and its merges starved. Both builds therefore worked on twice the usual number of files. **The final code was not timed.**
+
+| | 80bcde8f at 140,000 | 414d1230 at 140,000 | 80bcde8f flat out | 414d1230 flat out |
+|---|---|---|---|---|
+| Thousands a second | 140 | 140 | 156, 162 | 160, 168 |
+| Versions unsealed at the end | 386, 99 | 132, 144 | 623, 714 | 220, 103 |
+| The slowest 1%, ms | 114, 102 | 109, 104 | 218, 196 | 197, 190 |
+| The worst block, ms | 156, 137 | 154, 143 | 252, 212 | 222, 210 |
+| The disk's own reads a second, thousands | 169, 167 | 164, 161 | 173, 167 | 120, 158 |
+| Processor time for a transfer, µs | 62, 60 | 62, 61 | 61, 59 | 59, 59 |
+| Typical: queue, read and hash, execute, 22 syncs, certificate, marker | 2, 23, 6, 6, 2, 5 | 2, 20, 6, 6, 3, 5 | 74, 51, 7, 9, 3, 8 | 54, 49, 8, 14, 8, 14 |
+| The slowest fiftieth, likewise | 21, 55, 13, 11, 6, 12 | 4, 45, 16, 17, 12, 18 | 109, 72, 10, 13, 4, 12 | 80, 63, 7, 18, 12, 20 |
+| Processors idle; the sealer's cores | 46%; 2.5 | 47%; 2.4 | 41%; 2.4 | 41%; 2.0 |
+| The device: busy; MB a second read and written | 95%; 660, 214 | 91%; 477, 225 | 100%; 663, 235 | 100%; 459, 230 |
+| Bytes that sealing read for a transfer | 1,928, 1,348 | **382, 410** | 1,435, 1,463 | **212, 821** |
+| Bytes read and written: merging | 228, 97 | 422, 173 | 253, 113 | 103, 45 |
+| Checkpoints | 171, 444 | 165, 439 | 166, 432 | 172, 433 |
+| All bytes written | 1,424, 1,482 | 1,514, 1,549 | 1,394, 1,410 | 1,338, 1,338 |
+| Peak memory, the worst run, MiB | 954 | 939 | 942 | 968 |
+
+Rows with one set of figures give the first turn that counts. At 155,000 the newer build held 152,000 and 154,000, with p99s of 906 and 431 ms, though most spans of 10 s had no block over 230 and 120 ms.
+
+- **The main number is still just under 140,000.** The goals of 185,000 and 1,000 bytes are missed. The worst block is within 250 ms at 140,000, in runs of 70 s.
+- **The device gives commits 91,000 reads a second,** with or without sealing's reads of the logs. [What the rest costs](sparing-the-device.md#what-the-rest-costs) says where the other half goes.
+
 ## An earlier timing against 0.4.1
 
 01231e9d and 28d90345, whose engine is that of the table, took turns on one state of the same size. It had had only 42 million transfers at first, and passed 150 million in the fifth run.
