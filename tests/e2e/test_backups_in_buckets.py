@@ -26,6 +26,7 @@ from harness import (
     transfer,
     wait_for,
 )
+from revival import open_one
 from s3_server import (
     CUT_REPLY,
     KEY,
@@ -221,6 +222,26 @@ def test_a_job_that_wakes_after_another_has_run_spoils_nothing(tmp_path, gate, s
     assert job.returncode == 0, errors
     assert_restores(tmp_path, roots, 100, LAST)
     assert f"backup-{LAST:020}/manifest".encode() in s3.call("GET", f"{PREFIX}/index")
+
+
+@pytest.mark.parametrize("part", ["/plan", "/manifest"])
+def test_two_first_backups_at_once_leave_no_gap(tmp_path, gate, make_cluster, part):
+    cluster = make_cluster(validators=1)
+    command = ("backup", "create", "--cluster", cluster.directory, "--to", URL)
+    first = open_one(cluster, "first")
+    plan = Hold("PUT", "/plan")
+    jobs = [(plan, plan.catch(gate, *command))]
+    for name in ("second", "third", "fourth"):
+        last = open_one(cluster, name)
+    later = Hold("PUT", part)
+    jobs.append((later, later.catch(gate, *command)))
+    for hold, job in jobs if part == "/plan" else reversed(jobs):
+        hold.released.set()
+        errors = job.communicate()[1]
+        assert job.returncode == 0, errors
+    tallyfold("backup", "verify", URL)
+    assert (listed()[-1]["oldest_version"], listed()[-1]["version"]) == (first, last)
+    restore(URL, "--data", tmp_path / "restored", "--version", first + 1)
 
 
 def test_a_backup_that_another_job_gave_up_is_never_finished(tmp_path, gate, s3, source, roots):

@@ -63,11 +63,28 @@ class Writer {
   Result<BackupSummary> HoldAndSave() {
     TF_ASSIGN(const std::unique_ptr<DirectoryLock> lock, store_->Hold(directory_));
     Result<BackupSummary> summary = Save();
+    if (summary.ok() && may_have_rival_) summary = JoinOtherFirstBackups(*std::move(summary));
     if (std::exchange(met_unproved_gap_, false)) return SaveApart(summary.status());
     // Only an unfinished backup has a use for the leases.
     if (folders_.empty() || folders_.back().finished) origin_.session().ReleaseLease();
     TF_TRY(store_->Check());
     return summary;
+  }
+
+  // Jobs that each found no backup have each begun with a snapshot of their own version. The last
+  // to finish sees the others, and saves the versions between.
+  Result<BackupSummary> JoinOtherFirstBackups(BackupSummary own) {
+    TF_ASSIGN(std::vector<Folder> all, ReadFolders(*store_, *context_.runtime, directory_));
+    const std::vector<VersionRange> ranges = RestorableRanges(all);
+    if (ranges.size() < 2) return own;
+    const Version since = std::min(ranges.front().last, options_.since.value_or(version()));
+    options_.since = since;
+    options_.full = false;
+    const Status chosen = origin_.ChooseNewest(options_.minimum_version);
+    Result<BackupSummary> joined = chosen.ok() ? Save() : chosen;
+    TF_TRY(joined.status().During(fmt::format(
+        "another job made a first backup too, and joining them needs --since {}", Number(since))));
+    return joined;
   }
 
   // What follows an unproved gap must be saved before it is pruned too, and must not be joined.
@@ -87,6 +104,7 @@ class Writer {
     TF_TRY(store_->Settle(directory_));
     TF_ASSIGN(folders_, ReadFolders(*store_, *context_.runtime, directory_));
     TF_TRY(CheckSameRecipient(context_, folders_));
+    may_have_rival_ = context_.remote && !LastFinished();
     if (!folders_.empty()) TF_TRY(TakeUpLast());
 
     if (options_.since) {
@@ -586,6 +604,7 @@ class Writer {
   bool lacks_the_rest_ = false;
   bool source_has_eras_ = false;
   bool met_unproved_gap_ = false;
+  bool may_have_rival_ = false;  // Another job may be making a first backup too.
 };
 
 }  // namespace
