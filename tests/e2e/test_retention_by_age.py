@@ -3,7 +3,9 @@
 import itertools
 import json
 
+import pytest
 from harness import INVALID, open_account, tallyfold, wait_for
+from test_backup import CORRUPT, restore
 from test_volumes import add_below
 
 NUMBERS = itertools.count()
@@ -86,6 +88,41 @@ def test_nothing_goes_that_no_backup_holds(tmp_path, make_cluster):
     back_up()
     commit_until(cluster, lambda: floor_of(cluster) > saved, "later versions to go")
     tallyfold("backup", "verify", tmp_path / "backups")
+
+
+@pytest.mark.parametrize("finder", ["create", "verify"])
+def test_nothing_goes_whose_backup_was_found_damaged(tmp_path, make_cluster, finder):
+    cluster = make_cluster("--rules", 1, validators=1)
+    restart_with(cluster, 'retain_age = "3650d"\nprune_only_backed_up = true')
+
+    def back_up(*options):
+        commit(cluster)
+        to = ("--node", "v0", "--to", tmp_path / "backups")
+        return cluster.run("backup", "create", *to, *options).stderr
+
+    back_up("--since", 0)
+    chunk = next((tmp_path / "backups").glob("*/chunk-*"))
+    chunk.write_bytes(chunk.read_bytes()[:-1])
+    if finder == "create":
+        assert "doing without" in back_up()
+        back_up()  # This run starts at the new snapshot, and does not meet the damage.
+    else:
+        cluster.run("backup", "verify", tmp_path / "backups", "--node", "v0", code=CORRUPT)
+    back_up("--quick")  # By their names, the files are all there.
+
+    cluster.stop("v0")
+    config = cluster.directory / "v0/node.toml"
+    config.write_text(config.read_text().replace('retain_age = "3650d"', 'retain_age = "1s"'))
+    cluster.start("v0")
+    cluster.wait_for_state("v0", "serving")
+    commit_until(
+        cluster, lambda: floor_of(cluster) > 0 or "--since 0" in cluster.log("v0"), "a decision"
+    )
+    assert floor_of(cluster) == 0
+
+    back_up("--since", 0)
+    commit_until(cluster, lambda: floor_of(cluster) > 0, "saved versions to go")
+    restore(tmp_path / "backups", "--data", tmp_path / "restored", "--version", 0)
 
 
 def test_settings_that_would_not_do_what_they_say_are_refused(make_cluster):

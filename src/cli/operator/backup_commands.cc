@@ -241,7 +241,9 @@ class BackupCommand {
 
   Status Verify() {
     TF_TRY(Prepare());
-    TF_ASSIGN(const std::vector<BackupSummary> backups, VerifyBackups(context_));
+    Result<std::vector<BackupSummary>> verified = VerifyBackups(context_);
+    if (verified.status().code() == Code::kCorrupt) TellNodeOfDamage();
+    TF_ASSIGN(const std::vector<BackupSummary> backups, std::move(verified));
     Print(backups);
     if (arguments_.json) return {};
     if (!genesis_) {
@@ -374,6 +376,7 @@ class BackupCommand {
                 // Every going back, and every round of permits, begins an era (A10).
                 .era_of = [](const Committed& committed) { return EraOf(TermOf(committed)); },
                 .show_progress = [this](const SyncProgress& progress) { Show(progress); },
+                .on_damage = [this] { TellNodeOfDamage(); },
                 .accept_unproved_opening = arguments_.accept_unproved_opening,
                 .accept_unproved_gap = arguments_.accept_unproved_gap};
     TF_ASSIGN(context_.remote,
@@ -510,20 +513,44 @@ class BackupCommand {
     const auto tell = [&]() -> Status {
       TF_ASSIGN(const NodeConfig config, LoadNodeConfig(*target_->config));
       BackupNote note{.time_ms = began_ms_};
-      if (saved == nullptr)
-        return ReadBackupNote(config).ok() ? Status() : WriteBackupNote(config, note);
+      const Result<BackupNote> last = ReadBackupNote(config);
+      if (saved == nullptr) return last.ok() ? Status() : WriteBackupNote(config, note);
       if (saved->header) note.saved = {*saved->oldest, saved->version, HeaderHash(*saved->header)};
-      // A run claims only the versions from its own snapshot on, and earlier runs saved the rest.
       if (note.saved && config.prunes_only_backed_up) {
-        TF_ASSIGN(const std::vector<BackupSummary> backups, ListBackups(context_));
-        const auto listed = std::ranges::find(backups, saved->name, &BackupSummary::name);
-        if (listed != backups.end()) note.saved->first = listed->oldest.value_or(note.saved->first);
+        TF_ASSIGN(const CommitPoint first,
+                  FirstVouchedFor(*saved, last.ok() ? *last : BackupNote()));
+        if (first) note.saved->first = *first;
+        if (!first) note.saved.reset();
       }
       return WriteBackupNote(config, note);
     };
     if (const Status told = tell(); !told.ok() && saved != nullptr)
       runtime_->Log(Severity::kWarning,
                     told.During("the node will not know of this backup").message());
+  }
+
+  // A run vouches for what it has read back, and for what the last note did if the files are there.
+  Result<CommitPoint> FirstVouchedFor(const BackupSummary& saved, const BackupNote& last) const {
+    const CommitPoint read_back = arguments_.quick ? std::nullopt : saved.oldest;
+    if (!last.saved) return read_back;
+    TF_ASSIGN(const std::vector<BackupSummary> backups, ListBackups(context_));
+    const auto listed = std::ranges::find(backups, saved.name, &BackupSummary::name);
+    if (listed == backups.end() || !listed->oldest) return read_back;
+    const Version inherited = std::max(*listed->oldest, last.saved->first);
+    return CommitPoint(std::min(inherited, read_back.value_or(inherited)));
+  }
+
+  // Names do not show the damage, so the node must prune nothing more until a run has read it back.
+  void TellNodeOfDamage() const {
+    if (!target_ || !target_->config) return;
+    const auto tell = [&]() -> Status {
+      TF_ASSIGN(const NodeConfig config, LoadNodeConfig(*target_->config));
+      const Result<BackupNote> last = ReadBackupNote(config);
+      if (!last.ok() || !last->saved) return {};
+      return WriteBackupNote(config, {.time_ms = last->time_ms});
+    };
+    if (const Status told = tell(); !told.ok())
+      runtime_->Log(Severity::kWarning, told.During("the node will not know of damage").message());
   }
 
   Status UpdateIndex(bool may_begin) const {

@@ -62,6 +62,8 @@ struct BackupContext {
   std::function<Result<Committed>()> read_current;
   // If set, called a few times a second on another thread.
   std::function<void(const SyncProgress&)> show_progress;
+  // If set, called when a new backup has to do without an earlier one's files.
+  std::function<void()> on_damage;
   bool accept_unproved_opening = false;
   bool accept_unproved_gap = false;
   // Has the directory, if that is not on the disk.

@@ -435,6 +435,7 @@ class Writer {
     const Status proved = Prove(route);
     if (proved.ok()) return true;
     context_.runtime->Log(Severity::kWarning, "backup: doing without: " + proved.message());
+    if (context_.on_damage) context_.on_damage();
     return false;
   }
 
