@@ -230,9 +230,9 @@ TEST_F(HotKeys, AStartBorrowsTheRoomForThoseThatWereSaved) {
     // The first cache has room for the hot keys, and the second needs a loan for most of them.
     bool has_restarted = false;
     const auto open = [&](StateOptions options) {
-      if (!has_restarted) return OpenPagedState(std::move(options));
+      if (!has_restarted) return OpenPagedState(options);
       options.memory_bytes /= 2;
-      return lender.Serving(OpenPagedState)(std::move(options));
+      return lender.Serving(OpenPagedState)(options);
     };
     const Layout layout{
         .open = open, .tuning = {.replay_bytes = 256 << 10}, .memory_bytes = 6'000'000};
