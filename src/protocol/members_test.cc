@@ -222,7 +222,8 @@ TEST_F(MembersTest, RetiredKeysCertifyNothingNew) {
 TEST_F(MembersTest, TheLargestHandoverKeepsItsBound) {
   Handover handover{{Epoch{UINT64_MAX},
                      std::vector<PublicKey>(kMaxValidators),
-                     {UINT64_MAX, PrefixOwner{UINT64_MAX, std::vector<OwnerKey>(kMaxOwnerKeys)}}}};
+                     {0, PrefixOwner{UINT64_MAX, std::vector<OwnerKey>(kMaxOwnerKeys)}}}};
+  handover.record.SetPackedNumbers(UINT64_MAX);
   for (std::size_t i = 0; i < kMaxValidators; ++i)
     handover.closings.push_back({Genesis::Validator(i)});
   handover.certificate.votes = handover.closings;
