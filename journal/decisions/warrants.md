@@ -62,6 +62,7 @@ A change of term has the same crossings. The stub checks each second grant as it
 | 300 | 64 | 9.5 ms | 906,344 and 20,680 | |
 
 Each time is the best of 20, in processor time on a busy machine. Grants list nearly the same blocks, so the bulletin's usual compression does what a table of blocks would have.
+With 120 simulated validators (`wide_area healthy`, one seed), the median stayed at 297 ms and the p99 went from 324 to 326 ms. A change of term at that size was not timed from end to end.
 
 ## What still rests on a stub's word
 
