@@ -165,6 +165,18 @@ TEST(LyingStub, CanNeitherBeginAnEraNorUseUpTheTermsNorDrawAFence) {
   });
 }
 
+// A term may last for weeks, and three days of it would otherwise buy an era with one claim.
+TEST(LyingStub, SavesUpNoTermsWhileItClaimsNone) {
+  RunWithLiar([](Scenario& s, Liar& liar) {
+    const auto past_middle = [](std::uint64_t terms) {
+      return Term{Number(MiddleOfEra(kFirst)) + terms};
+    };
+    s.Sleep(100s);
+    EXPECT_TRUE(liar.Win(past_middle(3000), kValidators).pledges.empty());
+    EXPECT_EQ(liar.Win(past_middle(1000), kValidators).pledges.size(), 4);
+  });
+}
+
 TEST(LyingStub, ARestartUndoesAnySeatThatItInvents) {
   RunWithLiar([](Scenario& s, Liar& liar) {
     const wire::Warrant warrant = liar.Win(kFirst, kValidators);

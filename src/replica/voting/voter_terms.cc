@@ -23,6 +23,8 @@ Duration StubSilence(const Timing& timing) { return 2 * timing.takeover; }
 
 // Beyond the middle of an era. Claims without a pause would then take three days to end it.
 constexpr Duration kTimePerLateTerm = std::chrono::milliseconds(32);
+// No more time is saved up, or a term that had lasted three days would let one claim end the era.
+constexpr Duration kLongestSaving = std::chrono::minutes(1);
 
 }  // namespace
 
@@ -89,7 +91,7 @@ bool Voter::IsWithinReach(Term term, Time now) const {
   const Term known = std::max(record_.term, peers_term_);
   if (term <= std::max(known, MiddleOfEra(known))) return true;
   const Term from = std::max(record_.term, MiddleOfEra(known));
-  const Duration rested = now - std::max(raised_at_, started_at_);
+  const Duration rested = std::min(now - std::max(raised_at_, started_at_), kLongestSaving);
   return std::cmp_less_equal(Number(term) - Number(from), rested / kTimePerLateTerm);
 }
 
