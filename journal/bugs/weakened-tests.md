@@ -8,6 +8,7 @@ given more room, and the checks that were never run.
 | The simulation's rare seeds | They no longer played the schedules that had failed | [A test forces the order](two-weakened-simulation-tests.md) of the one that found a bug. The other had found an error of the oracle |
 | A simulated restore that fails twice | The disk was wiped, and nothing was said | It is a violation, unless the member was told to execute wrongly and the restore refuses as `mismatch` |
 | Restarts among 120 validators | Disabled | They run in every optimised build, for 90 s each. The sanitizers run those of 7 |
+| The pause when restarts end the term | Once validators could rejoin, those tests ended none, and only an idle ledger of 7 counted terms | The same two schedules and bounds also run on a ledger that is too quiet to rejoin, with 7 and 120 validators |
 | The model test's oracle | Loosened in five places | See below |
 | The largest requests | Given twice the memory | They run at both sizes, with the largest request that each allows, and check the peak. The old 60 MiB is over the limit on a block at 256 MiB |
 | Few blocks are under way when commits are slow | Five allowed, not four | No rule gives four, so that is not back. [The rules themselves](two-weakened-simulation-tests.md) are checked at every cut, beside the five |

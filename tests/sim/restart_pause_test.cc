@@ -15,10 +15,12 @@ using Ending = Cluster::Ending;
 constexpr Duration kLongestPause = milliseconds(500);
 
 // Keeps payments coming at the last validator, and times the gaps between acknowledged versions.
+// It may rest after each, and that is no pause.
 class Meter {
  public:
-  explicit Meter(Scenario& scenario)
+  explicit Meter(Scenario& scenario, Duration rest = {})
       : s_(scenario),
+        rest_(rest),
         stub_(scenario.stubs().front()),
         first_term_count_(scenario.StubStatusOf(stub_).terms_taken),
         acknowledged_at_(scenario.runtime().Now()) {}
@@ -26,10 +28,12 @@ class Meter {
   void RunFor(Duration duration) {
     for (const Time end = s_.runtime().Now() + duration; s_.runtime().Now() < end;) {
       const NodeId payee = Genesis::Validator(s_.genesis().validators.size() - 1);
-      if (s_.StatusOf(payee).pending_submissions == 0) s_.PayLater(payee);
+      const Time due_at = acknowledged_at_ + rest_;
+      if (s_.StatusOf(payee).pending_submissions == 0 && s_.runtime().Now() >= due_at)
+        s_.PayLater(payee);
       s_.Sleep(milliseconds(5));
       const Time now = s_.runtime().Now();
-      longest_pause_ = std::max(longest_pause_, now - acknowledged_at_);
+      longest_pause_ = std::max(longest_pause_, now - due_at);
       const Version version = s_.oracle().acknowledged();
       if (std::exchange(acknowledged_, version) != version) acknowledged_at_ = now;
     }
@@ -44,6 +48,7 @@ class Meter {
 
  private:
   Scenario& s_;
+  const Duration rest_;
   const NodeId stub_;
   const std::uint64_t first_term_count_;
   Version acknowledged_{};
@@ -51,22 +56,40 @@ class Meter {
   Duration longest_pause_{};
 };
 
-void CrashRepeatedly(Scenario& s, const std::function<void(Duration)>& live_for) {
+void CrashRepeatedly(Scenario& s, Meter& meter) {
   for (int life = 0; life < 24; ++life) {
     s.Stop(kA, Ending::kKill);
     s.Start(kA);
-    live_for(milliseconds(life % 8 == 7 ? 400 : 20 + 10 * (life % 8)));
+    meter.RunFor(milliseconds(life % 8 == 7 ? 400 : 20 + 10 * (life % 8)));
   }
+}
+
+void RestartAllThatMayBeSpared(Scenario& s, Meter& meter) {
+  std::vector<NodeId> spared(s.replicas().begin(), s.replicas().end() - s.genesis().quorum());
+  for (const NodeId validator : spared) s.CutPower(validator);
+  for (const NodeId validator : spared) s.Stop(validator, Ending::kPowerCut);
+  meter.RunFor(milliseconds(500));
+  // They come back over half a second.
+  const Time began = s.runtime().Now();
+  for (std::size_t i = 0; i < spared.size(); ++i) {
+    meter.RunFor(began + milliseconds(500 * i / spared.size()) - s.runtime().Now());
+    s.Start(spared[i]);
+  }
+  meter.RunFor(milliseconds(1500));
+  EXPECT_TRUE(s.Serve(spared));
 }
 
 // The parameter is the number of validators.
 class Restarts : public testing::TestWithParam<std::size_t> {
  protected:
-  static void Run(const std::function<void(Scenario&, Meter&)>& body) {
+  // With this between its payments, a ledger is too quiet for anyone to rejoin (A16).
+  static constexpr Duration kQuietRest = milliseconds(300);
+
+  static void Run(const std::function<void(Scenario&, Meter&)>& body, Duration rest = {}) {
     Scenario::Run({.validators = GetParam(), .stubs = 2}, [&](Scenario& s) {
       s.BringAll();
       s.Pay(kA);
-      Meter meter(s);
+      Meter meter(s, rest);
       body(s, meter);
       meter.Print();
       EXPECT_LT(meter.longest_pause(), kLongestPause);
@@ -81,39 +104,35 @@ INSTANTIATE_TEST_SUITE_P(Many, Restarts, testing::Values(120));
 
 TEST_P(Restarts, AllThatMayBeSparedComeBackInTheSameTerm) {
   Run([](Scenario& s, Meter& meter) {
-    std::vector<NodeId> spared(s.replicas().begin(), s.replicas().end() - s.genesis().quorum());
-    for (const NodeId validator : spared) s.CutPower(validator);
-    for (const NodeId validator : spared) s.Stop(validator, Ending::kPowerCut);
-    meter.RunFor(milliseconds(500));
-    // They come back over half a second.
-    const Time began = s.runtime().Now();
-    for (std::size_t i = 0; i < spared.size(); ++i) {
-      meter.RunFor(began + milliseconds(500 * i / spared.size()) - s.runtime().Now());
-      s.Start(spared[i]);
-    }
-    meter.RunFor(milliseconds(1500));
-    EXPECT_TRUE(s.Serve(spared));
+    RestartAllThatMayBeSpared(s, meter);
     EXPECT_EQ(meter.terms(), 0);
   });
+}
+
+TEST_P(Restarts, OnAQuietLedgerTheyShareTheirChangesOfTerm) {
+  const auto body = [](Scenario& s, Meter& meter) {
+    RestartAllThatMayBeSpared(s, meter);
+    EXPECT_GT(meter.terms(), 0);
+    EXPECT_LE(meter.terms(), 3);
+  };
+  Run(body, kQuietRest);
 }
 
 TEST_P(Restarts, ACrashLoopDoesNotStopTheLedger) {
   Run([](Scenario& s, Meter& meter) {
-    CrashRepeatedly(s, [&](Duration life) { meter.RunFor(life); });
+    CrashRepeatedly(s, meter);
     EXPECT_EQ(meter.terms(), 0);
   });
 }
 
-TEST(IdleLedger, ACrashLoopLeavesEachTermSomeTime) {
-  Scenario::Run({.validators = 7, .stubs = 2}, [](Scenario& s) {
-    s.BringAll();
-    s.Pay(kA);
-    const Meter meter(s);
+TEST_P(Restarts, OnAQuietLedgerACrashLoopLeavesEachTermSomeTime) {
+  const auto body = [](Scenario& s, Meter& meter) {
     const Time began = s.runtime().Now();
-    CrashRepeatedly(s, [&](Duration life) { s.Sleep(life); });
+    CrashRepeatedly(s, meter);
     EXPECT_GT(meter.terms(), 0);
     EXPECT_LE(meter.terms(), 1 + (s.runtime().Now() - began) / milliseconds(250));
-  });
+  };
+  Run(body, kQuietRest);
 }
 
 TEST(DistantStub, ACrashLoopDoesNotStopTheLedger) {
