@@ -124,6 +124,8 @@ Status StoreSet::LoadCatalog() {
                                     catalog->cold().path));
       TF_ASSIGN(catalog, catalog->With({.cold = cold}));
     }
+    // No mover looks at the volume, unless it is shared with another engine.
+    if (!site_.options.cold_volume) site_.cold->SetInReach(site_.cold->disk().Stat(cold.path).ok());
   }
   sealed_.catalog().Publish(*std::move(catalog));
   return {};

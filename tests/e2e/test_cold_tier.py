@@ -1,8 +1,9 @@
 """Old history moves to `storage.cold_path`, and the node goes on without that volume."""
 
 import pytest
-from harness import tallyfold, transfer, wait_for
+from harness import UNAVAILABLE, tallyfold, transfer, wait_for
 from machine import hanging
+from test_backup import restore
 from test_filling_in import puts
 from test_history import edit
 from test_readers import Connection
@@ -82,6 +83,19 @@ def test_old_versions_are_unavailable_only_while_their_volume_is_away(node, tmp_
     node.cluster.submit([[puts(["noise"], 64 << 10)] for _ in range(20)], "--as-blocks")
     wait_for(lambda: node.storage().floor > 2, "the size to raise the floor")
     node.pay()
+
+
+def test_a_stopped_nodes_backup_has_its_cold_versions(node, tmp_path):
+    newest = node.cluster.converge()["version"]
+    node.cluster.stop("v0")
+    command = ("backup", "create", "--data", node.records.parent, "--to", tmp_path / "backups")
+    away = node.cold.rename(tmp_path / "away")
+    assert "The rest was saved" in tallyfold(*command, "--since", 0, code=UNAVAILABLE).stderr
+    restore(tmp_path / "backups", "--data", tmp_path / "newest", "--version", newest)
+
+    away.rename(node.cold)
+    tallyfold(*command, "--since", 0)
+    restore(tmp_path / "backups", "--data", tmp_path / "cold version", "--version", 2)
 
 
 def test_a_node_starts_commits_and_stops_while_the_volume_hangs(node):

@@ -73,9 +73,14 @@ class Mapper {
     }
   }
 
+  // A reader promises no peer to keep anything, so it does not matter whose the cold folder is.
+  bool IsAway(const ListedFile& file) const {
+    return mends_ ? IsOutOfReach(site_, file) : file.is_cold() && !site_.cold->is_in_reach();
+  }
+
   void AddColdFiles() {
     const auto cold = std::ranges::find_if(catalog_->listed(), &ListedFile::is_cold);
-    if (cold == catalog_->listed().end() || !IsOutOfReach(site_, *cold)) return;
+    if (cold == catalog_->listed().end() || !IsAway(*cold)) return;
     for (const ListedFile& file : catalog_->listed()) {
       if (!file.is_cold() || file.is_set_aside) continue;
       Add(VersionsOf(file), Hole::Kind::kStateless, true);
@@ -135,8 +140,7 @@ class Mapper {
       if (lost.first > lost.last) continue;
       std::vector<VersionSpan> unsealed{lost};
       for (const ListedFile& file : catalog_->Series(Kind::kRecords)) {
-        if (VersionsOf(file).Meets(lost) && !site_.lost_files.Has(file.identity) &&
-            !IsOutOfReach(site_, file)) {
+        if (VersionsOf(file).Meets(lost) && !site_.lost_files.Has(file.identity) && !IsAway(file)) {
           unsealed = Without(unsealed, VersionsOf(file));
         }
       }
