@@ -26,6 +26,7 @@ from harness import (
     transfer,
     wait_for,
 )
+from known_issues import known_issue, promised
 from revival import open_one
 from s3_server import (
     CUT_REPLY,
@@ -242,6 +243,29 @@ def test_two_first_backups_at_once_leave_no_gap(tmp_path, gate, make_cluster, pa
     tallyfold("backup", "verify", URL)
     assert (listed()[-1]["oldest_version"], listed()[-1]["version"]) == (first, last)
     restore(URL, "--data", tmp_path / "restored", "--version", first + 1)
+
+
+@known_issue("Two first backups at once can leave a gap if one is killed")
+def test_the_next_job_joins_first_backups_that_a_killed_one_did_not(tmp_path, gate, make_cluster):
+    cluster = make_cluster(validators=1)
+    command = ("backup", "create", "--cluster", cluster.directory, "--to", URL)
+    first = open_one(cluster, "first")
+    plan, joining = Hold("PUT", "/plan"), Hold("PUT", "/plan", 503)
+    job = plan.catch(gate, *command)
+    for name in ("second", "third", "fourth"):
+        open_one(cluster, name)
+    tallyfold(*command)
+    open_one(cluster, "fifth")
+    gate.rule = joining
+    plan.released.set()
+    wait_for(joining.reached.is_set, "the job to begin joining them")
+    job.kill()
+    job.communicate()
+    gate.rule = lambda method, path: None
+    joining.released.set()
+    tallyfold(*command)
+    with promised():
+        restore(URL, "--data", tmp_path / "restored", "--version", first + 1)
 
 
 def test_a_backup_that_another_job_gave_up_is_never_finished(tmp_path, gate, s3, source, roots):
