@@ -72,7 +72,7 @@ Cells with one figure give the median, and the others give the runs in order.
 
 80bcde8f and 414d1230 took turns on one state, which had had 125 million transfers at first and 258 million at the end. A turn was 70 s at 140,000 and 40 s flat out, each after a start and 5 or 8 s flat out.
 **Only two turns of each count.** The older build's first output was lost. In the newer build's last turn the host withheld 155 processor seconds, and it gave 128,000 with a queue of 6 s, and 123,000 flat out.
-414d1230 was built with the switches of the second trial, all off. It had [two changes that were then taken out](sparing-the-device.md), and its merges starved. Both builds therefore worked on twice the usual number of files. **The final code was not timed.**
+414d1230 was built with the switches of the second trial, all off. It had [two changes that were then taken out](sparing-the-device.md), and its merges starved. Both builds therefore worked on twice the usual number of files. The next section has the final code.
 
 | | 80bcde8f at 140,000 | 414d1230 at 140,000 | 80bcde8f flat out | 414d1230 flat out |
 |---|---|---|---|---|
@@ -96,6 +96,20 @@ Rows with one set of figures give the first turn that counts. At 155,000 the new
 
 - **The main number is still just under 140,000.** The goals of 185,000 and 1,000 bytes are missed. The worst block is within 250 ms at 140,000, in runs of 70 s.
 - **The device gives commits 91,000 reads a second,** with or without sealing's reads of the logs. [What the rest costs](sparing-the-device.md#what-the-rest-costs) says where the other half goes.
+
+## With merges that keep up: 9b18283d
+
+This has the fix for starved merges, and all the hot keys back after a start. Three runs of 90 s at 130,000 followed each other on one state, which had had 70, 84 and 97 million transfers. No other build ran beside it, and the state is younger than those above.
+
+| | Three runs |
+|---|---|
+| The slowest 1%, and the worst block, ms | 75, 71, 69; 131, 101, 95 |
+| Versions unsealed, first and last | 107 to 104, 516 to 91, 160 to 75 |
+| Sealed files at the end | 2,848, 2,085, 2,568 |
+| The disk's own reads a second, thousands | 176, 168, 191 |
+| For a transfer: page reads, µs, bytes written | 0.51, 60, 1,437 to 1,491 |
+| The disk's limit; the processors' | 342,000; 266,000 |
+| Peak memory, the worst run, MiB | 923 |
 
 ## An earlier timing against 0.4.1
 
